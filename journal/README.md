@@ -208,6 +208,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
+| [While a server catches up after a pause, some calls are overtaken for half a second](bug-calls-are-overtaken-while-a-server-catches-up.md) | an independent audit |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | pages-1 |
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | pages-3 |
@@ -238,9 +239,11 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [After a cut, a window that slow handlers fill opens too slowly, and calls are shed](bug-slow-handlers-keep-a-cut-window-small.md) | a generated load |
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | a generated load |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | a generated load |
+| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | a generated load |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | an independent review |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
+| [Two hosts whose file system shares no locks can write to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
 | [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | an independent review |
@@ -433,6 +436,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
 | [A push replaced what its server's own host had written after the fence looked](bug-a-push-replaced-what-its-servers-host-had-just-written.md) | an independent review |
+| [A push replaced a later, confirmed one that had gone through another host of a shared folder](bug-a-push-replaced-a-later-one-on-a-shared-folder.md) | reading the code |
 | [A push that had failed in its commit, and was then dropped, still replaced its object](bug-a-dropped-push-that-had-failed-still-committed.md) | an independent review |
 | [A pull to `out/` replaced the file `out`](bug-a-pull-to-a-folders-path-replaced-a-file.md) | an independent review |
 | [A server whose own folder was renamed replaced the files in it](bug-a-server-followed-its-renamed-folder.md) | an independent review |

@@ -25,11 +25,12 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 
 | Bug | After these attempts |
 |---|---|
-| [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. The rest needs a lookup that the kernel forbids it |
-| [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise. A plain `rename` checks only names |
+| [Two hosts whose file system shares no locks can write to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Transfers that come one after the other are mended. For those at once, a draft for each was weighed, and **not built** |
+| [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
+| [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. When no process lives to write a cut, only grpcio can mend it |
-| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages are written back. Refusing mapped files was built and undone, and the entry shows that no fix is possible on tmpfs. Sandboxes, volatile overlays and other hosts' writes had no attempt of their own |
-| [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Some edits in a hub's cache were **not attempted** |
+| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
+| [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Three changes were built. **One cures nearly all of it in the simulator**, but is not in the code: it has had no independent review, and no run on real processes |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
@@ -48,14 +49,16 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | Six rules were built, and each harmed another load or cured too little |
 | [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | Mended up to 80 ms of path, and nearly at 150. A cure for the case of jitter harmed another load |
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
-| [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | A cure was built. It mends the load, but trips one test, and has had no review |
-| [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks |
+| [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
+| [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
+| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Found last, and not traced. Nothing was tried |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | Earlier retries, other budgets and more room for retries were built, and cured no case. In part of it the link allows no cure |
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Several cuts were built. The best cured a third of the loads that stalled, and a healthy sender could be slowed |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | Two cures were built. One passes its test, at three times the processor time, and fails other loads |
+| [While a server catches up after a pause, some calls are overtaken for half a second](bug-calls-are-overtaken-while-a-server-catches-up.md) | Five changes were built. The one that cures it leaves far more calls unknown at an overloaded server |
 | [Thousands of long messages that wait for memory can go over 500 ms without a byte](bug-a-backlog-beyond-the-memory-stalls.md) | Two constants were changed, and each harmed other loads |
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | Mended in part. Some hundreds of packets are still lost on idle cores, and about 2,000 on busy ones. Three more rules did not reach the aim |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Mended in part. A shared window was built. It fell short, or else slowed pushes to a slow disk twelvefold |
@@ -70,7 +73,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | Mended in part. A reset lost the status, and each other way breaks another promise |
 | [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | Refusing to share was built, and fails calls that could be served |
 | [A long call fails if its handler begins by blocking its runtime's only thread](bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | A cure was built, and doubles the calls of every quick one |
-| [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. The rest was **not attempted**: a lock in a memory map would not close all of it |
+| [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. A lock that only a memory map holds was built and undone: on an overlay it let two writers share a draft |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
@@ -142,6 +145,7 @@ Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptor
 | Letting fast senders in can fail the calls of slow ones | [entry](bug-slow-senders-keep-a-fast-one-out.md) |
 | Behind a lasting backlog a message gets a packet every 150 to 360 ms, for 50 | [entry](bug-turns-are-rare-behind-a-lasting-backlog.md) |
 | A crowd of transfers uses less of a slow link | [entry](bug-a-crowd-of-transfers-wastes-a-slow-link.md) |
+| On a network file system, a file's second reading fetches it again | [entry](bug-bytes-changed-back-through-a-map-go-unnoticed.md) |
 | A child of `fork` cannot write to a draft that its parent opened | [entry](bug-an-orphan-keeps-a-draft-locked.md) |
 | Behind source NAT a new session waits 100 to 300 ms | [entry](bug-a-rewritten-address-failed-calls-with-short-timeouts.md) |
 | A push that is in its last sync as a drain begins has to go on at the next server | [entry](bug-a-draining-server-committed-a-cancelled-push.md) |

@@ -6,17 +6,13 @@ loading. Weights that cannot be identified equal no others, unless the user vouc
 """
 
 import contextlib
-import ctypes
 import functools
 import hashlib
 import json
-import operator
 import os
 import re
 import secrets
 import select
-import stat
-import struct
 import sys
 import threading
 import time
@@ -25,20 +21,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any, TypeAlias
 
+from . import _inotify
+from ._downloads import Downloads
+from ._files import WEIGHTS, Step, files_under, steps_to, was_put_there
+from ._loaders import files_loaded, is_needless
 from ._log import log
 
 Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
 """Each file's name, inode, length and time of change. Unlike its time of modification, no program can set that."""
-_Step: TypeAlias = tuple[Path, tuple[int, int], bool]
 
-_WEIGHTS = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
-# Which of the weights are loaded, how they are scaled, and the model's own code.
-_SETTINGS = {".json", ".py"}
-# What a trainer leaves beside the weights, and what decides only the sampling.
-_IGNORED = re.compile(
-    r"\..*|__pycache__|checkpoint-\d+|global_step\d+|(generation_config|trainer_state)\.json"
-    r"|optimizer\.(bin|pt)|scaler\.pt|scheduler\.pt|training_args\.bin"
-)
 # Any other makes the weights up, or has them from another process or from a copy of its own.
 _FORMATS_THAT_READ_THE_FILES = """auto bitsandbytes fastsafetensors flash_rl gguf hf instanttensor layered mistral pt
 runai_streamer runai_streamer_sharded safetensors sharded_state""".split()
@@ -47,8 +38,6 @@ _COMMIT = re.compile("[0-9a-f]{40}")
 _BLOB = re.compile("[0-9a-f]{40}|[0-9a-f]{64}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
 _BETWEEN_GLANCES_SECONDS = 0.01
-# inotify's IN_MODIFY, IN_ATTRIB and IN_MOVE_SELF. Each would set a true time of change.
-_WRITTEN = 0x2 | 0x4 | 0x800
 
 
 class Unidentified(Exception):
@@ -62,7 +51,7 @@ class BeforeLoading:
         self.is_seen = False
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
-        self._held: dict[Path, dict[Path, object]] = {}
+        self._downloads: dict[tuple[str, str | None], Downloads] = {}
         # Of the files that may be loading now.
         self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
         self._inotifies: dict[tuple[str, str | None], int] = {}
@@ -72,23 +61,30 @@ class BeforeLoading:
         path, key = Path(source).expanduser(), (source, revision)
         self.stop_following(source, revision)
         self._states.pop(key, None)
+        self._downloads.pop(key, None)
         glance = functools.partial(_glance_at, path.absolute())
         with contextlib.suppress(Unidentified, OSError):
             if os.path.exists(path):
                 # If its files cannot be listed, no later ones are the same.
                 self._states[key] = None
                 files = stamp(path)
-                if (inotify := _inotify_of(path, files)) >= 0:
-                    self._inotifies[key] = inotify
+                try:
+                    if (inotify := _inotify_of(path, files)) >= 0:
+                        self._inotifies[key] = inotify
+                except _inotify.Unwatched as why:
+                    self._states[key] = why
+                    return
                 self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
                 self._states[key] = _without_inodes(files), digest(path, files)
             else:
                 # The engine may yet download files, so only the mounts and the files that it has must stay.
-                glance = functools.partial(_mounts_at, _copies_of(source, download_dir))
+                glance = functools.partial(_mounts_at, copies := _copies_of(source, download_dir))
+                found = ""
                 # One that is yet to be downloaded has no state.
-                self._states[key] = found = commit(source, revision, download_dir)
-                for snapshot in snapshots_of(source, found, download_dir):
-                    self._held[snapshot] = {file: _length_and_times(file) for file in _files_under(snapshot)}
+                with contextlib.suppress(Unidentified, OSError):
+                    self._states[key] = found = commit(source, revision, download_dir)
+                if copies:
+                    self._downloads[key] = Downloads(copies, found)
         with contextlib.suppress(OSError):
             if not (self._follower and self._follower.is_alive()):
                 self._follower = threading.Thread(
@@ -110,28 +106,35 @@ class BeforeLoading:
     def stop_following(self, source: str, revision: str | None) -> None:
         self._glances.pop(key := (source, revision), None)
         if (inotify := self._inotifies.pop(key, None)) is not None:
-            with open(inotify, "rb", buffering=0) as file:
-                events = struct.iter_unpack("iIII", file.read(_READ_BYTES) or b"")
-            if any(mask & _WRITTEN for _, mask, _, _ in events):
+            if any(mask & _inotify.WRITTEN for _, mask, _ in _inotify.events(inotify)):
                 self._states[key] = None
+            os.close(inotify)
+        if key in self._downloads:
+            self._downloads[key].stop()
 
     def check(self, source: str, revision: str | None, state: object) -> None:
         self.stop_following(source, revision)
-        if self._states.get((source, revision), state) != state:
+        if isinstance(before := self._states.get((source, revision), state), _inotify.Unwatched):
+            raise Unidentified(before)
+        if before != state:
             raise Unidentified("they have changed since the engine began to load them")
 
     def check_way(self, path: Path, files: Stamp) -> None:
         """A link that was turned, and then back, leaves the files as they were."""
         if before := self._ways.get(path):
-            for step, times, may_be_new in _steps_to_files(path, files):
-                if may_be_new and all(map(operator.ne, times, before.get(step, ()))):
-                    raise Unidentified(f"{step} has changed since the engine began to load them")
+            for step in _steps_to_files(path, files):
+                if was_put_there(step, before.get(step[0], ())):
+                    raise Unidentified(f"{step[0]} has changed since the engine began to load them")
 
-    def check_held(self, snapshot: Path) -> None:
+    def check_downloads(self, source: str, revision: str | None, commit: str, loaded: list[Path]) -> None:
         """An edit in a hub's cache that is undone leaves the file as the hub has it."""
-        for file, before in self._held.get(snapshot, {}).items():
-            if _length_and_times(file) != before:
-                raise Unidentified(f"{file} has changed since the engine began to load them")
+        if downloads := self._downloads.get((source, revision)):
+            if downloads.unwatched:
+                raise Unidentified(downloads.unwatched)
+            if changed := downloads.changed_in(commit):
+                raise Unidentified(f"{min(changed)} has changed since the engine began to load them")
+            if opened := downloads.opened_too_soon(loaded):
+                raise Unidentified(f"{min(opened)} was read before all the files had come")
 
     def doubt(self, allowed_plugins: str) -> str | None:
         if self.is_seen:
@@ -148,6 +151,7 @@ def identify(
     *,
     revision: str | None = None,
     load_format: str = "auto",
+    in_vllm: bool = False,
     download_dir: str | None = None,
     doubt: str | None = None,
     have_changed: Callable[[], bool] = lambda: False,
@@ -165,13 +169,17 @@ def identify(
             BEFORE_LOADING.check_way(path, hashed)
             _check_unchanged_since_the_start(path)
         else:
-            found = commit(source, revision, download_dir)
-            edits = {each: _edited_in(each) for each in snapshots_of(source, found, download_dir)}
-            BEFORE_LOADING.check(source, revision, found)
-            found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
+            found = at = commit(source, revision, download_dir)
+            listed = _listed_in(snapshots := snapshots_of(source, at, download_dir))
+            blobs = {snapshot: _blobs_of(snapshot, listed) for snapshot in snapshots}
+            edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
+            BEFORE_LOADING.check(source, revision, at)
+            found += _digest_of_edits(edits)
+            found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, in_vllm))
+            BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
-                BEFORE_LOADING.check_held(snapshot)
-                _check_copy(snapshot, edited)
+                _check_copy(snapshot, edited, listed)
+                _check_code(snapshot)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
@@ -193,8 +201,8 @@ def warn(source: str, why: str) -> None:
 
 def stamp(path: Path) -> Stamp:
     """Of a file, or of those in and under a folder that may decide the KV."""
-    files = list(_files_under(path)) if path.is_dir() else [path]
-    if path.is_dir() and not any(file.suffix in _WEIGHTS for file in files):
+    files = list(files_under(path)) if path.is_dir() else [path]
+    if path.is_dir() and not any(file.suffix in WEIGHTS for file in files):
         raise Unidentified("the folder has none")
     found = [(str(file.relative_to(path)), file.stat()) for file in files]
     return tuple((name, status.st_ino, status.st_size, status.st_ctime_ns) for name, status in found)
@@ -242,7 +250,8 @@ def _copies_of(name: str, download_dir: str | None) -> list[Path]:
     ):
         return []
     caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
-    return [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]
+    folder = "--".join(["models", *name.split("/")])
+    return [Path(os.path.expanduser(cache), folder).absolute() for cache in caches if cache]
 
 
 def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> list[Path]:
@@ -250,25 +259,55 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
     return list(filter(os.path.isdir, folders))
 
 
-def _edited_in(snapshot: Path) -> list[Path]:
-    """The files that may not be the hub's. That is all of them in a copy with neither links nor a list."""
+def check_since_its_download(snapshot: Path) -> None:
+    listed = _listed_in([snapshot])
+    _check_copy(snapshot, _edited_among(_blobs_of(snapshot, listed)), listed)
+
+
+def _blobs_of(snapshot: Path, listed: dict[str, str]) -> dict[Path, str]:
+    """The hash that each file should have. Empty if the commit lacks it, or with neither links nor a list."""
     # A blob may be a link in its turn, to a file that is named by another hash.
-    files = {file: file.readlink().name if file.is_symlink() else "" for file in _files_under(snapshot)}
-    with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
-        listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
-        for name, entry in listed.items():
-            if snapshot / name in files and _BLOB.fullmatch(
-                blob := entry.get("lfs_sha256") or entry["blob_id"]
-            ):
-                files[snapshot / name] = blob
+    files = {file: file.readlink().name if file.is_symlink() else "" for file in files_under(snapshot)}
+    if not listed:
+        return files
+    hubs = {snapshot / name: blob for name, blob in listed.items()}
+    return {file: (hubs[file] or linked) if file in hubs else "" for file, linked in files.items()}
+
+
+def _listed_in(snapshots: list[Path]) -> dict[str, str]:
+    """The library's list of the commit's files, if it has kept one, with each hash that the hub has told."""
+    for snapshot in snapshots:
+        with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
+            listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
+            blobs = {name: entry.get("lfs_sha256") or entry["blob_id"] for name, entry in listed.items()}
+            return {name: blob if _BLOB.fullmatch(blob) else "" for name, blob in blobs.items()}
+    return {}
+
+
+def _edited_among(files: dict[Path, str]) -> list[Path]:
     with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
         are_so = readers.map(_is_as_downloaded, files, files.values())
         return [file for file, is_so in zip(files, are_so, strict=True) if not is_so]
 
 
-def _digest_of_edits(snapshot: Path, edited: list[Path]) -> str:
-    digests = [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
-    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if edited else ""
+def _digest_of_edits(edits: dict[Path, list[Path]]) -> str:
+    """By snapshot, since an engine loads some files from one and some from the other."""
+    digests = [
+        [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
+        for snapshot, edited in edits.items()
+    ]
+    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if any(digests) else ""
+
+
+def _digest_of_loaded(blobs: dict[Path, dict[Path, str]], loaded: list[Path]) -> str:
+    """A file that was removed, or a link that was turned, shows only beside another host's."""
+    named = {
+        (str(file.relative_to(snapshot)), files[file])
+        for snapshot, files in blobs.items()
+        for file in files.keys() & loaded
+        if not is_needless(file)
+    }
+    return f" files {hashlib.sha256(repr(sorted(named)).encode()).hexdigest()[:16]}" if named else ""
 
 
 def _is_as_downloaded(file: Path, name: str) -> bool:
@@ -280,9 +319,11 @@ def _is_as_downloaded(file: Path, name: str) -> bool:
     return any(_digest_of_file(file, begun).hex() == name for begun in hashes)
 
 
-def _check_copy(snapshot: Path, edited: list[Path]) -> None:
-    for file in _files_under(snapshot):
-        written, linked = file.stat().st_ctime_ns, file.lstat().st_ctime_ns
+def _check_copy(snapshot: Path, edited: list[Path], listed: dict[str, str]) -> None:
+    for file in files_under(snapshot):
+        # A blob may be a link to the store that all models share.
+        blob = file.parent / file.readlink() if file.is_symlink() else file
+        written, linked = max(blob.stat().st_ctime_ns, blob.lstat().st_ctime_ns), file.lstat().st_ctime_ns
         # A download makes its link last.
         if max(written, linked) >= _process_start_ns() and (file in edited or written > linked):
             raise Unidentified(f"{file} has changed since the engine began to start")
@@ -290,12 +331,26 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
     blobs = {blob.name for blob in snapshot.parents[1].glob("blobs/*") if _BLOB.fullmatch(blob.name)}
     files = [file for file in snapshot.parent.rglob("*") if not file.is_dir()]
     links = [file.readlink().name for file in files if file.is_symlink()]
-    if len(left := blobs.difference(links)) > len(files) - len(links):
-        raise Unidentified(f"a file is gone from {snapshot.parent}, and has left the blob {min(left)}")
+    left = blobs.difference(links)
+    gone = {blob for name, blob in listed.items() if not os.path.lexists(snapshot / name)}
+    if left & gone or len(left) > len(files) - len(links):
+        raise Unidentified(
+            f"a file is gone from {snapshot.parent}, and has left the blob {min(left & gone or left)}"
+        )
 
 
-def _length_and_times(file: Path) -> object:
-    return (status := file.stat()).st_size, status.st_ctime_ns, file.lstat().st_ctime_ns
+def _check_code(snapshot: Path) -> None:
+    """Transformers runs a copy of a model's own code, which it makes once for each commit."""
+    modules = getattr(sys.modules.get("transformers.utils"), "HF_MODULES_CACHE", None)
+    for folder in Path(modules).glob(f"transformers_modules/*/*/{snapshot.name}") if modules else []:
+        for copy in folder.rglob("*.py"):
+            original = snapshot / copy.relative_to(folder)
+            if (
+                copy.name != "__init__.py"
+                and original.is_file()
+                and copy.read_bytes() != original.read_bytes()
+            ):
+                raise Unidentified(f"{copy} differs from {original}")
 
 
 def _without_inodes(files: Stamp) -> object:
@@ -304,11 +359,15 @@ def _without_inodes(files: Stamp) -> object:
 
 
 def _inotify_of(path: Path, files: Stamp) -> int:
-    """It tells of this host's writes, even where no time does. Negative if the user has none to spare."""
-    libc = ctypes.CDLL(None)
-    inotify: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-    for name, *_ in files:
-        libc.inotify_add_watch(inotify, bytes(path / name), _WRITTEN)
+    """Negative if the user has none to spare."""
+    inotify = _inotify.open_instance()
+    try:
+        for name, *_ in files:
+            _inotify.follow(inotify, path / name)
+    except _inotify.Unwatched:
+        if inotify >= 0:
+            os.close(inotify)
+        raise
     return inotify
 
 
@@ -334,19 +393,6 @@ def _mounts_at(paths: list[Path]) -> object:
     return None
 
 
-def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
-    if (real := folder.resolve()) in above:
-        return
-    for entry in sorted(folder.iterdir()):
-        if _IGNORED.fullmatch(entry.name):
-            continue
-        if entry.suffix in _WEIGHTS | _SETTINGS and entry.is_file():
-            yield entry
-        # Nothing is loaded from a folder such as `lost+found`.
-        elif entry.is_dir() and os.access(entry, os.R_OK | os.X_OK):
-            yield from _files_under(entry, (*above, real))
-
-
 def _digest_of_file(path: Path, begun: "hashlib._Hash | None" = None) -> bytes:
     digest = begun or hashlib.sha256()
     # What this process may not read, it has not loaded either.
@@ -361,30 +407,15 @@ def _check_unchanged_since_the_start(path: Path) -> None:
     # A folder's time tells of files that are gone.
     for each in {path, *files, *(file.parent for file in files if file != path)}:
         was_rerouted = any(
-            may_be and min(times) >= start_ns for _, times, may_be in _steps_to(each.absolute())
+            may_be and min(times) >= start_ns for _, times, may_be in steps_to(each.absolute())
         )
         if each.stat().st_ctime_ns >= start_ns or was_rerouted:
             raise Unidentified(f"{each} has changed since the engine began to start")
 
 
-def _steps_to_files(path: Path, files: Stamp) -> Iterator[_Step]:
+def _steps_to_files(path: Path, files: Stamp) -> Iterator[Step]:
     for name, *_ in files:
-        yield from _steps_to((path / name).absolute())
-
-
-def _steps_to(path: Path) -> Iterator[_Step]:
-    """Each with two times that are both new if it was put there, and whether that is then the likely reason.
-
-    Renaming a folder sets one of its own times alone. Its parent's time tells that from a `chmod`, or from a
-    container's first write under it.
-    """
-    for step in [path, *path.parents]:
-        status = step.lstat()
-        is_link = stat.S_ISLNK(status.st_mode)
-        times = status.st_ctime_ns, step.parent.stat().st_mtime_ns
-        yield step, times, is_link or status.st_ctime_ns != status.st_mtime_ns
-        if is_link:
-            yield from _steps_to(step.parent / step.readlink())
+        yield from steps_to((path / name).absolute())
 
 
 def _process_start_ns() -> int:

@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -33,6 +34,10 @@ def make(folder, weights):
 
 def is_known(source, tag=None, **how):
     return identify(str(source), tag, **how) == identify(str(source), tag, **how)
+
+
+def is_unedited(identity):
+    return bool(re.fullmatch(f"{OLD} files [0-9a-f]{{16}}", identity))
 
 
 def swap(one, other):
@@ -281,6 +286,33 @@ def test_a_hubs_model_that_is_mounted_over_only_while_an_engine_loads_it_equals_
     assert is_known_after_a_mount("someone/model", model, cache / target, cache) == target.endswith("other")
 
 
+@pytest.mark.parametrize("limit", ["max_inotify_instances", "max_inotify_watches"])
+@pytest.mark.parametrize("is_on_a_hub", [True, False])
+@pytest.mark.parametrize(("file_system", "is_trusted"), [("tmpfs", True), ("ramfs", False)])
+def test_with_no_inotify_to_spare_files_are_known_only_where_their_times_are_sure_to_follow(
+    tmp_path, file_system, is_trusted, is_on_a_hub, limit
+):
+    """ramfs stands for FUSE, and any other whose times the kernel may not keep."""
+    weights = download(tmp_path / "staged")
+    (cache := tmp_path / "cache").mkdir()
+    # Both the limit and the mount are this namespace's own.
+    prepare = (
+        f'echo 0 > /proc/sys/user/{limit} && mount -t {file_system} none "$0" && cp -a "$0/../staged/." "$0"'
+    )
+    apart = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{prepare} && exec "$@"', cache]
+    if subprocess.run(["env", *apart, "true"], capture_output=True).returncode:
+        pytest.skip("it needs mounts and limits of its own")
+    program = """if True:
+        import sys, lanebreak._weights as it
+        it._process_start_ns = lambda: 2**63
+        it.BEFORE_LOADING.look_at(sys.argv[1], None, sys.argv[2])
+        print(it.identify(sys.argv[1], None, download_dir=sys.argv[2]))
+    """
+    source = "someone/model" if is_on_a_hub else cache / weights.parent.relative_to(tmp_path / "staged")
+    found = subprocess.check_output([*apart, sys.executable, "-c", program, source, cache], text=True)
+    assert found.startswith("unidentified") != is_trusted
+
+
 def test_an_engine_begins_to_start_when_its_process_does(model):
     assert not is_known(model)
     # The kernel tells a process's start to a tick.
@@ -330,12 +362,15 @@ def test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits(
         engines_start.now()
         assert is_known("someone/model", **how)
         seen.append(identify("someone/model", None, **how))
-    assert seen[0] == OLD and len(set(seen)) == 3
+    assert is_unedited(seen[0]) and len(set(seen)) == 3
+    download(tmp_path / "other", "config.json", "git", content="old")
+    download(tmp_path / "other", content="old")
+    assert seen[0] == identify_in(tmp_path / "other")
 
 
-def download(cache, name="model.safetensors", layout="lfs", commit=OLD):
+def download(cache, name="model.safetensors", layout="lfs", commit=OLD, content=None):
     """As `huggingface_hub` lays a file out."""
-    copy, content = cache / "models--someone--model", f"{commit} {name}".encode()
+    copy, content = cache / "models--someone--model", (content or f"{commit} {name}").encode()
     head = b"blob %d\0" % len(content) if "git" in layout else b""
     blob = copy / "blobs" / (hashlib.sha1 if layout == "git" else hashlib.sha256)(head + content).hexdigest()
     file, shared = copy / "snapshots" / commit / name, cache / "blobs/ee" / ("e" * 64)
@@ -359,11 +394,14 @@ def test_a_model_that_an_engine_downloads_as_it_starts_is_known_by_its_commit(
     engines_start, tmp_path, layout
 ):
     download(tmp_path, commit=NEW)
+    download(tmp_path / "earlier", "config.json", "git")
+    # The hub chooses the kind of hash, but each host whether it has the shared store.
+    download(tmp_path / "earlier", layout="lfs" if layout == "xet" else layout)
     engines_start.now()
     download(tmp_path, "config.json", "git")
     BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
     download(tmp_path, layout=layout).resolve().with_suffix(".incomplete").touch()
-    assert identify_in(tmp_path) == OLD
+    assert is_unedited(found := identify_in(tmp_path)) and found == identify_in(tmp_path / "earlier")
 
 
 @pytest.mark.parametrize("layout", ["lfs", "xet", "no links"])
@@ -412,7 +450,8 @@ def test_the_list_of_a_commits_files_says_which_are_the_hubs(engines_start, tmp_
     entry = {"blob_id": NEW, "lfs_sha256": hashlib.sha256(weights.read_bytes()).hexdigest()}
     (lists := weights.parents[2] / "trees").mkdir()
     (lists / f"{OLD}.json").write_text(json.dumps({"files": {weights.name: entry}}))
-    assert identify_in(tmp_path) == OLD
+    download(tmp_path / "other")
+    assert is_unedited(found := identify_in(tmp_path)) and found == identify_in(tmp_path / "other")
     weights.rename(other.with_name("kept.safetensors"))
     weights.symlink_to(other.readlink())
     assert identify_in(tmp_path).startswith(f"{OLD} edited")
