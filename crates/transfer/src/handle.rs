@@ -71,7 +71,7 @@ pub(crate) struct Controls {
     /// Whether a push has asked its peer to commit, in this run or an earlier one.
     pub has_asked_to_commit: AtomicBool,
     /// Of a push. It outlasts a run that fails, so that a cancellation after that still reaches the peer.
-    pub unanswered_commit: Arc<Mutex<Option<AskedCommit>>>,
+    pub unanswered_commit: Mutex<Option<AskedCommit>>,
     /// How many runs have ended because the peer was silent.
     pub silences: AtomicUsize,
     /// The transfer's thread.
@@ -162,12 +162,8 @@ impl<T> Transfer<T> {
         self.job.controls.cancelled.store(true, SeqCst);
         self.job.controls.decision().withdraw();
         self.job.controls.worker.wake();
-        let unanswered = self.job.controls.unanswered_commit.clone();
-        let commit = lock(&unanswered).take();
-        if let Some(commit) = commit {
-            // If the peer does not hear of this cancellation, it may hear of the next, or of the drop.
-            let keep = move |commit| _ = lock(&unanswered).get_or_insert(commit);
-            commit.withdraw_in_the_background(self.job.endpoint.clone(), keep);
+        if let Some(commit) = &*lock(&self.job.controls.unanswered_commit) {
+            commit.withdraw_in_the_background(&self.job.endpoint);
         }
     }
 

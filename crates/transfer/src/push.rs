@@ -52,9 +52,10 @@ impl Push {
             (Err(TransferError::Cancelled), Some(commit)) => {
                 // It may have moved on from a dead address to another server, or to the same one.
                 if commit.peer != link.peer {
-                    commit.clone().withdraw_in_the_background(link.endpoint.clone(), drop);
+                    commit.withdraw_in_the_background(&link.endpoint);
                 }
-                AskedCommit { peer: link.peer, ..commit }.withdraw(&link.endpoint, link.name)
+                AskedCommit::new(link.peer, commit.addresses, commit.ticket)
+                    .withdraw(&link.endpoint, link.name)
             }
             (result, _) => result,
         }
@@ -66,11 +67,12 @@ impl Push {
         if link.controls.is_cancelled() {
             return Err(TransferError::Cancelled.into());
         }
-        self.last_commit = Some(AskedCommit { peer: link.peer, addresses: link.addresses.clone(), ticket });
+        self.last_commit = Some(AskedCommit::new(link.peer, link.addresses.clone(), ticket));
         *lock(&link.controls.unanswered_commit) = self.last_commit.clone();
         let result = link.ask(&link.header(Verb::Commit, ticket, 0..0));
-        use TransferError::{Call, Silent, Stalled};
-        if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_)))) {
+        use TransferError::{Call, Cancelled, Silent, Stalled};
+        if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_) | Cancelled)))
+        {
             *lock(&link.controls.unanswered_commit) = None;
         }
         result.map(drop)

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,9 +29,15 @@ pub(crate) struct AskedCommit {
     /// All that the peer's name had. Any may be the same server's, and no other server knows the ticket.
     pub addresses: Arc<[SocketAddr]>,
     pub ticket: Ticket,
+    /// How many withdrawals in the background were asked for. Zero again if the peer has heard none of them.
+    withdrawals: Arc<AtomicUsize>,
 }
 
 impl AskedCommit {
+    pub fn new(peer: SocketAddr, addresses: Arc<[SocketAddr]>, ticket: Ticket) -> Self {
+        Self { peer, addresses, ticket, withdrawals: Arc::default() }
+    }
+
     /// If the peer has replaced the object already, this gives the result of the commit.
     pub fn withdraw(self, endpoint: &Endpoint, name: &str) -> Result<(), TransferError> {
         let again = Header { verb: Verb::Commit, ticket: self.ticket, range: 0..0, name }.encode();
@@ -42,16 +50,25 @@ impl AskedCommit {
     }
 
     /// For a push that may have no thread any more. The new one keeps the endpoint for as long as it tries.
-    pub fn withdraw_in_the_background(
-        self,
-        endpoint: Endpoint,
-        if_unheard: impl FnOnce(Self) + Send + 'static,
-    ) {
-        let _ = thread::Builder::new().name("lb-withdraw".into()).spawn(move || {
-            if self.forbid(&endpoint).is_none() {
-                if_unheard(self);
+    ///
+    /// If it is asked for again meanwhile, it tries once more. Once the peer has answered, this does nothing.
+    pub fn withdraw_in_the_background(&self, endpoint: &Endpoint) {
+        if self.withdrawals.fetch_add(1, SeqCst) > 0 {
+            return;
+        }
+        let (commit, endpoint) = (self.clone(), endpoint.clone());
+        let withdraw = move || {
+            let mut asked = 1;
+            while commit.forbid(&endpoint).is_none() {
+                match commit.withdrawals.compare_exchange(asked, 0, SeqCst, SeqCst) {
+                    Ok(_) => return,
+                    Err(by_now) => asked = by_now,
+                }
             }
-        });
+        };
+        if thread::Builder::new().name("lb-withdraw".into()).spawn(withdraw).is_err() {
+            self.withdrawals.store(0, SeqCst);
+        }
     }
 
     fn forbid(&self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {

@@ -2,7 +2,9 @@
 
 use std::net::UdpSocket;
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 
+use lanebreak::Handler;
 use lanebreak_test_support::{in_own_network, skip};
 use lanebreak_transfer::Transfer;
 
@@ -204,4 +206,22 @@ fn a_push_whose_cancellation_was_not_heard_withdraws_its_commit_when_it_is_dropp
         gate.wait_for_commits_under_way(0);
         assert_eq!(store.get("a"), None, "it was made afterwards");
     });
+}
+
+#[test]
+fn a_push_that_is_dropped_while_its_cancellation_goes_unanswered_tells_its_server_again() {
+    let (gate, client) = (Gate::shut(), bind(builder()));
+    let server = serve(gate.before(store()));
+    let push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    let unanswered = Arc::new(Mutex::new(Vec::new()));
+    let kept = unanswered.clone();
+    let ignore = Handler::deferred(move |_, responder| kept.lock().unwrap().push(responder));
+    server.handle("lanebreak.transfer.withdraw", ignore);
+    push.cancel();
+    // One is from the push's own thread.
+    eventually("the cancellation is told", || unanswered.lock().unwrap().len() >= 2);
+    drop(push);
+    eventually("the drop is told", || unanswered.lock().unwrap().len() >= 3);
+    gate.open();
 }
