@@ -26,3 +26,8 @@ In `crates/transfer/tests/transfers/load.rs`, with a store that is busy at each 
 ## Cost
 
 The draft has been given up by then, so a store that keeps nothing of it is sent the object again. One that is busy at every commit still ends the push, as `Restarting`, after 16 attempts and 30 s.
+
+## Review
+
+An independent review saw the test fail without the fix, and found nothing to mend. A store that was busy at every commit ended the push as `Restarting` after 30 s and about 600 commits.
+One that gave `WouldBlock` after `publish` was committed to once, and the push ended as `Unsynced`. One that made the object visible outside `publish`, and then gave it, had the same bytes committed again.
