@@ -167,3 +167,10 @@ Neither 20 forks nor 8,000 opens of 200 shards beside a busy main thread did any
 - By SGLang's source, it loads an adapter from its `download_dir`, where nothing looked. So engines with and without one differed, and an edit there passed for the commit, as it had before.
 
 With those, `scripts/check-vllm hub`, `scripts/check-vllm-lmcache` and `scripts/check-sglang` passed. A cache on NFS or under FUSE was not tried, nor GGUF, nor a running SGLang.
+
+A further independent review undid those three, and saw their tests fail. SGLang 1.0.1's source does not name `sparse_attention_config.json`, and a local adapter is known alike with and without a `download_dir`.
+The thread that follows downloads listed nothing while a cache was idle, missing, removed or a broken link. It found two things:
+
+- An index of one shard was left out whatever it said, though SGLang chooses how to quantize by the tensors that it names. So a link that was turned to another commit's index passed, in a cache without a list.
+  It is now left out only if it names the tensors of the shard's header, with a test that failed before. If a hub's own index differs from that header, hosts with and without it miss.
+- No test failed when the listing until two agree was put back to the rule before it. One does now.

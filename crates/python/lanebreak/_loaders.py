@@ -24,6 +24,8 @@ _OF_QUANTIZATION = [
     "quantization_config.json",
     "quantize_config.json",
 ]
+# The limit of the safetensors format.
+_MAX_HEADER_BYTES = 100_000_000
 _IS_QUANTIZED = re.compile(rb'"(quantization|compression)_config"\s*:\s*\{')
 
 
@@ -47,8 +49,12 @@ def files_loaded(held: Mapping[Path, Collection[Path]], load_format: str, in_vll
 
 
 def is_needless(file: Path) -> bool:
-    """An index of one shard. It is read if it is there, but vLLM and Transformers may not have fetched it."""
-    return file.name in _INDEXES.values() and len(_shards_of(file)) == 1
+    """An index that says no more than its one shard does. vLLM and Transformers may not have fetched it."""
+    if file.name not in _INDEXES.values() or len(shards := _shards_of(file)) != 1:
+        return False
+    # SGLang chooses how to quantize by the tensors that an index names. No engine loads a shard that has no header.
+    tensors = _tensors_in(shards.pop())
+    return tensors is None or tensors == set(json.loads(file.read_bytes())["weight_map"])
 
 
 def _weights_among(held: Mapping[Path, Collection[Path]], patterns: list[str]) -> tuple[str, list[Path]]:
@@ -64,3 +70,10 @@ def _shards_of(index: Path) -> set[Path]:
     with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
         return {index.parent / name for name in json.loads(index.read_bytes())["weight_map"].values()}
     return set()
+
+
+def _tensors_in(shard: Path) -> set[str] | None:
+    with contextlib.suppress(FileNotFoundError, ValueError, TypeError), open(shard, "rb") as file:
+        if (length := int.from_bytes(file.read(8), "little")) <= _MAX_HEADER_BYTES:
+            return set(json.loads(file.read(length))) - {"__metadata__"}
+    return None

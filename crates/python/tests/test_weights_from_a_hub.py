@@ -4,6 +4,7 @@
 """
 
 import hashlib
+import itertools
 import json
 import os
 import shutil
@@ -192,6 +193,18 @@ def test_hosts_share_a_model_of_one_shard_whether_or_not_they_have_its_index(
     how = {"revision": OLD, "load_format": load_format}
     one, other = (identify("someone/model", None, download_dir=str(tmp_path / host), **how) for host in "ab")
     assert one == other
+
+
+def test_an_index_of_one_shard_counts_if_it_lists_other_tensors_than_the_shard(engines_start, tmp_path):
+    """SGLang takes the tensors' names from it, and chooses by them how to quantize."""
+    header, shard = json.dumps({"__metadata__": {}, "a": {}, "a.scale": {}}), "model.safetensors"
+    contents = {shard: len(header).to_bytes(8, "little").decode() + header}
+    fill(tmp_path / "without", [shard], contents=contents)
+    for host, tensors in {"right": ["a", "a.scale"], "turned": ["a"]}.items():
+        contents[INDEX] = json.dumps({"weight_map": dict.fromkeys(tensors, shard)})
+        fill(tmp_path / host, [shard, INDEX], contents=contents)
+    without, right, turned = (identify_in(tmp_path / host) for host in ["without", "right", "turned"])
+    assert without == right != turned
 
 
 def test_a_model_is_the_same_whether_or_not_its_weights_have_a_cache_of_their_own(
@@ -415,6 +428,24 @@ def test_weights_of_another_folder_may_be_read_during_a_download(engines_start, 
     others.read_bytes()
     download(tmp_path)
     assert not is_unknown(tmp_path)
+
+
+def test_a_file_is_followed_if_it_comes_in_the_tick_of_a_change_that_only_a_listing_saw(
+    engines_start, from_another_host, tmp_path, monkeypatch
+):
+    def list_between_downloads(folder, entering):
+        if is_second := next(listings) == 2:
+            download(tmp_path, "config.json")
+        found = list(files_under(folder, entering))
+        if is_second:
+            download(tmp_path)
+        return found
+
+    snapshot, listings = fill(tmp_path, ["modeling.py"]), itertools.count(1)
+    monkeypatch.setattr(_downloads, "_modified_ns", lambda folder: (folder / "config.json").exists())
+    monkeypatch.setattr(_downloads, "files_under", list_between_downloads)
+    look_at(tmp_path)
+    eventually(lambda: is_followed(snapshot / "model.safetensors"))
 
 
 def wait_for_a_tick(folder):
