@@ -353,6 +353,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md) | streams-2 |
 | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md) | streams-3 |
 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md) | streams-4 |
+| [A backlog of short messages held up all of `proxy out`, and ended a quiet stream](bug-a-backlog-of-short-messages-held-up-proxy-out.md) | an independent review, after streams-4 |
 | [A cut item was delivered as whole when a `Receiver` was passed on](bug-a-cut-item-was-passed-on-as-whole.md) | streams-5 |
 | [A handler that called `finish()` was dropped, and its client was told that all went well](bug-a-handler-that-finished-its-responses-was-dropped.md) | streams-6 |
 | [One call made a gRPC server allocate 73 times its length, and another made it panic](bug-one-call-made-a-grpc-server-allocate-or-panic.md) | streams-7 |
@@ -411,6 +412,9 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A stream's handler was given a deadline that ignored the time already spent](bug-a-streams-handler-believed-in-time-already-spent.md) | an independent review |
 | [A member that announced and cancelled long requests stalled the bulk lane](bug-announced-messages-stalled-the-bulk-lane.md) | the test of a member with any habits, after other fixes |
 | [A store that was given up undid a later one in the cache](bug-a-late-value-undid-a-later-store.md) | an independent review |
+| [A coroutine began after its deadline, or was said to have run though it never began](bug-a-coroutine-began-late-or-was-said-to-have-run.md) | an independent review |
+| [In Python, arrivals that another thread closed ended before their requests were free](bug-arrivals-ended-before-their-requests-were-free.md) | an independent review |
+| [A cache's client wrote to a buffer after it had closed](bug-a-closed-cache-wrote-to-a-buffer.md) | an independent review |
 | [In Python, a second reader could pass an item that was then lost, and find the stream complete](bug-a-second-reader-passed-a-lost-item.md) | an independent review |
 | [A draining server committed a push that had been cancelled](bug-a-draining-server-committed-a-cancelled-push.md) | an independent review |
 | [Servers that were forked from one builder passed for one run, and a stalled push replaced a later one](bug-servers-forked-from-one-builder-passed-for-one-run.md) | an independent review |
@@ -421,6 +425,9 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [The tail of a long request was held back until its handler had no time](bug-the-tail-of-a-long-request-was-held-back.md) | an independent review |
 | [The upload of a tonic call that had been dropped could look whole](bug-a-dropped-calls-upload-looked-whole.md) | an independent review |
 | [A handler could end its responses cleanly while its stream was being broken off](bug-a-handler-could-end-broken-responses-cleanly.md) | an independent review |
+| [A stream whose sender was dropped could end cleanly at its client](bug-a-stream-whose-sender-was-dropped-could-end-cleanly.md) | an independent review |
+| [A runtime's shutdown could make a cut stream look complete](bug-a-runtimes-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
+| [The shutdown of an `Upstream`'s runtime could make a cut upload look complete](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md) | an independent review |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
 | [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
