@@ -33,6 +33,6 @@ An allocation for each call. Calls that share that connection end with it.
 
 An independent review saw both tests fail without their fixes. It then dropped the runtime of an `Upstream` with a standby, amid 40 uploads to grpcio 1.86 with messages of up to 2 MB.
 Without the fix 10 of 2,040 looked complete, and with it none of 8,440. In about 600 of each the server was paused meanwhile. No handler got a false message, and no standby was left.
-With no standby, which is an `Upstream`'s default, 226 of 360 looked complete. That is [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) of a proxy that dies with none.
+With no standby, which is an `Upstream`'s default, 226 of 360 looked complete. The socket now writes the cut itself where it can, and the rest is [an open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
 
 It put `proxy out` under the same load. None looked complete of 560 that a kill cut, 280 whose deadline passed in a pause, and 140 that were cancelled in a drain. All 420 that finished in that drain or after a pause of 0.7 s were whole.

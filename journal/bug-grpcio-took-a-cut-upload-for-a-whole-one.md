@@ -38,6 +38,9 @@ the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order 
   `sendfile` from shared memory would not do for `splice`. In a model its shared offset was right after each of 200 kills, but wrong in 163 of 200 takeovers from a writer that was running, and at a deadline the standby cannot know that the proxy is not.
   A bare `fork` was not tried. It would help only where `exec` alone is forbidden, and takes `unsafe`.
 - **There is no `/proc`.** No standby was started, and 16 of 24 looked complete. The program is now run by its name, and none did.
+- **There is no standby, and the runtime of an `Upstream` shuts down.** The socket writes the cut as it is dropped, if it stands between frames and between messages, and then closes without a reset (`socket.rs`). It waits for nothing.
+  Runtimes were dropped amid 40 uploads each to grpcio 1.86, with messages of 100 bytes to 2 MB, slow or at full speed, some in a pause of the server. Of 4,200, 2,053 had looked complete. Now 7 did, all with messages of 2 MB.
+  No handler got a false message, and no shutdown took over 40 ms.
 - **The server stays frozen.** Its connection is kept for as long as its host answers TCP, where it was closed after ten minutes.
 - **The server's own timer** would fail the read too. It is 1.2 s late, so that the cut comes first.
 - **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
@@ -51,6 +54,9 @@ and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOA
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
 - `proxy out` and its standby both die, as with their container, or the proxy dies with `--no-standby`. No fix is possible here. Only grpcio can close the case.
+- With no standby, a runtime shuts down within a message, or while the server is behind. The last write was built for this, and leaves those 7 of 4,200. With long messages at full speed it changes nothing:
+  3 of 2,400 looked complete without it, and 1 with it. To finish a message, or to see the cut read, takes a wait for the server, and a shutdown must not wait for one that is frozen.
+  A thread that outlives the runtime was not built: it would end with the process, which mostly exits next, and the standby is that remedy. A socket follows one upload, so a second on a shared connection gets no cut either.
 - The standby finishes a message, its step overflows the server's window, and the handler begins a read within the round trip before the cut comes. The core fails that read at once.
   It takes a handler that has not come to that message within 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now, none of 7,900 did whose handlers took up to 50 ms for a message, on busy cores.
   The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
@@ -88,15 +94,16 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 - `test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete`
 - `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
 - `test_a_server_that_does_not_decompress_gives_its_handler_no_false_message`
-- in `crates/grpc`, `a_long_message_passes_whatever_room_other_calls_have_taken` and `with_no_standby_an_upload_that_breaks_off_in_a_message_that_finds_no_room_is_cut`
+- in `crates/grpc`, `a_long_message_passes_whatever_room_other_calls_have_taken`, `with_no_standby_an_upload_whose_runtime_shuts_down_within_a_message_is_cut` and `with_no_standby_an_upload_that_breaks_off_in_a_message_that_finds_no_room_is_cut`
 
 In `crates/grpc`, the wait for a frozen server has `a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen`, and the order of the head and the handover has
-`an_uploads_head_is_not_written_before_the_standby_has_the_upload`. A message with no room has `an_upload_is_cut_before_a_message_that_finds_no_room`. Each fails without its fix.
+`an_uploads_head_is_not_written_before_the_standby_has_the_upload`. A message with no room has `an_upload_is_cut_before_a_message_that_finds_no_room`.
+The last write has `with_no_standby_an_upload_whose_runtime_shuts_down_between_messages_is_cut` and `a_runtimes_shutdown_puts_no_cut_within_a_message`. Each fails without its fix.
 
 Run them with:
 
     scripts/test-python -k test_proxies
-    cargo test -p lanebreak-grpc -- upstream:: c_core
+    cargo test -p lanebreak-grpc -- upstream:: c_core shut
 
 ## Cost
 
@@ -107,6 +114,7 @@ In a sandbox that forbids what the standby needs, such uploads fail where they u
 An upload fails as `UNKNOWN` at a message of over 16 MiB of which no copy can be kept, unless `--no-standby` is given. So does any with a message of over 1,040 MiB. Of 5 messages of 400 MiB at once 2 or 3 failed, and of 24 of 100 MiB none.
 The first upload waits for the standby to start: about 0.01 s, or 0.1 s under Python's command.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
+With no standby, a connection whose upload a shutdown cuts can stay in `TIME_WAIT`, and a handler that would get any other cut's 16 bytes gets this one's too, where it saw a clean end.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
 
@@ -167,4 +175,4 @@ An eleventh saw both of those tests fail without their fixes. It sent 5,931 uplo
 No cancelled or refused upload looked complete, no handler got a false message, and every healthy upload with none over 16 MiB passed. After 12 of 300 MiB, of which 7 were refused, one of 1,000 MiB passed.
 By reading it found that the 16 MiB counted a message's prefix, so one within four bytes of that length could still be refused, by where its pieces were cut. `a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut` failed before.
 
-A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death.
+A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death. The last write came of that.

@@ -28,7 +28,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Two hosts whose file system shares no locks can write to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Transfers that come one after the other are mended. For those at once, a draft for each was weighed, and **not built** |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names |
-| [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. When no process lives to write a cut, only grpcio can mend it |
+| [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
 | [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |

@@ -9,14 +9,22 @@ use http::Response;
 use http_body::Frame;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use lanebreak_grpc_testbed::{Ending, Note, Record, Witness, eventually};
+use lanebreak_test_support::expect_failure;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 use tonic::{Code, Status};
-use tower::Service;
+use tower::{Service, ServiceExt};
 
 use crate::raw::{DATA, END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS, frame};
-use crate::support::{Frames, Process, answering, listener, plain, post, proxy_in, serve, soon};
+use crate::support::{
+    Frames, Process, answering, block_on, listener, message, plain, post, proxy_in, serve, soon,
+};
+
+const STATUS_200: &[u8] = b"\x88";
+const WINDOW_UPDATE: u8 = 8;
+/// The prefix of the false message with which an upload to a C core is cut.
+const CUT: &[u8] = b"\x01\0\0\0\x10";
 
 #[tokio::test]
 async fn a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is() {
@@ -59,7 +67,6 @@ async fn greet_as_a_c_core(listener: &TcpListener) -> TcpStream {
 /// grpcio's asyncio server takes a head and a reset for a whole upload of no messages.
 #[tokio::test]
 async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_its_reset() {
-    const STATUS_200: &[u8] = b"\x88";
     let (listener, address) = listener().await;
     let mut upstream = plain(address);
     let mut call =
@@ -104,7 +111,6 @@ fn is_closed(socket: &TcpStream) -> bool {
 /// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.
 #[tokio::test]
 async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things() {
-    const WINDOW_UPDATE: u8 = 8;
     let (call, mut socket) = call_a_c_core().await;
     drop(call);
     for _ in 0..10 {
@@ -137,4 +143,62 @@ async fn an_upload_whose_runtime_shuts_down_does_not_look_complete() {
     eventually("the handler reads", async || witness.records().iter().any(has_read)).await;
     drop(proxy);
     assert_ne!(witness.ending(2).await, Ending::Finished);
+}
+
+/// The data that a C core gets of an upload with no standby, whose runtime shuts down once `first` has begun to arrive. With it
+/// is whether the stream was reset.
+fn upload_until_shutdown(first: Bytes) -> (Vec<u8>, bool) {
+    const UPLOAD: u32 = 3;
+    block_on(soon(async {
+        let ((listener, address), proxy) = (listener().await, Process::start());
+        let frames = Frames::of(stream::iter([Ok(Frame::data(first))]).chain(stream::pending()));
+        let request = post("/upload").map(|()| tonic::body::Body::new(frames));
+        let call = proxy.runtime.spawn(plain(address).oneshot(request));
+        // The first request asks which compression it has.
+        let mut socket = greet_as_a_c_core(&listener).await;
+        socket.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200)).await.unwrap();
+        while next_of_a_call(&mut socket).await.0 != HEADERS {}
+
+        let (mut proxy, mut data, mut head) = (Some((proxy, call)), Vec::new(), [0; 9]);
+        while socket.read_exact(&mut head).await.is_ok() {
+            let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            match (socket.read_exact(&mut payload).await, head[3]) {
+                (Ok(_), DATA) => data.extend(payload),
+                (Ok(_), RST_STREAM) => return (data, true),
+                _ => continue,
+            }
+            if let Some((proxy, call)) = proxy.take() {
+                drop(proxy);
+                let _ = call.await;
+                let windows = [0, UPLOAD].map(|stream| frame(WINDOW_UPDATE, 0, stream, &[0, 16, 0, 0]));
+                let _ = socket.write_all(&windows.concat()).await;
+            }
+        }
+        (data, false)
+    }))
+}
+
+#[test]
+fn with_no_standby_an_upload_whose_runtime_shuts_down_between_messages_is_cut() {
+    let (data, is_reset) = upload_until_shutdown(message(b"ab"));
+    assert!(data.starts_with(&[&message(b"ab"), CUT].concat()) && is_reset, "it got {}", data.escape_ascii());
+}
+
+/// It is longer than the server's first window.
+fn long_message() -> Bytes {
+    message(&[7; 100_000])
+}
+
+#[test]
+fn a_runtimes_shutdown_puts_no_cut_within_a_message() {
+    let ((data, _), message) = (upload_until_shutdown(long_message()), long_message());
+    assert!(message.starts_with(&data) || data.starts_with(&message));
+}
+
+#[test]
+fn with_no_standby_an_upload_whose_runtime_shuts_down_within_a_message_is_cut() {
+    expect_failure("bug-grpcio-took-a-cut-upload-for-a-whole-one", "its connection only closed", || {
+        let (data, is_reset) = upload_until_shutdown(long_message());
+        assert!(data.starts_with(&[&long_message(), CUT].concat()) && is_reset, "its connection only closed");
+    });
 }

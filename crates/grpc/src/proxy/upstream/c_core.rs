@@ -141,7 +141,7 @@ impl Reservation {
     /// Lets the standby cut the upload on `stream` if this process cannot.
     pub fn hand_over(self, stream: StreamId, deadline: Option<Instant>) {
         let Self { standby, mut handover, hold, tap } = self;
-        let cut = and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream);
+        let cut = last_frames(stream);
         let due = deadline.and_then(|deadline| deadline.checked_add(STANDBY_LATE_BY));
         hold.with_socket(|socket| standby.hand_over(socket, &mut handover, &cut, due));
         hold.hand_over(stream, handover);
@@ -151,6 +151,11 @@ impl Reservation {
             }
         });
     }
+}
+
+/// The cut of `stream`, for a writer other than h2.
+pub fn last_frames(stream: StreamId) -> Vec<u8> {
+    and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream)
 }
 
 fn false_message(end: [u8; RANDOM_BYTES]) -> Vec<u8> {

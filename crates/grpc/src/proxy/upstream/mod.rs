@@ -67,7 +67,8 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    /// The server at `HOST:PORT`.
+    /// The server at `HOST:PORT`. Give one on gRPC's C core [a standby](Self::with_standby), or it can take an upload for whole
+    /// that was cut by the death of this process, or by the shutdown of its runtime within a message.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
         Ok(Self {
@@ -144,6 +145,7 @@ impl Upstream {
         } else if is_c_core {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
+            tap.follow_upload(id);
             let sending =
                 c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
             sending.map(|()| drop(upload)).boxed()
@@ -192,7 +194,7 @@ impl tower::Service<Request<Body>> for Upstream {
 }
 
 /// The task that holds a request's stream. If its runtime shuts down, h2 could still send `CANCEL` from another thread. So the
-/// connection first falls silent, as at the death of this process, and any standby cuts the upload.
+/// connection first falls silent, as at the death of this process. A standby cuts the upload, or else the socket as it is dropped.
 struct Sending {
     future: BoxFuture<'static, ()>,
     /// Until `future` has ended.

@@ -12,10 +12,13 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use h2::Reason;
+use rustix::net::SendFlags;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 
+use super::c_core::last_frames;
 use super::standby::{Handover, Standby};
 use super::written::Written;
 use crate::proxy::frame::{DATA, HEAD_BYTES, Head, RST_STREAM, StreamId};
@@ -98,6 +101,11 @@ impl Tap {
             tcp.held = Some(Waker::noop().clone());
         }
         Some(Hold(self.clone()))
+    }
+
+    /// Has the upload on `stream` cut if the socket is dropped before it is taken back, unless a standby would.
+    pub fn follow_upload(&self, stream: StreamId) {
+        self.tcp.upgrade().inspect(|tcp| lock(tcp).written.follow_upload(stream));
     }
 
     /// Returns whether the upload on `stream` is still handed over.
@@ -235,6 +243,18 @@ impl Tcp {
                 Poll::Ready(Ok(bytes))
             }
             taken => taken,
+        }
+    }
+}
+
+/// Cuts an upload that has no standby, as when its runtime shuts down. This must not wait, so it cannot finish a message first.
+impl Drop for Tcp {
+    fn drop(&mut self) {
+        if let Some(stream) = self.written.upload_to_cut() {
+            let cut = self.written.offset().place(&last_frames(stream), true);
+            let _ = rustix::net::send(&self.socket, &cut, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+            // A reset of the connection could overtake the cut.
+            let _ = SockRef::from(&self.socket).set_linger(None);
         }
     }
 }

@@ -83,6 +83,18 @@ impl Written {
         self.offer_if_a_cut_may_follow();
     }
 
+    /// Follows an upload that no standby has, unless another is followed. Before any of the data of `stream` is written.
+    pub fn follow_upload(&mut self, stream: StreamId) {
+        self.place.upload.get_or_insert_with(|| Upload { stream, ..Upload::default() });
+    }
+
+    /// An upload that has not ended and that no standby has, if its cut could be written here.
+    pub fn upload_to_cut(&self) -> Option<StreamId> {
+        let stream = self.place.upload.as_ref()?.stream;
+        let is_open = *self.ended.borrow() < stream;
+        (is_open && !self.is_handed_over() && self.place.mark().is_some()).then_some(stream)
+    }
+
     pub fn handover_of(&mut self, stream: StreamId) -> Option<&mut Handover> {
         self.place.upload_on(stream).and(self.handover.as_mut())
     }
@@ -104,7 +116,8 @@ impl Written {
             return;
         }
         self.staged = None;
-        if self.handover.take_if(|handover| handover.withdraw().is_ok()).is_some() {
+        self.handover.take_if(|handover| handover.withdraw().is_ok());
+        if !self.is_handed_over() {
             (self.place.upload, self.uploaded) = Default::default();
         }
     }
