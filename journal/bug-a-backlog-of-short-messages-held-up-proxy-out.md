@@ -35,3 +35,9 @@ Three in `crates/grpc/src/proxy/upstream/connection_tests.rs`. The second review
 ## Cost
 
 One response of 16 KB messages moved 480 to 590 MB/s, against 510 to 580 (a test build on four shared cores, four runs each in turn).
+
+## Review
+
+A third review saw the last test fail without the dropped writes, and could not break them. A server closed or reset 1,600 connections after up to 30 pings and 30 KB of response, half of them during an upload, and half within a frame.
+Every response that had ended was whole, every other failed, nothing hung, and no such connection was offered to another call.
+By reading: both errors are final, so no later write can leave a hole in an upload. And *not executed* still takes the server's own `REFUSED_STREAM`, or a call that was never started.

@@ -66,6 +66,9 @@ A last one, by someone who wrote none of them, read every changed line of the te
 | The lab's tuned hosts | A thread that [had no seat](bug-a-tuned-host-had-no-seat-for-an-added-thread.md) shares one, where it panicked. No checker changed |
 | The rest | Only signatures, shared functions and new cases |
 
+Since then, `requests_that_stop_because_their_runtime_shuts_down_do_not_look_complete` waits for its handler to begin, where it could have hung. Another independent review found it as strict:
+its pause and its assertion are unchanged, and with the driver's check taken out it failed, with "the handler read a clean end".
+
 One guide had lost a figure: that a waiting message tries a path each 47 ms. It has it again, with a link to the open bug.
 
 ## A hub's bare commit
