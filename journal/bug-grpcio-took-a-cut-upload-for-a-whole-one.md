@@ -95,6 +95,7 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 - `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
 - `test_a_server_that_does_not_decompress_gives_its_handler_no_false_message`
 - in `crates/grpc`, `a_long_message_passes_whatever_room_other_calls_have_taken`, `with_no_standby_an_upload_whose_runtime_shuts_down_within_a_message_is_cut` and `with_no_standby_an_upload_that_breaks_off_in_a_message_that_finds_no_room_is_cut`
+- there too, `with_no_standby_a_shutdown_cuts_each_upload_on_a_shared_connection` and `with_no_standby_a_shutdown_cuts_an_upload_whose_server_is_behind`
 
 In `crates/grpc`, the wait for a frozen server has `a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen`, and the order of the head and the handover has
 `an_uploads_head_is_not_written_before_the_standby_has_the_upload`. A message with no room has `an_upload_is_cut_before_a_message_that_finds_no_room`.

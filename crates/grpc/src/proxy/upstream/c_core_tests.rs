@@ -1,6 +1,6 @@
 use std::process::Command;
 
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::{expect_failure, may_fail};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -129,4 +129,38 @@ async fn a_ping_follows_a_reset_that_is_written_behind_another_frame_and_none_fo
     assert_eq!(read_frame(&mut server).await, (DATA, reset));
     assert_eq!(read_frame(&mut server).await.0, RST_STREAM);
     assert_eq!(read_frame(&mut server).await.0, PING);
+}
+
+/// Whether a server that reads only afterwards finds a reset for each of `uploads`, whose socket is dropped as with its runtime.
+#[tokio::main(flavor = "current_thread")]
+async fn are_cut_as_their_socket_is_dropped(uploads: &[StreamId], is_full: bool) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut socket = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+    let ((mut server, _), mut bytes) = (listener.accept().await.unwrap(), Vec::new());
+    socket.write_all(&[0; PREFACE_BYTES]).await.unwrap();
+    uploads.iter().for_each(|&stream| socket.tap.follow_upload(stream));
+    if is_full {
+        let frames =
+            data_frame(uploads[0], &[&[0, 0, 0, 0x3f, 0xf3][..], &[0; 0x3ff3]].concat()).repeat(4_000);
+        let _ = tokio::time::timeout(Duration::from_millis(100), socket.write_all(&frames)).await;
+    }
+    drop(socket);
+    let _ = server.read_to_end(&mut bytes).await;
+    let mut resets = uploads.iter().map(|&stream| and_reset(Vec::new(), stream));
+    resets.all(|reset| bytes.windows(reset.len()).any(|each| each == reset))
+}
+
+#[test]
+fn with_no_standby_a_shutdown_cuts_each_upload_on_a_shared_connection() {
+    assert!(are_cut_as_their_socket_is_dropped(&[1], false));
+    expect_failure("bug-grpcio-took-a-cut-upload-for-a-whole-one", "one got no cut", || {
+        assert!(are_cut_as_their_socket_is_dropped(&[1, 3], false), "one got no cut");
+    });
+}
+
+#[test]
+fn with_no_standby_a_shutdown_cuts_an_upload_whose_server_is_behind() {
+    may_fail("bug-grpcio-took-a-cut-upload-for-a-whole-one", || {
+        assert!(are_cut_as_their_socket_is_dropped(&[1], true), "it got no cut");
+    });
 }
