@@ -8,6 +8,7 @@
 //! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
 //! Where other hosts may share the folder, [locks are not enough](crate::shared_drafts).
 
+use std::cell::Cell;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -221,11 +222,14 @@ impl Draft for FileDraft {
 fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
     let finished_name = finished_name(folder, hidden_name)?;
     // An empty one may be another host's gate, without which nobody would know of that host's draft.
+    let may_be_a_gate = Cell::new(false);
     let before_it_goes = |file: &File| match file.metadata()?.len() {
-        0 => remove_others(folder, hidden_name, &finished_name),
+        0 => remove_others(folder, hidden_name, &finished_name).map(|()| may_be_a_gate.set(true)),
         _ => Ok(()),
     };
-    let mut file = match left_over(folder, hidden_name, before_it_goes)? {
+    let left = left_over(folder, hidden_name, before_it_goes)?;
+    let mut is_replaced = left.is_none();
+    let mut file = match left {
         Some(file) => file,
         None => locked(folder, hidden_name, create(folder, hidden_name)?)?,
     };
@@ -236,7 +240,11 @@ fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
     }
     if let Some(finished) = finished? {
         folder.rename(&finished_name, folder, hidden_name)?;
-        file = finished;
+        (file, is_replaced) = (finished, true);
+    }
+    // What went may have been a newer gate than the one that was locked.
+    if may_be_a_gate.get() && is_replaced {
+        remove_others(folder, hidden_name, hidden_name)?;
     }
     Ok(file)
 }

@@ -524,6 +524,22 @@ fn whoever_takes_another_hosts_gate_removes_that_hosts_draft_even_if_it_must_the
     filled_draft(&Folder::open(&root).unwrap()).commit().unwrap();
 }
 
+/// The first gate cannot be synced, so it is removed. By then its name is that of another host's, which is committing.
+#[test]
+fn whoever_removes_a_gate_that_has_just_been_replaced_removes_its_hosts_draft_too() {
+    let root = TempDir::new().unwrap();
+    let gate = root.path().join(usual_name());
+    let finished = gate.with_extension("0123456789abcdef");
+    fs::write(&gate, "").unwrap();
+    let to_finish = finished.clone();
+    at_next_sync(root.path(), Synced::Draft, move || {
+        fs::write(to_finish, "the other host's")?;
+        fs::remove_file(&gate).and_then(|()| fs::write(&gate, "")).and_then(|()| fail())
+    });
+    filled_draft(&Folder::open(&root).unwrap()).commit().unwrap();
+    assert!(!finished.exists(), "it can still replace the object");
+}
+
 #[test]
 fn a_file_whose_name_only_begins_as_a_drafts_does_is_not_removed() {
     let root = TempDir::new().unwrap();
