@@ -40,6 +40,8 @@ const KEEP_SECONDS: u64 = 3_600;
 /// What a test's server may refuse.
 pub enum Request<'a> {
     RenameTo(&'a CStr),
+    /// The name of a file that is removed.
+    Remove(&'a CStr),
     /// Of a file's bytes or attributes.
     Use(&'a File),
 }
@@ -117,6 +119,7 @@ fn serve(mut device: File, root: File, mut refusal: impl FnMut(Request<'_>) -> O
         let arguments = &request[REQUEST_HEADER_BYTES..length];
         let refused = match opcode {
             RENAME => refusal(Request::RenameTo(names_of_a_rename(arguments).1)),
+            UNLINK => refusal(Request::Remove(CStr::from_bytes_until_nul(arguments).unwrap())),
             GETATTR | SETATTR | WRITE => refusal(Request::Use(&nodes[&node])),
             _ => None,
         };

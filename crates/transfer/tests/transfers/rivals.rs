@@ -554,6 +554,45 @@ fn hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix() {
     });
 }
 
+/// One host is held as it removes its gate. Another then comes to its rename, and a third commits on its own disk.
+#[test]
+fn a_host_of_a_shared_folder_that_is_held_as_it_removes_its_gate_hides_no_commit_from_another() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let (at_rename, is_at_rename) = std::sync::mpsc::channel();
+        let (release, is_released) = std::sync::mpsc::channel::<()>();
+        let Some(second) = RemoteFile::mount_with(File::open(&there).unwrap(), move |name| {
+            if name == c"a" && at_rename.send(()).is_ok() {
+                let _ = is_released.recv();
+            }
+        }) else {
+            return;
+        };
+        let is_a_gate = |name: &std::ffi::CStr| name.count_bytes() == ".lanebreak-draft-".len() + 32;
+        let (start, is_started) = std::sync::mpsc::channel();
+        let first = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+            if matches!(request, Request::Remove(name) if is_a_gate(name)) && start.send(()).is_ok() {
+                let _ = is_at_rename.recv();
+            }
+            None
+        })
+        .unwrap();
+        let path = second.path();
+        let held = std::thread::spawn(move || {
+            is_started.recv().unwrap();
+            drop(is_started);
+            written(&Folder::open(path).unwrap(), "a", b"second").commit()
+        });
+        written(&Folder::open(first.path()).unwrap(), "a", b"first").commit().unwrap();
+        written(&folder(&there), "a", b"third").commit().unwrap();
+        drop((release, first));
+        let _ = held.join().unwrap();
+        expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "was replaced", || {
+            assert_eq!(fs::read_to_string(there.path().join("a")).unwrap(), "third", "it was replaced");
+        });
+    });
+}
+
 /// The object is replaced, is new, or is in a new folder.
 #[test]
 fn a_pull_from_a_shared_folder_gets_what_was_just_pushed_through_another_host() {
