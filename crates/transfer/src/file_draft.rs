@@ -250,10 +250,7 @@ fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
 }
 
 fn open_among_hosts(folder: &Dir, gate: &Gate, length: u64) -> io::Result<(String, Locked)> {
-    let name = gate.name_for_this_host(folder)?;
-    if let Some(file) = left_over(folder, &name, |_| Ok(()))? {
-        return Ok((name, file));
-    }
+    let name = gate.name_for_this_attempt(folder)?;
     let file = locked(folder, &name, create(folder, &name)?)?;
     gate.resume(folder, &name, &file, length)?;
     Ok((name, file))

@@ -1,6 +1,6 @@
 //! Drafts in a folder that other hosts may share. A lock there may keep out only those on this host, and nothing says so.
 //!
-//! So each host writes to a draft of its own, and resumes from another's by copying it. The usual name is only a *gate*,
+//! So each attempt writes to a new draft, and resumes from an earlier one by copying it. The usual name is only a *gate*,
 //! which is locked and never written to. Where locks are shared, it makes rivals wait. Where they are not, rivals go on
 //! side by side. Each gives its finished draft a name that nobody else uses, removes all other drafts, looks at the object,
 //! and renames. So of two at once, either one finds its draft gone, or it sees the other's object.
@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 use cap_std::fs::{Dir, Metadata, MetadataExt};
 use lanebreak::internal::PerProcess;
 
+use crate::descriptors::is_shortage;
 use crate::file_draft::{create, forget_cached_pages, in_the_way, is_named, is_ours, locked, open_plain};
 use crate::locked::Locked;
 use crate::message::Ticket;
@@ -45,33 +46,39 @@ impl Gate {
         Ok(Self { name: name.into(), file, opened_at: SystemTime::UNIX_EPOCH })
     }
 
-    /// Only those use it who have the folder by this mount of this kernel, and so see each other's locks.
-    pub fn name_for_this_host(&self, folder: &Dir) -> io::Result<String> {
+    /// Eight digits for this mount of this kernel, and eight random ones, since copies of a machine agree in the first.
+    pub fn name_for_this_attempt(&self, folder: &Dir) -> io::Result<String> {
         static THIS_PROCESS: PerProcess<OnceLock<Ticket>> = PerProcess::new();
         let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty());
         let boot =
             boot.unwrap_or_else(|| THIS_PROCESS.get().get_or_init(Ticket::random).0.to_le_bytes().into());
         let host = blake3::hash(&[&boot[..], &folder.dir_metadata()?.dev().to_le_bytes()].concat());
-        Ok(format!("{}.{}", self.name, &host.to_hex()[..16]))
+        Ok(format!("{}.{}{:08x}", self.name, &host.to_hex()[..8], Ticket::random().0 as u32))
     }
 
     pub fn unique_name(&self) -> String {
         format!("{}.{:016x}", self.name, Ticket::random().0)
     }
 
-    /// Fills an empty draft from the longest of the others, and removes those that are abandoned.
+    /// Fills an empty draft from this host's last, or else the longest. Then removes this host's others, and abandoned ones.
     pub fn resume(&self, folder: &Dir, own_name: &str, mut own: &File, length: u64) -> io::Result<()> {
-        let others = self.others(folder, own_name)?;
+        let names = self.others(folder, own_name)?;
+        let others = not_empty(folder, &names)?;
         // By the file system's clock, as the others' times are.
         let now = own.metadata()?.modified()?;
-        if let Some((name, _)) = others.iter().max_by_key(|(_, facts)| facts.len())
-            && let Ok(Some((other, _))) = open_plain(folder, name)
+        let is_this_hosts = |name: &str| name.starts_with(&own_name[..own_name.len() - 8]);
+        if let Some((name, _)) = others.iter().max_by_key(|(name, facts)| (is_this_hosts(name), facts.len()))
+            && let Some((other, _)) = open_plain(folder, name)
+                .or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })?
             && is_ours(folder, &other.metadata()?)?
         {
             let copied = as_a_commit(|| io::copy(&mut io::Read::take(&other, length), &mut own).map(drop));
             if copied.and_then(|()| forget_cached_pages(own)).is_err() {
                 own.set_len(0)?;
             }
+        }
+        for name in names.iter().filter(|name| is_this_hosts(name)) {
+            let _ = folder.remove_file(name);
         }
         for (name, facts) in others {
             if name != self.name && facts.modified()?.into_std() + ABANDONED_AFTER < now {
@@ -83,7 +90,7 @@ impl Gate {
 
     /// Removes the drafts that nobody has written to since this host's was opened. Returns whether there were any.
     pub fn make_room(&mut self, folder: &Dir, own_name: &str) -> io::Result<bool> {
-        let mut idle = self.others(folder, own_name)?;
+        let mut idle = not_empty(folder, &self.others(folder, own_name)?)?;
         idle.retain(|(_, facts)| facts.modified().is_ok_and(|at| at.into_std() <= self.opened_at));
         for (name, _) in &idle {
             if *name == self.name { self.replace(folder) } else { folder.remove_file(name) }?;
@@ -91,15 +98,8 @@ impl Gate {
         Ok(!idle.is_empty())
     }
 
-    /// The other drafts that hold anything.
-    fn others(&self, folder: &Dir, own_name: &str) -> io::Result<Vec<(String, Metadata)>> {
-        let mut others = Vec::new();
-        for name in drafts(folder, &self.name)?.into_iter().filter(|name| name != own_name) {
-            refresh_name(folder, &name)?;
-            others.extend(if_found(folder.symlink_metadata(&name))?.map(|facts| (name, facts)));
-        }
-        others.retain(|(_, facts)| facts.is_file() && facts.len() > 0);
-        Ok(others)
+    fn others(&self, folder: &Dir, own_name: &str) -> io::Result<Vec<String>> {
+        Ok(drafts(folder, &self.name)?.into_iter().filter(|name| name != own_name).collect())
     }
 
     /// After this, no draft that has been opened until now can be committed, but for the one that is `finished`.
@@ -135,6 +135,16 @@ pub(crate) fn remove_others(folder: &Dir, usual_name: &str, own: &str) -> io::Re
         if_found(folder.remove_file(name)).map_err(in_the_way(name))?;
     }
     Ok(())
+}
+
+fn not_empty(folder: &Dir, names: &[String]) -> io::Result<Vec<(String, Metadata)>> {
+    let mut found = Vec::new();
+    for name in names {
+        refresh_name(folder, name)?;
+        found.extend(if_found(folder.symlink_metadata(name))?.map(|facts| (name.clone(), facts)));
+    }
+    found.retain(|(_, facts)| facts.is_file() && facts.len() > 0);
+    Ok(found)
 }
 
 fn drafts(folder: &Dir, usual_name: &str) -> io::Result<Vec<String>> {

@@ -547,6 +547,56 @@ fn hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix() {
             let later = written(&clone, "a", b"22");
             earlier.write_at(0, b"1").unwrap();
             later.commit().unwrap();
+            assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+        });
+    });
+}
+
+#[test]
+fn a_host_that_tries_again_and_again_leaves_one_draft_in_a_shared_folder() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let folder = Folder::open(mounted).unwrap();
+            for (held, bytes) in [(0, ""), (0, "be"), (2, "begun"), (5, "")] {
+                let mut draft = folder.draft("a", 9).unwrap();
+                assert_eq!((draft.held(), drafts_of_hosts(here).len()), (held, 1));
+                draft.write_at(0, bytes.as_bytes()).unwrap();
+            }
+        });
+    });
+}
+
+#[test]
+fn a_host_of_a_shared_folder_resumes_from_its_own_draft_though_anothers_is_longer() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let [near, far] = [here, mounted].map(|path| Folder::open(path).unwrap());
+            drop(written(&near, "a", b"another object"));
+            drop(written(&far, "a", b"begun"));
+            let mut held = [0; 5];
+            far.draft("a", 9).unwrap().read_at(0, &mut held).unwrap();
+            assert_eq!(&held, b"begun");
+        });
+    });
+}
+
+/// A child that is made by a bare system call keeps the open draft, as a copy of its machine does.
+#[test]
+#[allow(unsafe_code)]
+fn hosts_of_a_shared_folder_that_were_cloned_with_a_draft_open_commit_no_mix() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let mut draft = written(&Folder::open(mounted).unwrap(), "a", b"22");
+            // SAFETY: the child uses nothing that another thread does, and never returns. The parent waits for it.
+            unsafe {
+                let clone = libc::syscall(libc::SYS_clone, libc::SIGCHLD as libc::c_long, 0, 0, 0, 0);
+                assert!(clone >= 0);
+                if clone == 0 {
+                    libc::_exit(draft.write_at(0, b"1").is_err().into());
+                }
+                libc::waitpid(clone as libc::pid_t, std::ptr::null_mut(), 0);
+            }
+            draft.commit().unwrap();
             expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
                 assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
             });
