@@ -18,7 +18,7 @@ and on NFS that is mounted with `nolock` or `local_lock`. A lock that succeeds d
 
 In `shared_drafts.rs`, for every file system but ext4, XFS, btrfs, ZFS, f2fs, bcachefs, FAT, exFAT, tmpfs, ramfs and overlays:
 
-- A draft's name includes the kernel's boot ID and the mount's device, so all who open it see each other's locks. A new draft is filled by copying the longest of the others. Those that have lain for a minute are then removed, and so are idle ones when the disk is full.
+- Each attempt has a new draft. Its name is half random, and half made of the kernel's boot ID and the mount's device. It is filled by copying the same host's last draft, or else the longest. That host's others are then removed, as are those that have lain for a minute, and idle ones when the disk is full.
 - The usual name is an empty file, the gate, which is only locked. Where locks are shared, rivals wait as before.
 - A commit gives its draft a random name, replaces the gate, removes all other drafts of the object, looks at the object, and renames. Of two at once, one finds its draft gone or sees the other's object. Both may have to start again.
 - A host that has the folder on its own disk still writes under the usual name. If it finds an empty file there, it removes the others' drafts.
@@ -31,10 +31,13 @@ It relies on a listing and a rename being the file system's server's own. Every 
 In `crates/transfer/tests/transfers/rivals.rs`, by `cargo test -p lanebreak-transfer --test transfers shared_folder`. These fail without the fix:
 
 - `hosts_of_a_shared_folder_that_keep_their_locks_to_themselves_commit_no_mix`
+- `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix`, for copies of a running virtual machine
 - `of_two_hosts_that_mount_a_shared_folder_without_locks_the_first_to_commit_wins_and_no_draft_is_left`
 - `a_commit_to_a_shared_folder_that_is_held_at_its_rename_does_not_replace_another_hosts`
 
-`a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host` shows what must not be lost by it.
+`a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host` shows what must not be lost by it, as do
+`a_host_that_tries_again_and_again_leaves_one_draft_in_a_shared_folder` and `a_host_of_a_shared_folder_resumes_from_its_own_draft_though_anothers_is_longer`.
+Two servers that were made to count as one host each got a push of 8 MB to one name at once. In three runs one arrived whole, and the other was superseded.
 
 Four or five processes also added one to a counter in a file, by a draft each time, through two `bindfs` mounts and the folder itself. Before, one run of 8 s had 156 readings of a mix and lost two commits, and in another the file was once empty.
 After, none of 9,744 commits was mixed or lost, and no draft was left. `bindfs` says that an open file is not found once a rival has removed it, so that error now makes a transfer start again.
@@ -57,17 +60,50 @@ Four threads that counted through two `bindfs` mounts made 1,131 commits in 8 s 
 
 With `TMPDIR` on `bindfs`, some older tests fail. None showed lost data: they need paths longer than the daemon takes, take the gate for the draft, or expect the error of a folder that cannot be listed at the commit, where it now comes at the start.
 
+## Second review
+
+Another independent review examined those five mends. It then added the random half of a draft's name, which nobody else has reviewed.
+With that, four threads that counted through two `bindfs` mounts made 600 commits in 6 s, and 930 with locks passed on. None was lost or mixed. One other file was left after the first run.
+
+| Mend | Finding |
+|---|---|
+| Removing drafts before their gate | **It made a new hole.** The gate that then went could be a newer one, whose draft stayed. They are now removed afterwards too. `whoever_removes_a_gate_that_has_just_been_replaced_removes_its_hosts_draft_too` fails without that |
+| Local file systems | The numbers agree with `linux/magic.h`, and that of bcachefs with `libc` and `linux-raw-sys`. None of them has ZFS's, which is in coreutils' `stat`. See 9P, below |
+| Making room | By reading, no lost data of its own. It may remove the finished draft of a held commit, and so begin the race of three. If a rival removes an idle draft first, the transfer fails as if the disk were still full |
+| Closing the old gate | By reading, none |
+| Names that only begin as a draft's | By reading, a copy that ends in `-1`, or in `-` and any hexadecimal digits, is still taken for a draft |
+
 ## What remains
 
-- **Two copies of one running virtual machine have one boot ID**, and so one draft, and can commit a mix. `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix` in `rivals.rs` is expected to fail.
-  A random name for each attempt would make every resume a copy, on every network file system. It was **not built**.
-- **A host with the folder on its own disk gives each finished draft of an object the same name.** If a commit there is held at its rename while another host commits, and a third transfer on the first host then finishes,
-  the held one renames the third's draft, and is confirmed. `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft` in `crates/transfer/src/file_draft_tests.rs` is expected to fail.
-  A random name could be found again only by listing the folder, for every transfer to a local disk. It was **not built**.
-- By reading only: a host removes its gate just after it has seen that it is its own. If it is held between the two, it can remove the gate of another's commit, which a host with the folder on its own disk then overlooks.
+Each of these three has an expected failure.
+
+**A virtual machine that is copied while a draft is open** leaves both copies with that draft, and they can commit a mix. The random name was built for copies, and is kept, but it parts only drafts that are opened afterwards.
+See `hosts_of_a_shared_folder_that_were_cloned_with_a_draft_open_commit_no_mix` in `rivals.rs`.
+
+**A host with the folder on its own disk gives each finished draft of an object the same name.** If a commit there is held at its rename while another host commits, and a third transfer on the first host then finishes,
+the held one renames the third's draft, and is confirmed. See `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft` in `crates/transfer/src/file_draft_tests.rs`. These were built, and undone:
+
+| Attempt | Result |
+|---|---|
+| The draft's inode number in its finished name | It passes that test, and fails three others. Rivals on a local disk no longer find a finished draft, so they do not wait for it, and it is not resumed |
+| The same, and each opener lists the folder | It passes those four. But on a local disk with 100,000 files, opening a draft took 34 ms instead of 0.06, and `a_folder_that_cannot_be_opened_for_its_sync_keeps_its_old_file` fails |
+| A lock on one byte of the folder, which no other host can remove | The tests in `file_draft_tests.rs` did not end in 100 s, for a reason that was not found, and a forked child kept the lock. It needs another descriptor for every local draft. It may be worth finishing |
+
+A unique name only for an opener that sees a gate cannot help, since the gate has gone before the third opens.
+
+**A host removes its gate just after it has seen that it is its own.** If it is held between the two, it can remove the gate of another's commit. A host with the folder on its own disk then overlooks that commit, which replaces its later object.
+See `a_host_of_a_shared_folder_that_is_held_as_it_removes_its_gate_hides_no_commit_from_another` in `rivals.rs`. These were built, and undone:
+
+| Attempt | Result |
+|---|---|
+| Leave the gate | A hidden file stays for ever beside every object, and two tests fail for that |
+| Rename it to a random name, look, and put it back if it is another's | It bears one pause. With a second, before the gate is put back, the later object was replaced as before |
+
+By reading only, and with no test: Linux's 9P client reports the type that its server gives. If that is ext4 or another of the list, the folder is taken for a local one, and none of the fix applies.
 
 ## Cost
 
 On those file systems, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. The listings grow with the folder, so filling one takes quadratic time: by `bindfs`, a draft of one byte and its commit took 4.7 ms in an empty folder, and 98 ms among 100,000 files.
-To resume on another host, after a reboot, or after a commit that failed late, it copies the draft. Without room for both, it may have to begin anew. Until the object arrives, each host that has tried may leave a draft.
+**Every resume there copies the draft**, even on the same host. With a server that was slowed to 5 ms for each write of 4 KB, a push that lacked 0.1 of 40 MB took 52 s instead of 0.4. A pull gives up if the copy takes an hour.
+Without room for both, it begins anew: of 700 KB on a disk of 1 MB it kept nothing, where it had kept all. Until the object arrives, each host that has tried may leave a draft.
 A host that has the folder on its own disk does not resume from the others' drafts, and lists the folder when it finds an empty draft.

@@ -25,7 +25,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 
 | Bug | After these attempts |
 |---|---|
-| [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each host. For cloned machines and a race of three, random names were weighed, and **not built** |
+| [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
