@@ -88,13 +88,13 @@ All is against 416700f, and includes [the first](what-the-first-fixes-cost.md), 
 
 ### Speed
 
-Old and new ran in turn on a VM of 32 AMD EPYC cores that ran nothing else. The new is 4485740, after which only the Python connectors changed. A round has three runs of the main job. Figures are the medians of four calm rounds, and the range of all twelve runs.
+Old and new ran in turn on a VM of 32 AMD EPYC cores that ran nothing else. The new is 4485740, and later code is measured below. A round has three runs of the main job. Figures are the medians of four calm rounds, and the range of all twelve runs.
 
     unshare -Ur lanebreak figures default --quick --runs 3 --transports lanebreak
     lanebreak lab incast --seed N                    # 61 to 64
     lanebreak lab starve --hosts plain --seed N      # and tuned
 
-| | 416700f | Now |
+| | 416700f | 4485740 |
 |---|---|---|
 | The main job: **flood P99, us** | **1,399** (1,281 to 1,580) | **1,732** (1,573 to 2,029, and once **15,822**) |
 | quiet P99, us | 1,445 (1,083 to 1,724) | 1,673 (1,318 to 2,122) |
@@ -108,9 +108,20 @@ Old and new ran in turn on a VM of 32 AMD EPYC cores that ran nothing else. The 
 
 So the main job's flood P99 is 24% longer, and earlier series gave 26 to 38%. Its quiet P99 is 16% longer, and a step takes 8% more processor time. The run of 15.8 ms is the second such since the fixes, and was not traced.
 
+The main job was measured likewise in two later series, each on a calm VM of its own. The second has every change to the two lanes. No call failed.
+
+| | 416700f | ba20095 | 416700f | 06ef15c |
+|---|---|---|---|---|
+| **Flood P99, us** | 1,487 (1,390 to 1,630) | **1,950** (1,631 to 3,463) | 1,418 (1,274 to 1,572) | **1,973** (1,662 to 2,768) |
+| Quiet P99, us | 1,518 (1,302 to 1,785) | 1,636 (1,527 to 2,090) | 1,525 (1,317 to 1,879) | 1,632 (1,512 to 2,216) |
+| Goodput, Gbit/s | 8.96 (8.84 to 9.05) | 8.94 (8.82 to 9.04) | 8.97 (8.81 to 9.03) | 8.93 (8.81 to 9.02) |
+| Processor time a step, us | 1,396 (1,320 to 1,546) | 1,493 (1,425 to 1,571) | 1,397 (1,345 to 1,474) | 1,513 (1,455 to 1,605) |
+
+There the flood P99 is 31% and **39%** longer. The spread is too wide to say whether the fixes between those two commits added to it.
+
 Five more rounds, at ca30a83, met a hypervisor that kept the cores waiting for 212 to 539 s in each. The main job's figures were not kept. TCP ran beside neither series.
 
-| Heavily contended | 416700f | Now |
+| Heavily contended | 416700f | ca30a83 |
 |---|---|---|
 | `incast`: runs that kept Fast | none | none |
 | runs with failed calls | 4 | 5 |
@@ -122,6 +133,8 @@ Elsewhere, from a few runs each, in a test build or on a busy machine:
 
 - Small gRPC calls through the proxies are about 15% fewer, and uploads of long messages to grpcio take 9 to 31% longer.
 - A Tokio handler on a runtime that is full of other tasks serves about a quarter fewer calls. A slow one serves [up to two thirds fewer](bug-calls-end-late-when-a-partition-heals.md#cost) while a task of that runtime waits for a call.
+- An asyncio server's loop spends [about a third more](bug-a-coroutine-began-late-or-was-said-to-have-run.md#cost) on a call to a plain function, and a seventh more on one to a coroutine.
+- In a folder on a network file system or FUSE, each transfer [lists the folder](bug-hosts-that-share-no-locks-share-a-draft.md#cost), so filling it takes quadratic time: a commit took 98 ms among 100,000 files, for 4.7 among none. Each resume there copies its draft.
 - A push from tmpfs takes half as long again. Committing 2,000 small files there takes 0.2 to 0.4 s, for 0.1. On ext4 that takes no longer.
 - An engine with a connector hashes its weights as it starts, twice if they are local and once if they are a hub's. At the measured 1.5 GB/s, twice 140 GB is about 180 s of a core, in each rank that loads them. Any vLLM or SGLang beside the package imports its plugin, in about 30 ms.
 
@@ -140,6 +153,8 @@ Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptor
 | Weights that cannot be identified share no KV without a `weights_tag`. That includes all that the plugin did not see, as under SGLang with Ray, or a `VLLM_PLUGINS` that leaves it out | [entry](bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | With a quarter of packets lost amid jitter, most short calls can be shed | [entry](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) |
 | Some overloads leave more calls *unknown*: five times as many at callers that are paused half the time | [entry](bug-an-overload-leaves-more-calls-unknown.md) |
+| Some overloads of new sessions with calls of over 2 KB leave up to two fifths of them *unknown*, for almost none before that fix | [entry](bug-a-little-loss-sheds-calls-of-several-packets.md#review) |
+| An engine that downloads its model shares nothing until it restarts, if another process opens those weights first | [entry](bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | A caller that is behind with its timers leaves about an eighth more calls *unknown* | [entry](bug-calls-end-late-when-a-partition-heals.md) |
 | A long request that has waited, and would have become whole in its last 15 ms, ends *not executed* | [entry](bug-a-call-that-waited-was-withdrawn-too-late.md) |
 | Letting fast senders in can fail the calls of slow ones | [entry](bug-slow-senders-keep-a-fast-one-out.md) |
@@ -154,7 +169,7 @@ Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptor
 
 ### Formats
 
-The wire is version 2, and does not talk to version 1. The calls of streams and transfers have changed, as have the connectors' keys, so their caches start cold once. A goodbye is four packets, for one. A draft has a second name for the instant of its commit.
+The wire is version 2, and does not talk to version 1. The calls of streams and transfers have changed, as have the connectors' keys, so their caches start cold once. A goodbye is four packets, for one. A draft has a second name for the instant of its commit. In a folder that hosts share, drafts have other names, and all those hosts need this version.
 Two settings were added as ways round the refusals above: `weights_tag` and `proxy out --no-standby`. [The changelog](../CHANGELOG.md#mended-after-independent-reviews) has each change.
 
 ## The original reproductions
