@@ -254,6 +254,30 @@ async fn a_change_that_ran_before_a_restart_is_not_called_not_executed() {
 }
 
 #[tokio::test]
+async fn a_delete_that_is_repeated_does_not_deny_the_value_that_it_removed() {
+    let (cache, (sender, jobs)) = (Server::new(MB), std::sync::mpsc::channel());
+    let first = cache.serve(builder(), Some(1)).bind(address::own_address()).unwrap();
+    let (client, keys) = (client(&[&first]), keys(1));
+    store(&client, &keys, 100).await;
+    first.handle("cache.delete", Handler::queued(move |job| sender.send(job).unwrap()));
+    let restart = std::thread::spawn(move || {
+        let (request, responder) = jobs.recv().unwrap().start().unwrap();
+        // The delete runs, but its endpoint closes before it answers. The cache lives on.
+        let aside = cache.serve(builder(), Some(1)).bind("127.0.0.1:0").unwrap();
+        assert_eq!(
+            aside.call(aside.address(), "cache.delete", request.body().clone()).wait().unwrap(),
+            "\x01"
+        );
+        first.close();
+        (responder, cache.serve(builder(), Some(1)).bind(first.address()).unwrap())
+    });
+    let result = client.delete(&keys).await.remove(0);
+    assert!(matches!(&result, Err(Error::Call(error)) if error.outcome() == Outcome::Unknown), "{result:?}");
+    let _second = restart.join().unwrap();
+    assert_eq!(client.delete(&keys).await, [Ok(false)]);
+}
+
+#[tokio::test]
 async fn a_wrong_key_size_or_server_gets_an_error_that_says_how_to_mend_it() {
     let server = server("127.0.0.1:0", 2 * MB);
     let values = [("k".repeat(2_000), 1), ("empty".into(), 0), ("large".into(), 2 * MB), ("fine".into(), 1)];

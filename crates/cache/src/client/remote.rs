@@ -60,7 +60,14 @@ impl Remote {
     }
 
     pub async fn delete<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
-        self.ask(wire::DELETE, list(&batch), |[found]| Ok(found == 1)).await
+        let (list, count) = list(&batch);
+        let call = || self.streams.short_calls.call(&self.name, wire::DELETE, list.clone());
+        let (response, lost) = self.change(call).await?;
+        self.read(&response, count, |[found]| match &lost {
+            // The call that was lost may have removed it.
+            Some(lost) if found != 1 => Err(lost.clone().into()),
+            _ => Ok(found == 1),
+        })
     }
 
     pub async fn get<K: AsRef<[u8]>, B: ReceiveBuffer>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
@@ -82,7 +89,9 @@ impl Remote {
     }
 
     pub async fn clear(&self) -> Result<(), Error> {
-        self.ask(wire::CLEAR, (Bytes::new(), 0), |[_]| ()).await.map(drop)
+        let (response, _) =
+            self.change(|| self.streams.short_calls.call(&self.name, wire::CLEAR, "")).await?;
+        self.read(&response, 0, |[_]| ()).map(drop)
     }
 
     pub async fn stats(&self) -> Result<Stats, Error> {
@@ -103,18 +112,25 @@ impl Remote {
         self.ask(wire::LOOK_UP, keys, |length| u32::from_be_bytes(length) as usize).await
     }
 
-    /// The short call about a list of `count` keys. Its response has `N` bytes for each.
+    /// The short call about a list of `count` keys.
     async fn ask<const N: usize, T>(
         &self,
         method: Method,
         (list, count): (Bytes, usize),
         read: fn([u8; N]) -> T,
     ) -> Result<Vec<T>, Error> {
-        let call = || self.streams.short_calls.call(&self.name, method, list.clone());
-        let response = match method {
-            wire::DELETE | wire::CLEAR => self.change(call).await?,
-            _ => self.persist(call).await?,
-        };
+        let response =
+            self.persist(|| self.streams.short_calls.call(&self.name, method, list.clone())).await?;
+        self.read(&response, count, read)
+    }
+
+    /// A response has `N` bytes for each of its `count` keys.
+    fn read<const N: usize, T>(
+        &self,
+        response: &[u8],
+        count: usize,
+        read: impl Fn([u8; N]) -> T,
+    ) -> Result<Vec<T>, Error> {
         if response.len() != N * count {
             return Err(Error::NotACache(self.name.clone()));
         }
@@ -177,11 +193,14 @@ impl Remote {
     }
 
     /// The same for a call that changes a value. The first attempt may have run, though the second did not.
-    async fn change(&self, call: impl Fn() -> Call) -> Result<Bytes, CallError> {
+    /// So the error of a first attempt comes with the response to the second.
+    async fn change(&self, call: impl Fn() -> Call) -> Result<(Bytes, Option<CallError>), CallError> {
         match self.attempt(&call).await {
-            Err(first) if means_restarted(&first) => (self.attempt(&call).await)
-                .map_err(|second| if second.outcome() == Outcome::NotExecuted { first } else { second }),
-            result => result,
+            Err(first) if means_restarted(&first) => match self.attempt(&call).await {
+                Ok(response) => Ok((response, Some(first))),
+                Err(second) => Err(if second.outcome() == Outcome::NotExecuted { first } else { second }),
+            },
+            result => Ok((result?, None)),
         }
     }
 
