@@ -45,3 +45,8 @@ An independent review saw each test fail without its fix, and found more cases t
 Their tests:
 
     scripts/test-python -k 'keeps_a_task or generator_does_not_begin or behind_a_plain'
+
+A second review ran handlers of each shape on Python 3.11, and on 3.13 with eager tasks. Their order, their context, `handler_queue` and cancellation held, no task was collected or left over, and `KeyboardInterrupt` and `SystemExit` stopped the loop.
+With eager tasks a waiting handler may still begin while `asyncio.run` cleans up after those. Of 640 streams behind a blocked loop, none began late, and each that failed had timed out.
+
+The test of the timer counted late starts, and could have failed by chance. It now stops the timers' thread and allows none: without the fix all five streams begin.

@@ -223,28 +223,38 @@ def test_a_generator_does_not_begin_once_its_endpoint_has_closed():
     assert run_python(program) == "1\n"
 
 
-def test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends_it(client):
-    async def work(request):
-        begun.append(request.time_left)
-        time.sleep(max(request.time_left - 0.02, 0))
-        until = time.monotonic() + request.time_left + 0.000_3
-        while time.monotonic() < until:
-            pass
-        yield b""
+def test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends_it():
+    program = """
+        import asyncio, contextlib, ctypes, lanebreak, os, signal, time
 
-    async def main():
-        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work}) as server:
-            streams = [client.stream(server.address, "work", timeout=t) for t in [0.2] + [0.199_5] * 4]
-            time.sleep(0.1)
-            await asyncio.sleep(0.2)
-            for stream in streams:
-                stream.close()
+        async def work(request):
+            begun.append(request.time_left)
+            yield b""
 
-    # By chance a deadline may pass between a start and the first line. If only the timer stops them, a dozen are late.
-    begun = []
-    for _ in range(8):
+        def stop_the_timers():
+            # Their thread sleeps in the handler of a signal, for as many seconds as that has for a number.
+            libc = ctypes.CDLL(None)
+            libc.signal(signal.SIGINT, libc.sleep)
+            for thread in os.listdir("/proc/self/task"):
+                with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/comm") as name:
+                    if name.read() == "lb-streams\\n":
+                        libc.tgkill(os.getpid(), int(thread), signal.SIGINT)
+
+        async def main():
+            async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work}) as server:
+                with lanebreak.Endpoint() as client:
+                    streams = [client.stream(server.address, "work", timeout=0.5) for _ in range(5)]
+                    time.sleep(0.2)
+                    stop_the_timers()
+                    # Every stream that has reached the loop's queue is then late.
+                    time.sleep(0.6)
+                    await asyncio.sleep(0.2)
+                    print(begun, flush=True)
+
+        begun = []
         asyncio.run(main())
-    assert begun.count(0) < 6
+    """
+    assert run_python(program) == "[]\n"
 
 
 def test_a_drain_ends_though_the_program_keeps_a_task_that_it_cancelled_before_its_stream_began():
