@@ -27,3 +27,7 @@ In `crates/cache/tests/cache.rs` and `crates/cache/src/server/tests.rs`. Each of
 ## Cost
 
 One `getpid` for each offer and each value stored. It was not measured.
+
+## Review
+
+An independent review bound each of 50 builders in a child and then in the parent. Both stored, loaded, deleted and cleared, and the parent's threads ended.

@@ -51,3 +51,5 @@ It found one fault, which is mended. The refusal was always `Unreachable`, so a 
 
 Another review undid that, and its test failed. It then tried round trips of 2 to 280 ms with 44 timeouts each. Every call was "not executed", and a dead server was always `Unreachable`.
 But so was a live one for 12 of the 44 at 80 ms, and for 40 at 200 ms: the 250 ms left no time for the answers to two probes. Two round trips are now added, and `a_long_request_that_runs_out_of_time_does_not_blame_a_server_that_is_far_away` fails without either.
+
+A third tried round trips of 1 to 400 ms with 50 to 84 timeouts each. No live server was called `Unreachable`. A dead one always was, and so was one that died 260 ms and two round trips before a timeout of up to 1.9 s.

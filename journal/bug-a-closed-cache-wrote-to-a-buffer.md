@@ -31,3 +31,5 @@ A few atomic operations for each poll of a load, not measured.
 An independent review saw the test fail without the fix, and found that the fix could hang: `close` waited for itself if a buffer's destructor or method called it from within the poll.
 So would a waker, since a poll reads the socket. The wait now covers only each value's call, so a batch keeps the hits that it had, and its buffers are dropped outside the wait.
 A `close` from within such a poll ends the calls, but does not wait for the polls under way. Python runs no code there.
+
+A second review closed 400 clients from two threads while three others loaded. None hung, no buffer was touched after a `close` had returned, and all 4,648 hits were whole.

@@ -36,3 +36,5 @@ The first fix took the commit for each withdrawal, and put it back if no answer 
 - A drop within the second of an unanswered withdrawal found no commit, and told the server nothing. The second test failed for that.
 
 In 60 rounds, a push was cancelled a thousand times in its commit and at once resumed, or followed by another. None of those was withdrawn, since each has a new ticket, and no drop waited.
+
+A second review cancelled a push without pause from three threads while its server answered no withdrawal. There was never more than one thread, which ended within two seconds of the last `cancel`, or at once at a close. A later drop was still told.

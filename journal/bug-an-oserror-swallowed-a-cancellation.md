@@ -26,3 +26,7 @@ It does so for an `OSError` too.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and cancelled 400 pushes and pulls of files at random, half of them as their folders were removed. Every task ended cancelled. It did not make a real push read its file again.

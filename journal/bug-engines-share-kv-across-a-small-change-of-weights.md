@@ -174,3 +174,5 @@ The thread that follows downloads listed nothing while a cache was idle, missing
 - An index of one shard was left out whatever it said, though SGLang chooses how to quantize by the tensors that it names. So a link that was turned to another commit's index passed, in a cache without a list.
   It is now left out only if it names the tensors of the shard's header, with a test that failed before. If a hub's own index differs from that header, hosts with and without it miss.
 - No test failed when the listing until two agree was put back to the rule before it. One does now.
+
+Another gave that comparison empty, cut, mistyped and overlong headers, and none raised or hung. One of 91 MB took 13 s on a busy host. JSON that is nested thousands deep raises `RecursionError`, which was left, since it is no header of a model.

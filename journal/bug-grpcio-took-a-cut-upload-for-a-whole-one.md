@@ -176,3 +176,6 @@ No cancelled or refused upload looked complete, no handler got a false message, 
 By reading it found that the 16 MiB counted a message's prefix, so one within four bytes of that length could still be refused, by where its pieces were cut. `a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut` failed before.
 
 A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death. The last write came of that.
+
+A thirteenth dropped the runtime of such an `Upstream` amid 1,200 uploads to a stand-in for the core, with messages of 0 bytes to 1 MB. No byte was false, no cut lay within a message, and no upload was ended as if whole.
+A third got no cut, as is open: most stood within a message, and the others that it looked at had a server that was behind.
