@@ -252,7 +252,8 @@ fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
 fn open_among_hosts(folder: &Dir, gate: &Gate, length: u64) -> io::Result<(String, Locked)> {
     let name = gate.name_for_this_attempt(folder)?;
     let file = locked(folder, &name, create(folder, &name)?)?;
-    gate.resume(folder, &name, &file, length)?;
+    // The next attempt has another name, so these would pile up.
+    gate.resume(folder, &name, &file, length).inspect_err(|_| drop(folder.remove_file(&name)))?;
     Ok((name, file))
 }
 

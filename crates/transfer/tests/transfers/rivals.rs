@@ -567,6 +567,25 @@ fn a_host_that_tries_again_and_again_leaves_one_draft_in_a_shared_folder() {
 }
 
 #[test]
+fn a_host_that_fails_again_and_again_to_resume_leaves_one_draft_in_a_shared_folder() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            drop(written(&Folder::open(mounted).unwrap(), "a", b"begun"));
+            let failing = RemoteFile::mount_refusing(File::open(here).unwrap(), |request| {
+                let Request::Use(file) = request else { return None };
+                file.metadata().is_ok_and(|facts| facts.is_file() && facts.len() > 0).then_some(libc::EMFILE)
+            })
+            .unwrap();
+            let folder = Folder::open(failing.path()).unwrap();
+            for _ in 0..3 {
+                assert!(folder.draft("a", 9).is_err());
+            }
+            assert_eq!(drafts_of_hosts(here).len(), 1);
+        });
+    });
+}
+
+#[test]
 fn a_host_of_a_shared_folder_resumes_from_its_own_draft_though_anothers_is_longer() {
     in_own_network(|| {
         with_a_shared_folder(|here, mounted| {
