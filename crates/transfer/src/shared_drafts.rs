@@ -60,14 +60,20 @@ impl Gate {
         format!("{}.{:016x}", self.name, Ticket::random().0)
     }
 
-    /// Fills an empty draft from this host's last, or else the longest. Then removes this host's others, and abandoned ones.
+    /// Fills an empty draft from this host's last, or else the longest. Removes this host's others, and abandoned ones.
     pub fn resume(&self, folder: &Dir, own_name: &str, mut own: &File, length: u64) -> io::Result<()> {
         let names = self.others(folder, own_name)?;
         let others = not_empty(folder, &names)?;
         // By the file system's clock, as the others' times are.
         let now = own.metadata()?.modified()?;
         let is_this_hosts = |name: &str| name.starts_with(&own_name[..own_name.len() - 8]);
-        if let Some((name, _)) = others.iter().max_by_key(|(name, facts)| (is_this_hosts(name), facts.len()))
+        let best = others.iter().max_by_key(|(name, facts)| (is_this_hosts(name), facts.len()));
+        let best = best.map(|(name, _)| name);
+        // First, since a host that is killed as it copies leaves a part each time.
+        for name in names.iter().filter(|name| is_this_hosts(name) && Some(*name) != best) {
+            let _ = folder.remove_file(name);
+        }
+        if let Some(name) = best
             && let Some((other, _)) = open_plain(folder, name)
                 .or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })?
             && is_ours(folder, &other.metadata()?)?
@@ -77,7 +83,7 @@ impl Gate {
                 own.set_len(0)?;
             }
         }
-        for name in names.iter().filter(|name| is_this_hosts(name)) {
+        if let Some(name) = best.filter(|name| is_this_hosts(name)) {
             let _ = folder.remove_file(name);
         }
         for (name, facts) in others {

@@ -585,6 +585,28 @@ fn a_host_that_fails_again_and_again_to_resume_leaves_one_draft_in_a_shared_fold
     });
 }
 
+/// A host that is killed as it copies leaves a part. If it is killed every time, those must not fill the disk.
+#[test]
+fn a_host_of_a_shared_folder_removes_its_unfinished_copy_before_it_makes_another() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let (here, (tell, told)) = (there.path().to_owned(), std::sync::mpsc::channel());
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |_| {
+            let lengths = drafts_of_hosts(&here).into_iter().flat_map(fs::metadata).map(|facts| facts.len());
+            let _ = tell.send(lengths.filter(|length| *length > 0).count());
+            None
+        }) else {
+            return;
+        };
+        let folder = Folder::open(mounted.path()).unwrap();
+        drop(written(&folder, "a", b"begun"));
+        let whole = drafts_of_hosts(there.path()).remove(0).into_os_string().into_string().unwrap();
+        fs::write(format!("{}00000000", &whole[..whole.len() - 8]), "be").unwrap();
+        assert_eq!(folder.draft("a", 9).unwrap().held(), 5);
+        assert_eq!(told.try_iter().max(), Some(2));
+    });
+}
+
 #[test]
 fn a_host_of_a_shared_folder_resumes_from_its_own_draft_though_anothers_is_longer() {
     in_own_network(|| {
