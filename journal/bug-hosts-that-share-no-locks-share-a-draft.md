@@ -99,7 +99,9 @@ See `a_host_of_a_shared_folder_that_is_held_as_it_removes_its_gate_hides_no_comm
 | Leave the gate | A hidden file stays for ever beside every object, and two tests fail for that |
 | Rename it to a random name, look, and put it back if it is another's | It bears one pause. With a second, before the gate is put back, the later object was replaced as before |
 
-By reading only, and with no test: Linux's 9P client reports the type that its server gives. If that is ext4 or another of the list, the folder is taken for a local one, and none of the fix applies.
+By reading only: Linux's 9P client reports the type that its server gives. A claim of ext4, XFS, f2fs, FAT or exFAT is no longer believed if the device is anonymous (major number 0), as a 9P mount's is.
+Such a mount is then a network file system to a sender too. Only that rule is tested, in `file_systems_tests.rs`: **no 9P mount was tried**, and no gVisor. An overlay reports its own type, and is judged as before.
+**A 9P mount of btrfs, ZFS, bcachefs, tmpfs, ramfs or an overlay is still taken for a local one**, since their devices can be anonymous anyway. None of the fix applies there, and no test shows it.
 
 ## Cost
 
