@@ -245,6 +245,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
 | [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
 | [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
+| [A resume on a network file system copies its draft, and without room for that begins anew](bug-a-resume-in-a-shared-folder-copies-its-draft.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | an independent review |
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | an independent review |

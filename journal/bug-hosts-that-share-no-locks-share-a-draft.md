@@ -18,7 +18,7 @@ and on NFS that is mounted with `nolock` or `local_lock`. A lock that succeeds d
 
 In `shared_drafts.rs`, for every file system but ext4, XFS, btrfs, ZFS, f2fs, bcachefs, FAT, exFAT, tmpfs, ramfs and overlays:
 
-- Each attempt has a new draft. Its name is half random, and half made of the kernel's boot ID and the mount's device. It is filled by copying the same host's last draft, or else the longest. That host's others are then removed, as are those that have lain for a minute, and idle ones when the disk is full.
+- Each attempt has a new draft. Its name is half random, and half made of the kernel's boot ID and the mount's device. It is filled by copying the same host's last draft, or else the longest. That host's others are removed, as are those that have lain for a minute, and idle ones when the disk is full.
 - The usual name is an empty file, the gate, which is only locked. Where locks are shared, rivals wait as before.
 - A commit gives its draft a random name, replaces the gate, removes all other drafts of the object, looks at the object, and renames. Of two at once, one finds its draft gone or sees the other's object. Both may have to start again.
 - A host that has the folder on its own disk still writes under the usual name. If it finds an empty file there, it removes the others' drafts.
@@ -62,7 +62,7 @@ With `TMPDIR` on `bindfs`, some older tests fail. None showed lost data: they ne
 
 ## Second review
 
-Another independent review examined those five mends. It then added the random half of a draft's name, which nobody else has reviewed.
+Another independent review examined those five mends. It then added the random half of a draft's name.
 With that, four threads that counted through two `bindfs` mounts made 600 commits in 6 s, and 930 with locks passed on. None was lost or mixed. One other file was left after the first run.
 
 | Mend | Finding |
@@ -72,6 +72,18 @@ With that, four threads that counted through two `bindfs` mounts made 600 commit
 | Making room | By reading, no lost data of its own. It may remove the finished draft of a held commit, and so begin the race of three. If a rival removes an idle draft first, the transfer fails as if the disk were still full |
 | Closing the old gate | By reading, none |
 | Names that only begin as a draft's | By reading, a copy that ends in `-1`, or in `-` and any hexadecimal digits, is still taken for a draft |
+
+## Third review
+
+A third examined the second removal and the random half of the name. Each one's test fails when it is undone, and both are kept. By reading, neither loses an object, and a local transfer differs only if it finds an empty draft and replaces it: it then lists the folder once more.
+The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copies-its-draft.md), and let drafts pile up in two ways. Each is mended, and has a test that fails without that. Nobody else has reviewed these mends, or the rule for 9P below.
+
+| Fault | Test |
+|---|---|
+| Every resume that failed, as for want of a descriptor, left an empty draft | `a_host_that_fails_again_and_again_to_resume_leaves_one_draft_in_a_shared_folder` |
+| A host that was killed as it copied left a part each time: five kills left five. Now one is left | `a_host_of_a_shared_folder_removes_its_unfinished_copy_before_it_makes_another` |
+
+By reading, two copies of a machine that receive one name at once remove each other's drafts, so either may have to start again.
 
 ## What remains
 
@@ -106,6 +118,5 @@ Such a mount is then a network file system to a sender too. Only that rule is te
 ## Cost
 
 On those file systems, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. The listings grow with the folder, so filling one takes quadratic time: by `bindfs`, a draft of one byte and its commit took 4.7 ms in an empty folder, and 98 ms among 100,000 files.
-**Every resume there copies the draft**, even on the same host. With a server that was slowed to 5 ms for each write of 4 KB, a push that lacked 0.1 of 40 MB took 52 s instead of 0.4. A pull gives up if the copy takes an hour.
-Without room for both, it begins anew: of 700 KB on a disk of 1 MB it kept nothing, where it had kept all. Until the object arrives, each host that has tried may leave a draft.
+**Every resume there copies the draft**, even on the same host, which is [an open bug](bug-a-resume-in-a-shared-folder-copies-its-draft.md). Until the object arrives, each host that has tried may leave a draft.
 A host that has the folder on its own disk does not resume from the others' drafts, and lists the folder when it finds an empty draft.

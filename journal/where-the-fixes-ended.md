@@ -74,6 +74,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | Refusing to share was built, and fails calls that could be served |
 | [A long call fails if its handler begins by blocking its runtime's only thread](bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | A cure was built, and doubles the calls of every quick one |
 | [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. A lock that only a memory map holds was built and undone: on an overlay it let two writers share a draft |
+| [A resume on a network file system copies its draft, and without room for that begins anew](bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Caused by the fix for hosts that share no locks. Resuming in place lets copies of a machine commit a mix. Moving the draft piece by piece needs no room, but is still a copy, and loses a part if it is killed |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |

@@ -523,6 +523,21 @@ fn a_push_that_moves_to_another_host_of_a_shared_folder_needs_room_for_one_draft
 }
 
 #[test]
+fn a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second() {
+    in_own_network(|| {
+        with_a_mount("tmpfs", "size=1m", |here| {
+            let Some(mounted) = RemoteFile::mount(File::open(here).unwrap()) else { return };
+            let folder = Folder::open(mounted.path()).unwrap();
+            drop(written(&folder, "a", &object(700_000, 1)));
+            let held = folder.draft("a", 800_000).unwrap().held();
+            expect_failure("bug-a-resume-in-a-shared-folder-copies-its-draft", "it begins anew", || {
+                assert_eq!(held, 700_000, "it begins anew");
+            });
+        });
+    });
+}
+
+#[test]
 fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
     in_own_network(|| {
         with_a_mount("ramfs", "rw", |here| {
