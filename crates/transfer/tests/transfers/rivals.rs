@@ -523,6 +523,21 @@ fn a_push_that_moves_to_another_host_of_a_shared_folder_needs_room_for_one_draft
 }
 
 #[test]
+fn a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second() {
+    in_own_network(|| {
+        with_a_mount("tmpfs", "size=1m", |here| {
+            let Some(mounted) = RemoteFile::mount(File::open(here).unwrap()) else { return };
+            let folder = Folder::open(mounted.path()).unwrap();
+            drop(written(&folder, "a", &object(700_000, 1)));
+            let held = folder.draft("a", 800_000).unwrap().held();
+            expect_failure("bug-a-resume-in-a-shared-folder-copies-its-draft", "it begins anew", || {
+                assert_eq!(held, 700_000, "it begins anew");
+            });
+        });
+    });
+}
+
+#[test]
 fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
     in_own_network(|| {
         with_a_mount("ramfs", "rw", |here| {
@@ -563,6 +578,47 @@ fn a_host_that_tries_again_and_again_leaves_one_draft_in_a_shared_folder() {
                 draft.write_at(0, bytes.as_bytes()).unwrap();
             }
         });
+    });
+}
+
+#[test]
+fn a_host_that_fails_again_and_again_to_resume_leaves_one_draft_in_a_shared_folder() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            drop(written(&Folder::open(mounted).unwrap(), "a", b"begun"));
+            let failing = RemoteFile::mount_refusing(File::open(here).unwrap(), |request| {
+                let Request::Use(file) = request else { return None };
+                file.metadata().is_ok_and(|facts| facts.is_file() && facts.len() > 0).then_some(libc::EMFILE)
+            })
+            .unwrap();
+            let folder = Folder::open(failing.path()).unwrap();
+            for _ in 0..3 {
+                assert!(folder.draft("a", 9).is_err());
+            }
+            assert_eq!(drafts_of_hosts(here).len(), 1);
+        });
+    });
+}
+
+/// A host that is killed as it copies leaves a part. If it is killed every time, those must not fill the disk.
+#[test]
+fn a_host_of_a_shared_folder_removes_its_unfinished_copy_before_it_makes_another() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let (here, (tell, told)) = (there.path().to_owned(), std::sync::mpsc::channel());
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |_| {
+            let lengths = drafts_of_hosts(&here).into_iter().flat_map(fs::metadata).map(|facts| facts.len());
+            let _ = tell.send(lengths.filter(|length| *length > 0).count());
+            None
+        }) else {
+            return;
+        };
+        let folder = Folder::open(mounted.path()).unwrap();
+        drop(written(&folder, "a", b"begun"));
+        let whole = drafts_of_hosts(there.path()).remove(0).into_os_string().into_string().unwrap();
+        fs::write(format!("{}00000000", &whole[..whole.len() - 8]), "be").unwrap();
+        assert_eq!(folder.draft("a", 9).unwrap().held(), 5);
+        assert_eq!(told.try_iter().max(), Some(2));
     });
 }
 
