@@ -11,6 +11,7 @@ A resumed transfer is [promised](the-promises.md) to send only the pieces that d
 - **Without room for both it begins anew.** Of 700 KB on a disk of 1 MB it kept nothing. By reading, any other failure of the copy does the same, and others who write to that disk may find it full meanwhile.
 - **A slow copy stalls it.** With a server that was slowed to 5 ms for each write of 4 KB, a push that lacked 0.1 of 40 MB took 52 s instead of 0.4. A pull gives up if the copy takes an hour.
 - **A receiver that never lives as long as the copy gets no further.** By `bindfs --write-rate=2M`, a process opened a draft of 3 MB to add to it, and was killed after 0.7 s, five times. The draft stayed at 3 MB, where it used to reach 10.
+- **A host that is killed as it copies another host's draft resumes from its own part.** By two `bindfs` mounts it kept 1 MB, though the other's 200 were still there.
 
 No object is harmed, and local disks are not affected.
 
@@ -30,6 +31,6 @@ Both were undone.
 
 ## Test
 
-`a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second`, in `crates/transfer/tests/transfers/rivals.rs`, is an expected failure. The slow copy has no test.
+`a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second`, in `crates/transfer/tests/transfers/rivals.rs`, is an expected failure. The slow copy and the killed one have no test.
 
     cargo test -p lanebreak-transfer --test transfers without_room_for_a_second

@@ -76,7 +76,7 @@ With that, four threads that counted through two `bindfs` mounts made 600 commit
 ## Third review
 
 A third examined the second removal and the random half of the name. Each one's test fails when it is undone, and both are kept. By reading, neither loses an object, and a local transfer differs only if it finds an empty draft and replaces it: it then lists the folder once more.
-The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copies-its-draft.md), and let drafts pile up in two ways. Each is mended, and has a test that fails without that. Nobody else has reviewed these mends, or the rule for 9P below.
+The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copies-its-draft.md), and let drafts pile up in two ways. Each is mended, and has a test that fails without that.
 
 | Fault | Test |
 |---|---|
@@ -84,6 +84,10 @@ The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copi
 | A host that was killed as it copied left a part each time: five kills left five. Now one is left | `a_host_of_a_shared_folder_removes_its_unfinished_copy_before_it_makes_another` |
 
 By reading, two copies of a machine that receive one name at once remove each other's drafts, so either may have to start again.
+
+A fourth review saw the tests of those two mends, and of the rule for 9P below, fail without them, though that rule's tests do not notice if `kind_of` skips it.
+Four processes that counted through two `bindfs` mounts, with and without shared locks, were killed 557 times, and none of 1,364 commits was lost or mixed, but a kill can leave an empty file for good, or [a part that hides a longer draft](bug-a-resume-in-a-shared-folder-copies-its-draft.md).
+ext2, ext4, XFS and btrfs on loop devices, a bind mount, three overlays, tmpfs and ramfs were taken for local, and a tmpfs that `strace` made claim to be ext4 was not.
 
 ## What remains
 
