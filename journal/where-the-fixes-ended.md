@@ -1,6 +1,6 @@
 # Where the fixes ended
 
-Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 244 bugs. **191 are mended, and 53 are open.**
+Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 269 bugs. **212 are mended, and 57 are open.**
 This entry is the account of the final code: [the promises](#the-promises), [the open bugs](#the-open-bugs), [the costs](#what-the-fixes-cost) and [the first 105](#the-original-reproductions). [The index](README.md#mended-bugs) lists each mended bug.
 
 ## The promises
@@ -15,9 +15,10 @@ This entry is the account of the final code: [the promises](#the-promises), [the
 | Fast | **Broken** where threads wake late, the switch has no priorities, or a bottleneck is very slow. `lab incast` kept it in four calm runs of four |
 | Moves | **Broken** by about half of the open bugs: overloads, loss, jitter and busy cores can stall messages, or fail calls that fit |
 
-Above calls, two bugs can still lose a file and three can give a wrong answer. They come first below.
+Above calls, three bugs can still lose a file and three can give a wrong answer. They come first below.
 
-**The list is not known to be whole.** Every search found more, the last one a lost store in the cache and a cut tonic upload that looked whole, both now mended. Nothing has run on a GPU or a real switch.
+**The list is not known to be whole.** Every search found more. The last ones and their reviews found 25, among them cut streams that looked whole, one-way messages that asyncio lost, and pushes that replaced later ones. Of those, 21 are mended.
+Nothing has run on a GPU or a real switch, and network file systems were tried only by FUSE.
 
 ## The open bugs
 
@@ -25,7 +26,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 
 | Bug | After these attempts |
 |---|---|
-| [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race |
+| [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race. One, a lock on the folder, **may be worth finishing**. 9P mounts that pass for local are mended in part, and none was tried |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
