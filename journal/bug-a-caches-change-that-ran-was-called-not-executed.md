@@ -30,3 +30,5 @@ A client cannot tell whether a lost call ran. So if its first call after a resta
 ## Review
 
 An independent review found that a delete whose second call succeeded said that the key had had no value, though the first had removed it. That takes a cache that outlives the session, as when one `Server` is bound again. The second test failed for it.
+
+Another undid that fix, and the test failed. It then lost the first call of a delete of three keys, two of them stored, before and after it had run, with the same cache and with a new one. Each key was truly "found" or *unknown*, and the next delete gave no error.

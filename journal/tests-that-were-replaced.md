@@ -100,6 +100,24 @@ But nothing showed any more that a push goes on after its commit was stopped. Wi
 
 In another change, `calls_get_through_beside_a_neighbour_amid_jitter` lost its mark. It has the same seed and assertion, and passes. [Its bug](bug-jitter-beside-a-neighbour-sheds-calls.md) stays open, with a new expected failure on 24 other draws.
 
+## From ba20095 to ad32aa6
+
+An independent review, by someone who wrote none of them, read every change to a test that ba20095 had. **No limit, timing, workload or seed of those was loosened.** No file was deleted, and no checker changed.
+
+| Check | Verdict |
+|---|---|
+| `a_long_request_that_waited_for_a_successor_and_got_no_grant_is_not_executed`, `a_little_loss_sheds_no_call_of_several_packets_in_sessions_that_begin_under_it` | Marks are gone, with the same loads and assertions. New expected failures have the cases that remain |
+| Three tests in `test_weights.py` | [Replaced](#a-hubs-bare-commit), and as strict |
+| The tests of a file that is changed back through a map | The same file, changes and assertion, by shared functions. The overlay's mount now spells out `rw` |
+| The table of simulated scenarios | `chaos` has 731 errors for 734 |
+| The rest | Only constants, fixtures and new cases |
+
+Two tests that are newer than ba20095 had their timing changed:
+
+- `test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends_it` allowed five late starts in eight rounds. It now stops the timers' thread and allows none, which is stricter. Five at a time on two busy cores, it passed 20 of 20,
+  and without its fix it failed 20 of 20, with all five streams begun. Nothing in it shows that the streams reached the queue, so a very slow machine could pass it for nothing.
+- `test_an_adapter_that_is_edited_between_its_download_and_its_first_request_is_unknown` waits for the clock of files to move before its edit. So it does not cover an edit in the very tick of the download. Without the wait it passed 30 of 30.
+
 ## The guides
 
 | Was added | Now |

@@ -1,8 +1,61 @@
 # The last audit
 
 An independent review, by someone who wrote none of the library, ran [the audit](../lab/audit/README.md) and the black box against [the promises](the-promises.md). These are all of its runs, with a section for each commit.
-**[The section on ba20095](#on-ba20095) is the latest.** The one [on 0806b97](#on-0806b97) has the last run of the black box. The one [on 8abcd68](#on-8abcd68) has the tests and the probes by hand, which were not repeated.
-No failure was run again to make it pass. [The verdict on each promise](the-verdict-on-each-promise.md) rests on both.
+**[The section on ad32aa6](#on-ad32aa6) is the latest.** The one [on 8abcd68](#on-8abcd68) has the tests and the probes by hand, which were not repeated.
+No failure was run again to make it pass. [The verdict on each promise](the-verdict-on-each-promise.md) rests on those two.
+
+## On ad32aa6
+
+That is "Merge branch 'locks4' into next", which has the last fixes. Each part and each layer ran once, and the machine's other cores were busy.
+
+**No data was lost and no answer was wrong. Both parts of the audit held, but the machine was too noisy to judge Fast. Six of the black box's twelve layers failed.** Two of their faults had no bug listed, and ba20095 has both too:
+a drain can end before a lost answer is asked for, and a caller sheds calls in the last second of its own outage.
+
+| Command | Cores | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 131` | 10 | 71 promises held, none was broken, and 59 were not judged |
+| `lab/audit/programs/run --seed 61` | 4 | All 58 of its promises held |
+
+The first was run from the review's own copy. It had 1,567,629 calls, 2,781 streams, 2,731 gRPC calls, 1,467 transfers and 40,781 cache requests, through 33 kills, 30 pauses and 47 cuts. Every rule that judged anything caught a doctored record.
+
+- In `incast` the short calls' P99 was 23 and 27 times their unloaded median. But TCP's was as long, 19 ms, and over 7 ms before the flood, so nothing was judged. To tell noise from a fault, `lab/audit/run --seed 132 incast` was run on a quieter machine. It held, with 4.7 and 5.0.
+- In `suspect` 32 calls took 2.000 to 2.056 s, and 25 of them were late while the sleeping threads were on time. The rule excuses them since their runtime's own timer was late too, which is W1. On ba20095 that scene had 45.
+- In `overload` 23, 26 and 25 shards finished, where 23, 17 and 23 fitted.
+
+### The layers
+
+Each ran with 30 s of faults, on five or six cores and four at a time: `lab/blackbox/run.py --seed 271 LAYER`. The machine was slow: 11 or 12 shards fitted in a flood, where 29 had.
+
+| Layer | Requests | Verdict |
+|---|---|---|
+| `rust` | 158,356 calls, 468 transfers | Held |
+| `tuned` | 156,013 calls, 308 transfers | Held |
+| `paths` | 169,667 calls, 463 transfers | Held |
+| `python` | 33,643 calls, 341 transfers | Held |
+| `grpc` | 6,060 calls | Held |
+| `cache` | 2,622 stores and loads | Held |
+| `overload` | 400 calls | **P23 broken** in 5 floods of 10, of which the worst finished 9 of 11. It is [an open bug](bug-an-overloaded-receiver-finishes-less-than-fits.md) |
+| `tuned-overload` | 400 calls | **P23 broken** likewise in all 10, of which the worst finished 1 of 5. In all 18 of 43 finished |
+| `stated-overload` | 400 calls | **P23 broken** in 2 floods of 10, which finished 10 of 12. The relay was probably slower than the stated rate, by which 13 fit |
+| `tuned-rolling` | 135,971 calls, 318 transfers | **P31 broken** by one call of 7,461. It [waited for a successor](bug-a-call-that-waited-for-a-successor-ends-unknown.md), ran with 60 ms left, and its long response did not come in time |
+| `tuned-surge` | 164,407 calls, 331 transfers | **P22 broken** by 282 short calls of one caller, in one outage |
+| `tuned-named` | 166,613 calls, 298 transfers | **P22 broken** by 6 such calls and one long response that was refused. **P29 broken** by 1 call of 40 in the scene `a_drain_outlasts_a_lost_answer`. Two timeouts were late with their cores |
+
+Those short calls began while their own caller was cut off or muted, with under a second of that to go. They ended "overloaded", and so not executed, where the rule wants them to wait the outage out.
+Why they were shed was not traced, and no test shows it. Nor were the refusals of long messages traced.
+
+In the scene of the drain, a call ran and ended *unknown*. A drain waits 50 ms for a lost answer to be asked for, and a caller can take 40 ms to ask.
+
+To see whether the code had got worse, three layers and that scene were then run on both commits, side by side. These runs replace no verdict.
+
+| | ba20095 | ad32aa6 |
+|---|---|---|
+| `stated-overload` | Held | Held |
+| `tuned-named`: needless errors | 140, all of short calls in their caller's outage | 1 |
+| `tuned-surge`: needless errors, in six runs | 0, 0, 291, 0, 301, 1 | 0, 2, 523, 295, 301, 0 |
+| The scene of the drain alone, twelve times: calls of 480 that failed | 12 | 15 |
+
+Each of those hundreds in `tuned-surge` was of the same caller, while it was muted. So few runs cannot show whether that has become likelier.
 
 ## On ba20095
 
@@ -19,8 +72,8 @@ The first was run from the review's own copy. It had 1,579,844 calls, 2,914 stre
 The short calls' P99 in `incast` was 4.5 and 4.1 times their unloaded median. In `overload` 26 shards finished each time, where 23 to 25 fitted.
 
 - **In `behind`, 103 short requests of 26,305 waited 0.5 to 0.82 s** while TCP's took under 0.1. None failed. After its first pause the server was neither idle nor held up, but ran only 2,070 to 2,280 calls a second, of 1,880 offered.
-  So its backlog took 4.8 s to go, and TCP's about 3. Meanwhile some requests waited up to 0.7 s longer than the median. That fits [a lost call's wait for its retry](bug-lost-call-waits-for-its-retry.md), but the record counts no drops, so it is not proved.
-  The second pause took 3.7 s, and drew no complaint. This is W7, which [remains](the-verdict-on-each-promise.md). No fix was tried.
+  So its backlog took 4.8 s to go, and TCP's about 3. Meanwhile some requests waited up to 0.7 s longer than the median. The second pause took 3.7 s, and drew no complaint.
+  The review guessed that lost calls had waited for their retries, and that was wrong. In later runs no socket dropped a packet, and [the callers' windows let calls be overtaken](bug-calls-are-overtaken-while-a-server-catches-up.md). That bug is open, and is part of W7.
 - **In `slow`, one long call ended "unknown"**: [the tail of its request was held back](bug-the-tail-of-a-long-request-was-held-back.md).
 
 ### A search beside it

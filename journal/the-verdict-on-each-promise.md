@@ -1,17 +1,17 @@
 # The verdict on each promise
 
-An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 53 bugs that were open when this was written.
+An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 57 bugs that were open when this was written.
 
-**87 held, 7 held in part, 34 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
+**83 held, 7 held in part, 38 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
 
 | Verdict | Means | Promises |
 |---|---|---|
 | Held | What judges it passed, and no open bug breaks it. That is evidence, and no proof | The rest |
 | Held in part | Likewise, but nothing judges the clause that its row names | P27, P34, P107, P112, P113, P119, P130 |
-| **Broken** | An open bug breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P31, P40, P49, P51, P57, P59, P61, P64, P65, P66, P78, P79, P81, P83, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
+| **Broken** | An open bug or the last audit breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P29, P31, P40, P49, P51, P56, P57, P59, P60, P61, P62, P64, P65, P66, P78, P79, P81, P83, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
 | Not judged | Nothing that was run judges it | P76, P111 |
 
-*Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed on the final code, but for the black box's under W5. The one under P31 failed on an earlier commit.
+*Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed on the final code, but for the black box's under P22, P29, P31, W5 and W15.
 Each named test is in `scripts/test`, was read to see that it asserts its promise, and passed. That and the probes by hand were on the earlier commit. A row names what suffices, and not every test of its subject.
 
 No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](bug-crowded-links-miss-their-aims.md) or [rare turns](bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.
@@ -45,8 +45,8 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P18 | Handlers' errors and panics | Held | Audit: `whole.response`, `process.crash` |
 | P19 | Metadata is unchanged | Held | Audit: `whole.request` |
 | P20 | A step's results | Held | Audit: `whole.response` |
-| P21 | No stall of 500 ms | **Broken**: [a lost call](bug-lost-call-waits-for-its-retry.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](bug-burst-of-short-messages-waits.md), [a server that catches up](bug-calls-are-overtaken-while-a-server-catches-up.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md) | Audit: `moves.stall`, `moves.short` |
-| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless` |
+| P21 | No stall of 500 ms | **Broken**: [a lost call](bug-lost-call-waits-for-its-retry.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](bug-burst-of-short-messages-waits.md), [a server that catches up](bug-calls-are-overtaken-while-a-server-catches-up.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md), [jitter beside a neighbour](bug-jitter-beside-a-neighbour-sheds-calls.md) | Audit: `moves.stall`, `moves.short` |
+| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](bug-a-neighbours-marks-starve-a-sender-with-jitter.md), [jitter beside a neighbour](bug-jitter-beside-a-neighbour-sheds-calls.md), [the end of an outage](the-last-audit.md#the-layers) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless`. Black box: `no_needless_errors` |
 | P23 | An overload finishes what fits | **Broken**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](bug-a-crowd-of-transfers-wastes-a-slow-link.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Audit: `moves.overload` |
 | P24 | A known rate refuses the fewest at once | Held | Test: `what_cannot_fit_at_the_stated_rate_is_refused_at_once_and_no_more`. Black box: `excess_is_refused_at_once` |
 | P25 | Steps are shed whole, and others go on | **Broken**: [a deep port](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md), [a shallow port](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md) | Test: `an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others` |
@@ -58,7 +58,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
 | P28 | A restart costs no later call | **Broken**: [a congested caller](bug-restart-costs-a-congested-caller-a-call.md) | Audit: `restart.second` |
-| P29 | A drain finishes what began | Held | Audit: `drain.finish` |
+| P29 | A drain finishes what began | **Broken**: [a lost answer](the-last-audit.md#the-layers) | Audit: `drain.finish`. Black box: `a_drain_outlasts_a_lost_answer` |
 | P30 | A drain refuses new calls | Held | Audit: `drain.refuse` |
 | P31 | A close tells its callers | **Broken**: [a first call](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md), [a late successor](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Black box: `closes_are_announced` |
 | P32 | SIGTERM drains, and a second ends it | Held | Programs: `process.drains`. [By hand](the-last-audit.md#by-hand) |
@@ -100,13 +100,13 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
-| P56 | Nobody sees a part | Held | Audit: `transfer.whole`. Programs: `object.whole`, `object.untouched` |
-| P57 | A success is in place | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Audit: `transfer.saved`. Programs: `object.saved` |
+| P56 | Nobody sees a part | **Broken**: [a shared draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.whole`. Programs: `object.whole`, `object.untouched` |
+| P57 | A success is in place | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a shared draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.saved`. Programs: `object.saved` |
 | P58 | It is on disk | Held | Programs: `object.durable`. On ext4, with a copied image for the loss of power |
 | P59 | One version | **Broken**: [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Audit: `transfer.whole`. Test: `a_file_that_is_written_to_while_it_is_pushed_is_not_delivered` |
-| P60 | No push replaces a later one | Held | Audit: `transfer.fence`. Programs: `object.fence` |
+| P60 | No push replaces a later one | **Broken**: [a shared draft](bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.fence`. Programs: `object.fence` |
 | P61 | A push goes on | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.needless`. Programs: `object.needless` |
-| P62 | Only what differs is sent again | Held | Programs: `object.resumes` |
+| P62 | Only what differs is sent again | **Broken**: [a copied draft](bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.resumes` |
 | P63 | A quick restart is no error | Held | Audit: `transfer.needless`. Programs: `object.needless` |
 | P64 | Load is no error | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.needless`. Programs: `object.needless` |
 | P65 | Silence fails it | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.silence`. Programs: `object.silence`, `object.stalled` |
@@ -153,7 +153,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P91 | A waiting request is not executed | Held | Audit: `once.not-executed`, `handler.start`. Programs: `exchange.start` |
 | P92 | Lists and `Pages` | Held | Audit: `whole.*`. Tests: `test_pages_of_one_array_arrive_in_other_pages_and_the_rest_are_untouched`, `test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied` |
 | P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
-| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
+| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md), [a shared draft](bug-hosts-that-share-no-locks-share-a-draft.md), [a copied draft](bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
 | P95 | The GIL, threads and Ctrl-C | Held | Tests: `test_the_lanes_move_and_drop_buffers_while_the_gil_is_held`, `test_ctrl_c_interrupts_a_call_and_frees_its_buffer`. Audit: `whole.*` |
 | P96 | Exits and forks | Held | Programs: `check.fork`. Test: `test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way` |
 
