@@ -253,6 +253,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
 | [A closed endpoint kept its descriptors until it was dropped](bug-a-closed-endpoint-keeps-its-descriptors.md) | an independent review |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | an independent review |
+| [A drain can end before a lost answer is asked for again](bug-a-drain-ends-before-a-lost-answer-is-asked-for.md) | the black box |
 | [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | an independent review |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | an independent review |
 | [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | an independent review |

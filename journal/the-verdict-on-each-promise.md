@@ -1,6 +1,6 @@
 # The verdict on each promise
 
-An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 57 bugs that were open when this was written.
+An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 58 bugs that were open when this was written.
 
 **83 held, 7 held in part, 38 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
 
@@ -58,7 +58,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
 | P28 | A restart costs no later call | **Broken**: [a congested caller](bug-restart-costs-a-congested-caller-a-call.md) | Audit: `restart.second` |
-| P29 | A drain finishes what began | **Broken**: [a lost answer](the-last-audit.md#the-layers) | Audit: `drain.finish`. Black box: `a_drain_outlasts_a_lost_answer` |
+| P29 | A drain finishes what began | **Broken**: [a lost answer](bug-a-drain-ends-before-a-lost-answer-is-asked-for.md) | Audit: `drain.finish`. Black box: `a_drain_outlasts_a_lost_answer` |
 | P30 | A drain refuses new calls | Held | Audit: `drain.refuse` |
 | P31 | A close tells its callers | **Broken**: [a first call](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md), [a late successor](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Black box: `closes_are_announced` |
 | P32 | SIGTERM drains, and a second ends it | Held | Programs: `process.drains`. [By hand](the-last-audit.md#by-hand) |

@@ -88,6 +88,38 @@ fn a_draining_server_finishes_what_it_has_begun() {
     assert!(begun.wait() == Ok(payload(2_000_000)));
 }
 
+/// Calls through a relay that loses the answer for 300 ms. If `drains`, the server drains once it has the request, and closes.
+fn call_whose_answer_is_lost_for_a_while(drains: bool) -> Result<Bytes, Failure> {
+    let ((socket, relay), (sender, responders)) = (silent_peer(), mpsc::channel());
+    let hold = Handler::deferred(move |_, responder| sender.send(responder).unwrap());
+    let (server, client) = (bind(builder().alias(relay).handle("hold", hold)), bind(builder()));
+    let (servers, clients) = (server.address(), client.address());
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    std::thread::spawn(move || {
+        let (mut packet, mut first_loss) = ([0; 2_048], None);
+        while let Ok((length, from)) = socket.recv_from(&mut packet) {
+            if length < 1_000 || first_loss.get_or_insert_with(Instant::now).elapsed().as_millis() > 300 {
+                let _ = socket.send_to(&packet[..length], if from == servers { clients } else { servers });
+            }
+        }
+    });
+    let call = client.call(relay, "hold", "");
+    responders.recv().unwrap().respond(Ok(payload(1_000)));
+    if drains {
+        server.drain().wait();
+        server.close();
+    }
+    call.wait().map_err(|error| error.failure)
+}
+
+#[test]
+fn a_drain_outlasts_an_answer_that_is_lost_for_a_while() {
+    lanebreak_test_support::may_fail("bug-a-drain-ends-before-a-lost-answer-is-asked-for", || {
+        assert_eq!(call_whose_answer_is_lost_for_a_while(false).err(), None, "CONTROL: with no drain");
+        assert_eq!(call_whose_answer_is_lost_for_a_while(true).err(), None);
+    });
+}
+
 #[test]
 fn a_drain_waits_for_the_handler_of_a_one_way_message() {
     let ((server, responders), client) = (holding_server(), bind(builder()));
