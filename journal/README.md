@@ -240,6 +240,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | a generated load |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | a generated load |
 | [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | a generated load |
+| [An outage just after congestion passes for an overload](bug-an-outage-after-congestion-passes-for-an-overload.md) | the black box |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | an independent review |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |

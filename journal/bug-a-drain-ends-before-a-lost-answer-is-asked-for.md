@@ -16,7 +16,8 @@ So a second loss can be enough, and probably so is a thread that is 10 ms late. 
 
 ## What was tried
 
-Nothing. A longer wait slows every drain, and only moves the limit. A drain could wait until its answers are acknowledged or their deadlines have passed.
+With a wait of 500 ms the test passed, in one run. That was not kept: it slows every drain, and only moves the limit.
+A drain could wait until its answers are acknowledged or their deadlines have passed. That was not built.
 
 ## Test
 

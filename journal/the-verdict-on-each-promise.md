@@ -1,6 +1,6 @@
 # The verdict on each promise
 
-An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 58 bugs that were open when this was written.
+An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 59 bugs that are open.
 
 **83 held, 7 held in part, 38 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
 
@@ -46,7 +46,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P19 | Metadata is unchanged | Held | Audit: `whole.request` |
 | P20 | A step's results | Held | Audit: `whole.response` |
 | P21 | No stall of 500 ms | **Broken**: [a lost call](bug-lost-call-waits-for-its-retry.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](bug-burst-of-short-messages-waits.md), [a server that catches up](bug-calls-are-overtaken-while-a-server-catches-up.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md), [jitter beside a neighbour](bug-jitter-beside-a-neighbour-sheds-calls.md) | Audit: `moves.stall`, `moves.short` |
-| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](bug-a-neighbours-marks-starve-a-sender-with-jitter.md), [jitter beside a neighbour](bug-jitter-beside-a-neighbour-sheds-calls.md), [the end of an outage](the-last-audit.md#the-layers) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless`. Black box: `no_needless_errors` |
+| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](bug-a-neighbours-marks-starve-a-sender-with-jitter.md), [jitter beside a neighbour](bug-jitter-beside-a-neighbour-sheds-calls.md), [an outage after congestion](bug-an-outage-after-congestion-passes-for-an-overload.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless`. Black box: `no_needless_errors` |
 | P23 | An overload finishes what fits | **Broken**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](bug-a-crowd-of-transfers-wastes-a-slow-link.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Audit: `moves.overload` |
 | P24 | A known rate refuses the fewest at once | Held | Test: `what_cannot_fit_at_the_stated_rate_is_refused_at_once_and_no_more`. Black box: `excess_is_refused_at_once` |
 | P25 | Steps are shed whole, and others go on | **Broken**: [a deep port](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md), [a shallow port](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md) | Test: `an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others` |

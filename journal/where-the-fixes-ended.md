@@ -1,6 +1,6 @@
 # Where the fixes ended
 
-Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 269 bugs. **212 are mended, and 57 are open.**
+Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 271 bugs. **212 are mended, and 59 are open.**
 This entry is the account of the final code: [the promises](#the-promises), [the open bugs](#the-open-bugs), [the costs](#what-the-fixes-cost) and [the first 105](#the-original-reproductions). [The index](README.md#mended-bugs) lists each mended bug.
 
 ## The promises
@@ -17,7 +17,7 @@ This entry is the account of the final code: [the promises](#the-promises), [the
 
 Above calls, three bugs can still lose a file and three can give a wrong answer. They come first below.
 
-**The list is not known to be whole.** Every search found more. The last ones and their reviews found 25, among them cut streams that looked whole, one-way messages that asyncio lost, and pushes that replaced later ones. Of those, 21 are mended.
+**The list is not known to be whole.** Every search found more. The last ones, their reviews and two audits found 27, among them cut streams that looked whole, one-way messages that asyncio lost, and pushes that replaced later ones. Of those, 21 are mended.
 Nothing has run on a GPU or a real switch, and network file systems were tried only by FUSE.
 
 ## The open bugs
@@ -53,6 +53,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
 | [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |
+| [An outage just after congestion passes for an overload](bug-an-outage-after-congestion-passes-for-an-overload.md) | Found by the last audit. Of two changes, one cures it and fails six tests of overloads, and the other gains nothing |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |
@@ -81,6 +82,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
 | [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended for a request whose last chunk has not left. Once it has, only the server can say, and a larger margin would only move the limit |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Mended for one lost packet. With all lost it cannot be told from a crash |
+| [A drain can end before a lost answer is asked for again](bug-a-drain-ends-before-a-lost-answer-is-asked-for.md) | Found by the last audit. A longer wait passes its test, but only moves the limit. Waiting for acknowledgements was **not attempted** |
 | [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | Quicker probes were built, and break the bound on packets to dead peers |
 | [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | Mended in part. Of three more attempts two gained little or nothing, and one harmed another load |
 
@@ -176,9 +178,10 @@ Two settings were added as ways round the refusals above: `weights_tag` and `pro
 
 ## The original reproductions
 
-The reviews' own tests, 97 of them, ran once and unchanged at 4485740: **93 hold, and four fail.** Two of those speak to a stream in the old envelope, and hold once they use the new one, with no assertion changed. The other two are open bugs.
-In the run with that envelope, **streams-4 failed once**. [A cause that gives the same failure](bug-a-backlog-of-short-messages-held-up-proxy-out.md) has since been found, and mended. Whether it was that run's is not known.
-The remaining eight are commands, and scenes of [the last audit](the-last-audit.md). A reproduction can hold while its bug stays open for a neighbouring case: 95 findings are mended, and 10 have an open entry.
+The reviews' own tests, 97 of them, ran once and unchanged at 4485740, and again at ed275c3, with the same result: **93 hold, and four fail.** Two of those speak to a stream in the old envelope, and hold once they use the new one, with no assertion changed. The other two are open bugs.
+Those of storage, streams and the second review all hold on the final code, with that envelope.
+In an earlier run with it, **streams-4 failed once**. [A cause that gives the same failure](bug-a-backlog-of-short-messages-held-up-proxy-out.md) has since been found, and mended. Whether it was that run's is not known.
+The remaining eight are commands, and scenes of [the last audit](the-last-audit.md). A reproduction can hold while its bug stays open for a neighbouring case: 94 findings are mended, and 11 have an open entry.
 
 | Finding | Its reproduction | Its entries |
 |---|---|---|
@@ -281,7 +284,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | pages-2 | holds | [Behind a bottleneck slower than the NIC, waiting messages fill it at the top priority](bug-waiting-messages-fill-a-slower-bottleneck.md): mended |
 | pages-3 | holds: `lab incast` dropped nothing in four calm runs, and pages overflowed the kernel's rack by 43 to 300 packets on three seeds, where the aim is under 400. At 8abcd68 two seeds of three had missed it | [Grants overflow the port](bug-grants-overflow-the-port.md): **open** |
 | pages-4 | holds on a calm machine, on four seeds, plain and tuned. **Fails** on a contended one | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md): **open** |
-| audit-1 | holds: the scene `behind` | [A server with many callers does not come back from a pause of half a second](bug-server-does-not-come-back-from-a-pause.md): mended |
+| audit-1 | holds in the last audit, but the scene `behind` **failed** in the one before | [A server with many callers does not come back from a pause of half a second](bug-server-does-not-come-back-from-a-pause.md): mended; [Some calls are overtaken while it catches up](bug-calls-are-overtaken-while-a-server-catches-up.md): **open** |
 | audit-2 | holds: the scene `heal` | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md): **open** |
 | audit-3 | holds: the scene `python` | [On a busy host, a Python call that had lent a buffer ended late](bug-lent-buffer-came-back-late.md): mended |
 | audit-4 | holds: the scene `suspect` | [A suspect that returns behind a cut path is refused for seconds](bug-returning-suspect-is-refused.md): mended |

@@ -1,11 +1,15 @@
 //! How soon calls recover from a loss, and what they send again when nothing was lost.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanebreak_test_support::expect_failure;
 
 use super::network::*;
 use crate::wire::kind;
+use crate::{Failure, Refusal};
 
 fn warm() -> Network {
     let mut network = Network::new(2);
@@ -142,4 +146,40 @@ fn a_cancellation_that_comes_too_late_costs_one_copy_of_the_response_however_oft
     let bytes: usize = from_server.map(|packet| packet.bytes.len()).sum();
     assert!(bytes < 3 * 8_000, "{bytes}");
     network.assert_nothing_is_left();
+}
+
+/// A caller makes 200 calls a second. Its path is congested until the first second is over, and then none of its packets
+/// leaves for `muted_ms`. Returns how many of the calls that have over a second left at the end of that are shed.
+fn shed_after_congestion(seed: u64, muted_ms: u32) -> usize {
+    let (mut network, mut chance) = (Network::new(6), fastrand::Rng::with_seed(seed));
+    let clock = Rc::new(Cell::new(0));
+    let (now_ms, mut loss) = (clock.clone(), fastrand::Rng::with_seed(seed + 1));
+    network.script = Box::new(move |packet| match now_ms.get() {
+        ms if packet.from == address(0) && (1_000..1_000 + muted_ms).contains(&ms) => Vec::new(),
+        600..1_000 if loss.u32(..10) < 3 => Vec::new(),
+        ms @ 600..1_000 => vec![MS * (ms - 600) / 4],
+        _ => on_time(),
+    });
+    let mut owed = Vec::new();
+    for ms in 0..6_500 {
+        clock.set(ms);
+        if ms < 4_500 && chance.u32(..1_000) < 200 {
+            let call = network.call(0, chance.usize(1..6), ECHO, payload(4_000));
+            owed.extend((ms >= 100 + muted_ms).then_some(call));
+        }
+        network.run(MS);
+    }
+    let results = owed.into_iter().map(|call| network.finish(call));
+    results.filter(|result| matches!(result, Err(Failure::NotExecuted(Refusal::Overloaded { .. })))).count()
+}
+
+/// Rule R7. An outage is no overload, even if the window binds as it begins.
+#[test]
+fn calls_that_can_outlast_their_callers_outage_are_not_shed() {
+    let shed = |muted_ms| (1..21).map(|seed| shed_after_congestion(seed, muted_ms)).sum::<usize>();
+    assert_eq!(shed(0), 0, "CONTROL: they are shed with no outage too");
+    expect_failure("bug-an-outage-after-congestion-passes-for-an-overload", "were shed", || {
+        let shed = shed(1_500);
+        assert!(shed == 0, "{shed} calls were shed");
+    });
 }
