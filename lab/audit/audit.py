@@ -69,7 +69,7 @@ def listed(counts):
 
 
 def promises():
-    for number, cells in re.findall(r"^\| (P\d+) \|(.*)\|$", (HERE.parents[1] / "journal/the-promises.md").read_text(), re.M):
+    for number, cells in re.findall(r"^\| (P\d+) \|(.*)\|$", (HERE.parents[1] / "docs/promise-list.md").read_text(), re.M):
         text, *_, judged_by = cells.split(" | ")
         patterns = [it.replace(".", r"\.").replace("*", ".*") for it in re.findall(r"`([a-z]+\.[a-z0-9*-]+)`", judged_by)]
         names = [name for name in RULES if any(re.fullmatch(it, name) for it in patterns)]

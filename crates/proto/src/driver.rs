@@ -25,7 +25,7 @@ pub const BULK_BATCHES_PER_TURN: usize = 2;
 /// It makes at most this many grants, and leaves the rest for the next.
 pub const GRANTS_PER_TURN: usize = 32;
 
-/// Eight of each kind carry about 300,000 calls a second each way (`journal/the-hottest-host.md`).
+/// Eight of each kind carry about 300,000 calls a second each way (`journal/decisions/the-hottest-host.md`).
 pub const MAX_EXPRESS_PARTITIONS: usize = 8;
 /// Load is averaged over this long.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(10);

@@ -2,7 +2,7 @@
 
 Each is made on `memory`, an array of layers by blocks by bytes, and gives out a `card` with which others `connect`.
 That returns two functions: one reads the peer's offered blocks into `blocks`, and one times a read of 1 KB.
-`TCP` has options for the hosts' routes. journal/kv-for-vllm.md has what else was tried for the peers.
+`TCP` has options for the hosts' routes. journal/decisions/kv-for-vllm.md has what else was tried for the peers.
 """
 
 import asyncio

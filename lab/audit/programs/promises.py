@@ -1,4 +1,4 @@
-"""Which rules judge which promise of `journal/the-promises.md`, and in which scenes. README.md says which are judged only in part."""
+"""Which rules judge which promise of `docs/promise-list.md`, and in which scenes. README.md says which are judged only in part."""
 
 COPIES = "copies folder tampering syncs narrow"
 PYTHON_TRANSFERS = "forks movers"

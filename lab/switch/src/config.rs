@@ -173,7 +173,7 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
-    /// More make every poll slower: see `journal/a-rack-for-everyone-to-everyone.md`.
+    /// More make every poll slower: see `journal/decisions/a-rack-for-everyone-to-everyone.md`.
     const A_HELPING_THREAD: usize = 2;
     pub(crate) const MAX_IN_LANE: usize = Self::A_HELPING_THREAD * Threads::MAX;
     /// The most partitions in a switch.

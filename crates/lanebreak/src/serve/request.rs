@@ -89,7 +89,7 @@ impl Request {
 
     /// When the caller stops waiting.
     ///
-    /// An open bug, listed in the README, makes it late by the time that the request spent on its way.
+    /// An open bug, listed in `docs/known-issues.md`, makes it late by the time that the request spent on its way.
     pub fn deadline(&self) -> Instant {
         self.deadline
     }

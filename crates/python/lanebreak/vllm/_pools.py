@@ -11,7 +11,7 @@ from typing import Any, Protocol, TypeAlias
 
 from .. import Buffer, Lent, Pages
 
-# journal/kv-for-vllm.md has the experiment that chose these.
+# journal/decisions/kv-for-vllm.md has the experiment that chose these.
 READ_BYTES = 4 << 20
 """The most in one read, unless a page is larger."""
 READS_IN_FLIGHT = 16

@@ -47,7 +47,7 @@ pub struct Exchange {
     pub metadata: Bytes,
     /// When the client stops waiting, if ever.
     ///
-    /// An open bug, listed in the README, makes it late by the time that the call spent on its way.
+    /// An open bug, listed in `docs/known-issues.md`, makes it late by the time that the call spent on its way.
     pub deadline: Option<std::time::Instant>,
     /// The client's items. If the stream is cut short they end with [`Interrupted`](lanebreak::Fault::Interrupted).
     pub requests: Receiver,

@@ -12,7 +12,7 @@ pub const PRIORITIES: usize = 8;
 const FIRST_QUEUE: usize = 0x10;
 
 /// What a port may send at once after a pause, in time at its rate. HTB loses whatever its timer is late by beyond
-/// this, and a port with more is less like a wire. `journal/a-rack-that-the-kernel-runs.md` has the experiment.
+/// this, and a port with more is less like a wire. `journal/decisions/a-rack-that-the-kernel-runs.md` has the experiment.
 const BURST_US: u64 = 100;
 /// Of the 38 bytes that Ethernet adds to a packet, the kernel counts these.
 const COUNTED_FRAMING_BYTES: u64 = 14;

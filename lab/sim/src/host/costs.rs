@@ -1,7 +1,7 @@
 //! What a plain host pays, in nanoseconds of a core unless said.
 //!
 //! The figures marked *measured* are from the `costs` example, on a Xeon under KVM with Linux 7.3 at 250 Hz.
-//! `journal/late-hosts.md` has those runs, and the comparison with the lab.
+//! `journal/decisions/late-hosts.md` has those runs, and the comparison with the lab.
 
 use lanebreak_workload::{MS, US};
 
@@ -26,8 +26,8 @@ pub(super) const TICK_NS: u64 = 4 * MS;
 /// A send and a read, beyond `packet_cost_ns`. Measured: the means of the slowest run.
 pub(super) const SEND_NS: u64 = 3_700;
 pub(super) const READ_NS: u64 = 1_000;
-/// Copying and sealing or opening 1,000 bytes. One bulk thread receives 16 to 22 Gbit/s (`journal/the-first-versions-figures.md`), and
-/// the cipher alone takes 200 (`journal/the-cost-of-a-byte.md`).
+/// Copying and sealing or opening 1,000 bytes. One bulk thread receives 16 to 22 Gbit/s (`journal/runs/the-first-versions-figures.md`), and
+/// the cipher alone takes 200 (`journal/decisions/the-cost-of-a-byte.md`).
 pub(super) const SEND_KB_NS: u64 = 300;
 pub(super) const READ_KB_NS: u64 = 400;
 /// Spawning or resuming one of the application's tasks. An estimate.

@@ -1,36 +1,0 @@
-# A resume on a network file system copies its draft, and without room for that begins anew
-
-Found as: an independent review
-
-Status: open
-
-## How it showed
-
-A resumed transfer is [promised](the-promises.md) to send only the pieces that differ (P62). In a folder that other hosts may share, it first copies its draft:
-
-- **Without room for both it begins anew.** Of 700 KB on a disk of 1 MB it kept nothing. By reading, any other failure of the copy does the same, and others who write to that disk may find it full meanwhile.
-- **A slow copy stalls it.** With a server that was slowed to 5 ms for each write of 4 KB, a push that lacked 0.1 of 40 MB took 52 s instead of 0.4. A pull gives up if the copy takes an hour.
-- **A receiver that never lives as long as the copy gets no further.** By `bindfs --write-rate=2M`, a process opened a draft of 3 MB to add to it, and was killed after 0.7 s, five times. The draft stayed at 3 MB, where it used to reach 10.
-- **A host that is killed as it copies another host's draft resumes from its own part.** By two `bindfs` mounts it kept 1 MB, though the other's 200 were still there.
-
-No object is harmed, and local disks are not affected.
-
-## Cause
-
-[The fix for hosts that share no locks](bug-hosts-that-share-no-locks-share-a-draft.md) gives each attempt a new draft, which `Gate::resume` fills. Nothing tells a host whether a copy of its virtual machine still writes to the old one.
-That fix is kept, since a mix that is confirmed is worse than a transfer that is repeated.
-
-## What was tried
-
-Both were undone.
-
-| Attempt | Result |
-|---|---|
-| A host resumes its own draft in place, as it used to | It passes the test below. But `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix` commits a mix again |
-| A host renames its old draft, copies it from the end, and shortens it as it goes | It passes the test below and the other tests of shared folders. But it is still a copy, and one that was killed half way lost half of a draft of 3 MB, which the plain copy keeps. It may be worth finishing, for a disk without room only |
-
-## Test
-
-`a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second`, in `crates/transfer/tests/transfers/rivals.rs`, is an expected failure. The slow copy and the killed one have no test.
-
-    cargo test -p lanebreak-transfer --test transfers without_room_for_a_second

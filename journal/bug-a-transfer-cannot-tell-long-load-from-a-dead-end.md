@@ -1,25 +1,0 @@
-# A transfer cannot tell a long load from a dead end
-
-Found as: an independent review
-
-Status: open
-
-## How it showed
-
-It was shown on the policy alone, with a virtual clock. A transfer that gets no piece through a queue which others overflow ends as `Stalled` after ten minutes, though load should be no error (P64).
-One whose path loses most of its chunks beside other traffic, whose peer's sync hangs, or whose peer refuses everybody, waits for ten minutes or an hour, and not for about 30 s (P65). [The guide](../docs/transfers.md) has each limit.
-
-## Cause
-
-Both ends count the same for an overflowing queue as for a path that loses most packets. A sync that is slow says as little as one that hangs.
-
-## What was tried
-
-A limit of 30 s for all was built, and [made load an error](bug-transfer-never-ended.md). [Tallies at both ends](bug-a-broken-path-is-taken-for-a-crowd.md) then told most broken paths from crowds.
-No fix is possible for the rest. Where load lets nothing through for over 30 s, P64 says to wait and P65 to fail, so any limit breaks one of them, and so does having none.
-
-## Test
-
-An expected failure in `crates/transfer/src/waiting_tests.rs`: `a_crowd_that_overflows_a_queue_is_waited_out_however_long_it_lasts`. Another is `a_sync_that_hangs_is_given_up_within_a_minute`.
-
-    cargo test -p lanebreak-transfer --lib waiting

@@ -1,0 +1,49 @@
+# An outsider that outruns a caller's hellos and first frame can have responses sent to a third party
+
+Found as: an independent review
+
+Kind: Restarts, failover and the rest
+
+Users see: An outsider that sees a caller's packets and outruns them by 100 ms, or a quarter of a short timeout, can have a new session's responses sent to a third party. Against a caller that dials an alias, any lead will do.
+
+## How it showed
+
+It sees a caller's packets, and the welcome that goes to the address that it forges. It copies the hello and the first frame with that address, and both copies arrive first.
+The session's responses then go there. It is what remains of [responses that went to a forged address](../fixed/bug-responses-went-to-a-forged-address.md). No outcome is false.
+
+## Cause
+
+Until then, the server gets just what a router that rewrites addresses would send.
+
+## What was tried
+
+The case that showed it is mended. The MAC of a welcome to a new session now covers the address that its hello came from, so a welcome that is passed on from a forged address is of no use.
+The caller takes the true one, which an outsider cannot hold back (rule S8).
+
+A caller that has had no such welcome for 100 ms, or for a quarter of a call's timeout, asks for one that holds anywhere, so a router that rewrites addresses still works.
+So the outsider still succeeds if the real hellos go unanswered for that long. It also does against a caller that dials an alias, or whose kernel does not tell a packet's destination.
+
+Such a router and such an outsider send the same packets. To shut out the one is to shut out the other, unless the caller is told which it has.
+
+Three more ways were thought through, and not built. A challenge proves nothing, since this outsider sees what goes to the forged address, and the welcome is one already.
+A cap on what an untied session is sent, by what it has sent, would fail every response through a relay that is much longer than its request.
+To tie the welcomes of an alias too would make each new session through a relay wait 100 ms, and leave the outsider that has such a lead.
+
+## Test
+
+What is left is an expected failure in `crates/proto/src/tests/sessions.rs`: `an_outsider_that_is_far_ahead_of_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged`.
+The mended cases are beside it: `an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_address_that_it_forged`, and one whose outsider copies every packet.
+
+    cargo test -p lanebreak-proto --lib an_outsider_that
+
+## Cost
+
+A change in wire version 2. A caller that dials an alias checks two MACs for a new session. One whose source address is rewritten, which the guide does not support, waits for each new session:
+100 to 300 ms, or a little over a quarter of a shorter timeout.
+
+## Review
+
+An independent review opened this entry again, with the test of what is left, and found that [the fix failed calls with short timeouts](../fixed/bug-a-rewritten-address-failed-calls-with-short-timeouts.md).
+It checked the changed test, which used to copy the third packet sent and now waits for the first frame. Its limit is the same, and it fails if no welcome is tied.
+
+A second review suspected that [a forged welcome could untie the next](../fixed/bug-a-forged-welcome-untied-the-next.md). It could, and that is mended.

@@ -1,0 +1,130 @@
+# Decisions
+
+An entry that was *overtaken* describes a mechanism that has since been replaced.
+
+## Long messages: grants and congestion
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [One scheduler for bulk](one-scheduler-for-bulk.md) | The bulk lane, rebuilt from published parts | in part, [ambient delay](ambient-delay.md) |
+| [Ambient delay](ambient-delay.md) | How the pacer tells its own queue from jitter and from TCP's | |
+| [What the bulk lane needs](what-bulk-needs.md) | The ablation, floods with no stated rate, and the sender's queue | |
+| [Bulk on busy hosts](bulk-on-busy-hosts.md) | Small sockets, late threads, stalls and random loss | in part, [a cushion](a-cushion-for-late-threads.md) |
+| [A cushion for late threads](a-cushion-for-late-threads.md) | How much queue to keep, and what it costs the step | |
+| [A grant names its chunks](grants-name-chunks.md) | Why a grant is a set of chunks, and not an offset | in part, [one scheduler](one-scheduler-for-bulk.md) |
+| [Four trade-offs, each built both ways](four-trade-offs.md) | Two lanes, the prefix, a learned budget and the system calls, each measured against its rival | in part, [one scheduler](one-scheduler-for-bulk.md) |
+| [A step behind its own host's bulk](steps-behind-their-own-bulk.md) | Small bursts at a sender that also makes short calls | |
+| [Waiting messages must be cheap](waiting-messages-must-be-cheap.md) | What keeping thousands of messages moving costs | in part, [one scheduler](one-scheduler-for-bulk.md) |
+| [Congestion without marks](congestion-without-marks.md) | Shared ports and uplinks with no ECN | [one scheduler](one-scheduler-for-bulk.md) |
+| [The budget meets a real network](budget-on-real-machines.md) | Jitter between VMs, taken for a queue | [ambient delay](ambient-delay.md) |
+| [Short messages behind long ones](mixed-sizes.md) | Several scheduled priorities | [one scheduler](one-scheduler-for-bulk.md) |
+| [Down, not up](down-not-up.md) | Receivers that starved each other by raising their priority | [one scheduler](one-scheduler-for-bulk.md) |
+| [Long messages on a host whose cores are all busy](crowded-hosts.md) | Waits for a core, taken for congestion | [one scheduler](one-scheduler-for-bulk.md) |
+
+## Long messages: deadlines and overload
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [When deadlines come before "shortest first"](deadlines-before-shortest-first.md) | When a long message passes shorter ones | in part, [one scheduler](one-scheduler-for-bulk.md) |
+| [Judging floods, now that only proof refuses early](refusals-only-on-proof.md) | How the black box judges an overload | |
+| [A last look at an overload](a-last-look.md) | Refusing by a measured rate | [judging floods, now that only proof refuses early](refusals-only-on-proof.md) |
+| [Room to slow down](room-to-slow-down.md) | A margin for that rate | [judging floods, now that only proof refuses early](refusals-only-on-proof.md) |
+| [Stalls without faults](stalls-without-faults.md) | A search for loads that starve a message | in part, [one scheduler](one-scheduler-for-bulk.md) |
+
+## Short calls: recovery and overload
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [One timeout, one retry budget, one window](one-timeout-one-budget-one-window.md) | The caller, rebuilt so that it comes back from an outage | in part, [congestion is a queue](congestion-is-a-queue.md) |
+| [One lossy peer](one-lossy-peer.md) | A window that one peer's losses kept shut | [congestion is a queue](congestion-is-a-queue.md) |
+| [Congestion is a queue](congestion-is-a-queue.md) | A loss counts only behind a queue, and only the peers behind it wait. Has the recovery table and every mechanism's ablation | in part, [an overflow persists](an-overflow-persists.md) |
+| [An overflow persists](an-overflow-persists.md) | Why one stray loss shut the window for good on busy hosts, and what proves a shallow buffer now | in part, [loss amid jitter](loss-amid-jitter.md) |
+| [Loss amid jitter](loss-amid-jitter.md) | Why random loss between busy hosts passed for an overflow, and how jitter is told from a queue | |
+| [A busy host answers others first](answers-first.md) | The order in which frames leave, and narrow steps before wide ones | |
+| [What thousands of peers cost](a-rush-of-hellos.md) | Hellos after a restart, and the bytes of an idle peer | |
+| [An endpoint that closes says so](saying-goodbye.md) | Resets on closing, so that a successor loses no call | |
+| [Slack before two seconds](slack-before-two-seconds.md) | Why the timer is 1.9 s | |
+| [The last sixteen seeds, and copies in the queue](copies-in-the-queue.md) | Asking before retransmitting | in part, [one timeout](one-timeout-one-budget-one-window.md) |
+| [Incasts of short calls](incasts-of-short-calls.md) | Barriers, and short calls that fill a link | [one timeout](one-timeout-one-budget-one-window.md) |
+| [A window that would not open](a-window-that-would-not-open.md) | Stalls behind a window for each session | [one timeout](one-timeout-one-budget-one-window.md) |
+
+## Failover
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Dead and slow hosts](dead-and-slow-hosts.md) | Suspects, failing fast and hedging | |
+| [Many paths](many-paths.md) | Leaving a dead or congested path by changing the source port | |
+
+## Threads, memory and processor time
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [The thread that waits does the work](the-thread-that-waits.md) | Callers send and read for themselves, which saves wakings | |
+| [Bulk threads give way](bulk-threads-give-way.md) | Bulk threads yield their core after each turn | |
+| [Fewer wakings for a step](fewer-wakings.md) | Looks, polling and a yield | in part, [cheaper when behind](cheaper-when-behind.md) |
+| [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
+| [The hottest host](the-hottest-host.md) | Where the time goes at 450,000 calls a second | |
+| [The cost of a byte](the-cost-of-a-byte.md) | The cipher, prefetching and batches | |
+| [Small pages, and no spare buffer](small-pages.md) | Why buffers use no huge pages | |
+| [Scatter and gather](scatter-and-gather.md) | Messages in many buffers, with no extra copy | |
+| [Workers of their own for name lookups](lookups-of-their-own.md) | Name lookups that cannot hang a call | |
+| [Metrics, spans and the doctor, without slowing a short call](watching-without-slowing.md) | What metrics and spans cost a short call | |
+| [A sleeping lane behind the application](sleeping-lanes.md) | Time slices for a lane that sleeps | [the thread that waits](the-thread-that-waits.md) |
+| [Following a step from hop to hop](following-a-step.md) | A timeline of one step across 82 processes | in part, [the thread that waits](the-thread-that-waits.md) |
+| [A step is its caller's cache misses](a-step-is-cache-misses.md) | A profile of the caller, half wrongly read | [following a step from hop to hop](following-a-step.md) |
+| [Cold pages at the first wave](cold-pages-at-the-first-wave.md) | Page faults in the express lane | in part, [the thread that waits](the-thread-that-waits.md) |
+| [Memory ahead](memory-ahead.md) | Memory that was reserved at the start | [small pages, and no spare buffer](small-pages.md) |
+
+## Security
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Naming the server](naming-the-server.md) | A hello names its server, so that no call can be redirected | |
+| [Bounds on what a member can make a server hold](bounds-on-memory.md) | Dynamic thresholds on what one caller holds | |
+| [One member against `serve` and `cache`](exhausting-serve-and-cache.md) | The same for the two commands that serve | |
+| [Metadata, key files and fallbacks](metadata-keys-and-fallbacks.md) | Metadata outside the protocol, following the key file, and refused socket options | |
+
+## Streams, transfers, gRPC and KV caches
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Streams as a part of their own](streams.md) | The streams beneath gRPC, made a crate | |
+| [Streams on top of calls](grpc-streams.md) | Why the client moves everything | in part, [streams as a part of their own](streams.md) |
+| [What a gRPC client is told when something breaks](grpc-statuses.md) | `UNAVAILABLE` only for "not executed" | |
+| [tonic under incast, over Lanebreak and over HTTP/2](grpc-incast.md) | The same service on both transports | |
+| [Transfers resume by comparing bytes](transfers-resume-by-hash.md) | How much of a draft to believe | |
+| [Fencing pushes](fencing-pushes.md) | A stalled push must not replace a later one | |
+| [The cache's calls](cache-calls.md) | Tickets, several endpoints, and cold memory | |
+| [Moving KV between vLLM's engines](kv-for-vllm.md) | The connector between prefill and decode engines | |
+
+## Python
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [A third search of Python](a-third-search-of-python.md) | Wrong KV, a cut stream, and what was found sound | |
+| [Returning a lent buffer](returning-a-lent-buffer.md) | Why `call_into` can end late, and a partial cure | |
+| [Lending Python's buffers to the lanes](python-buffers.md) | Sending from an array without the GIL | |
+| [Who held the GIL](who-held-the-gil.md) | Late results that were the test's own doing | |
+| [A wheel that is enough](the-wheel.md) | The command in the wheel, and old Pythons | |
+| [How Python waits, and how requests reach it](python-waiting.md) | Futures that Python polls itself | in part, [the thread that waits](the-thread-that-waits.md) |
+
+## The lab and the simulator
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Plain hosts, and TCP at its best](plain-hosts.md) | Measuring the defaults, against TCP with care | |
+| [Tuning the peers](tuning-the-peers.md) | What each of TCP's, gRPC's and QUIC's settings gained | |
+| [A rack that the kernel runs](a-rack-that-the-kernel-runs.md) | Namespaces, veth and HTB | |
+| [A rack for everyone to everyone](a-rack-for-everyone-to-everyone.md) | Switches that keep up with 150,000 calls a second | |
+| [The switch's threads](switch-threads.md) | Small packets that never wait for a copy | in part, [following a step from hop to hop](following-a-step.md) |
+| [TUN ports](tun-ports.md) | Kernel TCP through the lab's switch | |
+| [Stalls, seen from outside](stalls-from-outside.md) | Measuring stalls without asking the transport | |
+| [A run that nobody conducts](runs-on-separate-machines.md) | Records with no shared clock or memory | |
+| [Traffic that nobody designed](traffic-that-nobody-designed.md) | Random workloads that are known to fit | |
+| [Which thread runs on which core](core-placement.md) | Seats for tuned hosts' threads | |
+| [Cores that lie near each other](near-cores.md) | A VM that lies on two sockets | |
+| [Turns on a shared core](turns-on-a-shared-core.md) | Many polling hosts on one core | |
+| [Who ends a service time](service-times.md) | Handlers that take time | the hook that it added is gone |
+| [A simulator that can carry 2,400 hosts](simulator-event-loop.md) | One event for a hop, and racks in parallel | |
+| [The simulator's threads](the-simulators-threads.md) | Simulated hosts with the library's partitions | |
+| [Late hosts in the simulator](late-hosts.md) | The measured costs of waking, sending and faulting | in part, [the simulator's threads](the-simulators-threads.md) |

@@ -1,0 +1,63 @@
+# Runs
+
+## Testing
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Checking the checks](checking-the-checks.md) | Making the model, the fuzzers and the swarm fail | |
+| [What the swarm and the simulator found](what-the-swarm-found.md) | The first version's bugs, seed by seed | |
+| [Two seeds in a million, and the near misses behind them](near-misses.md) | Hunting calls that nearly failed | |
+| [What the long fault runs changed](closing-the-fault-table.md) | Faults on real processes | in part, [one scheduler](../decisions/one-scheduler-for-bulk.md) |
+| [One stall of half a second](one-stall-of-half-a-second.md) | A stall that was never reproduced | |
+| [What the long checks showed of the first version](the-first-versions-long-checks.md) | Results of the fuzzers, floods, soak, planted bugs and a million seeds | |
+| [Tests that failed by chance](tests-that-failed-by-chance.md) | Races in the system and in the tests, two ways for one peer to starve another, and why the tests run one at a time | |
+| [Tests that changed in the second version](tests-that-changed-in-the-second-version.md) | An independent verdict on each | |
+| [Tests that changed for the release](tests-that-changed-for-the-release.md) | An independent review of each, and remedies for the weaker | |
+| [Tests that were replaced](tests-that-were-replaced.md) | An independent verdict on each that the second fixes changed, and on the guides | |
+
+## Audits and reviews
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [Where the fixes ended](where-the-fixes-ended.md) | **The account of the final code**: the promises, the open bugs, the costs and the original reproductions | |
+| [The promises](../../docs/promise-list.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
+| [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
+| [A third search of streams and gRPC](a-third-search-of-streams.md) | A reading, and a stress with an oracle under kills, pauses and loss | |
+| [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
+| [An audit after the second fixes](audit-after-the-second-fixes.md) | Both parts and the black box, on wire version 2 | |
+| [An audit after the third fixes](audit-after-the-third-fixes.md) | Both parts and five layers of the black box, on new seeds | |
+| [The last audit](the-last-audit.md) | Both parts, all of the black box, and probes by hand | |
+| [The verdict on each promise](the-verdict-on-each-promise.md) | Which of the 130 held, which open bugs break the others, and what judges each | |
+| [A thousand generated loads](a-thousand-generated-loads.md) | New seeds of `survey`, the swarm and `recovery`, after the fixes to the window | |
+| [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
+| [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
+| [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
+| [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
+| [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | in part, [what the third fixes cost](what-the-third-fixes-cost.md) |
+| [What the third fixes cost](what-the-third-fixes-cost.md) | The same, on a calm machine and on a contended one | in part, [where the fixes ended](where-the-fixes-ended.md) |
+| [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
+| [A third search of the protocol](a-third-search-of-the-protocol.md) | Wire version 2, read for wrong answers: none, but four lesser bugs. The model and the swarm now close servers | |
+| [A last search](a-last-search.md) | What follows a cancellation in streams, tonic and the cache: two wrong answers, both mended | |
+| [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
+| [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
+| [Putting the house in order](putting-the-house-in-order.md) | The public API, the field's words, and which duplicates were merged | |
+| [A stranger's reading](a-strangers-reading.md) | The README tried and the protocol explained back, by somebody who knew neither | |
+| [What a hostile reading of the protocol found](hostile-review.md) | Five bugs, found by reading the first version | |
+| [The audit of the first version](audit-of-the-first-version.md) | The black box, promise by promise | [an audit of the second version](audit-of-the-second-version.md) |
+| [Earlier audits](earlier-audits.md) | The audits that built the black box | [the audit of the first version](audit-of-the-first-version.md) |
+| [Turning each mechanism off](turning-each-mechanism-off.md) | Which of 34 small mechanisms a scenario needs, and why `proto` is still not smaller | |
+
+## Measurements
+
+| Entry | About | Overtaken by |
+|---|---|---|
+| [The last figures](the-last-figures.md) | Every table behind [performance](../../docs/performance.md), 51 and 200 VMs, and the long checks | |
+| [The release's figures](the-releases-figures.md) | An earlier candidate, on a Zen 3 | in part, [the last figures](the-last-figures.md) |
+| [The release on separate machines](the-release-on-separate-machines.md) | 51 and 200 VMs, a million seeds, and a window that stays shut on busy hosts | [the last figures](the-last-figures.md) |
+| [The second version on separate machines](the-second-version-on-separate-machines.md) | 51 VMs, where careful TCP won | in part, [ambient delay](../decisions/ambient-delay.md) |
+| [The second version's first figures](the-second-versions-first-figures.md) | The main job, just after the rebuilding | [performance](../../docs/performance.md) |
+| [The second baseline](second-baseline.md) | The first version with its defaults, against which the second is measured | |
+| [The first version's figures](the-first-versions-figures.md) | Tuned hosts, 25 Gbit/s, gRPC and QUIC | in part, [performance](../../docs/performance.md) |
+| [The first version at scale](the-first-version-at-scale.md) | 10,000 simulated hosts, 2,400 processes and 51 VMs | in part, [the second version on separate machines](the-second-version-on-separate-machines.md) |
+| [Scale before the release](scale-before-the-release.md) | Older runs of the same | [the first version at scale](the-first-version-at-scale.md) |
+| [The baseline](baseline.md) | The first commit that did the main job | [the second baseline](second-baseline.md) |
