@@ -51,7 +51,9 @@ STAMP = pack(">I", 3)
 READING = pack(">I", 8)
 ECHO = STAMP + pack(">HI", 5, 6)
 FRAMES = {
-    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + READING + piece(2, 5, 0, b"hello")),
+    "request": frame(
+        1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + READING + piece(2, 5, 0, b"hello")
+    ),
     "probe": frame(2, pack(">HH", 0, 65535) + STAMP),
     "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
@@ -68,7 +70,9 @@ FRAMES = {
 
 def packets(key):
     """Each kind of protected packet, under `key` or under none."""
-    secret = expand(key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32)
+    secret = expand(
+        key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32
+    )
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
     welcome = b"\x02\x02" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING
     message = pack(">Q", 2 * SEQ + 1)
@@ -86,7 +90,9 @@ def packets(key):
         return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
-        return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, path << 61 | number), body)
+        return seal(
+            label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, path << 61 | number), body
+        )
 
     def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0):
         tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
@@ -94,7 +100,9 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x02" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
+        "hello": sign(
+            b"\x01\x02" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER
+        ),
         "welcome": sign(welcome),
         "tied_welcome": sign(welcome, b"tied" + CALLER),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
@@ -108,7 +116,16 @@ def packets(key):
     }
 
 
-HINTS = {"reject": b"\x03\x02" + NONCE, "misdirected": b"\x07\x02" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(79)}
-for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
+HINTS = {
+    "reject": b"\x03\x02" + NONCE,
+    "misdirected": b"\x07\x02" + NONCE,
+    "reset": pack(">BQ", 4, SESSION) + bytes(79),
+}
+for prefix, vectors in [
+    ("", HINTS),
+    ("frame.", FRAMES),
+    ("keyed.", packets(KEY)),
+    ("keyless.", packets(None)),
+]:
     for name, vector in vectors.items():
         print(prefix + name, vector.hex())

@@ -22,7 +22,9 @@ def refuse_after(flood, calls, seconds):
     """Puts calls that were refused after so long in the place of these."""
     spoiled = set(map(id, calls))
     flood.calls = [
-        Event(t=call.t, outcome="not_executed", end=Event(t=call.t + seconds)) if id(call) in spoiled else call
+        Event(t=call.t, outcome="not_executed", end=Event(t=call.t + seconds))
+        if id(call) in spoiled
+        else call
         for call in flood.calls
     ]
 
@@ -75,7 +77,9 @@ SECOND_DOCTORINGS = {moves.messages_move: lambda gap: vars(gap).update(began=0, 
 
 def catches_doctoring(record, rule, verdicts):
     kept = [subject for subject, complaint in verdicts if not complaint and subject.action != "flood"]
-    kept = [subject for subject in kept if subject.event != "send" or subject.end]  # A killed caller's has no end.
+    kept = [
+        subject for subject in kept if subject.event != "send" or subject.end
+    ]  # A killed caller's has no end.
     if not kept:
         return None
     doctorings = [table[rule] for table in (DOCTORINGS, SECOND_DOCTORINGS) if rule in table]
@@ -105,7 +109,9 @@ def describe(record):
     print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
     print("  relay:", record.events["relayed"][0].counts)
     print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
-    long_calls = [call for call in errors.should_succeed(record) if errors.is_long_on_a_bad_link(record, call)]
+    long_calls = [
+        call for call in errors.should_succeed(record) if errors.is_long_on_a_bad_link(record, call)
+    ]
     print("  long calls on bad links, not judged:", dict(Counter(map(errors.unplanned_error, long_calls))))
     lengths = {
         "gap": [gap.t - gap.began for gap, _ in moves.messages_move(record) if is_clear(gap)],
@@ -115,14 +121,20 @@ def describe(record):
     print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
     if shares := [f"{len(overload.finished(flood))}/{overload.fitting(flood)}" for flood in record.floods]:
         print("  finished, of what fitted in each flood:", *shares)
-    if shares := [f"{len(overload.refused_at_once(f))}/{overload.excess(f)}" for f in record.floods if overload.excess(f)]:
+    if shares := [
+        f"{len(overload.refused_at_once(f))}/{overload.excess(f)}"
+        for f in record.floods
+        if overload.excess(f)
+    ]:
         print("  refused at once, of what could not fit:", *shares)
 
 
 def report(folder):
     """Prints the verdicts, and returns whether every promise was kept."""
     record = Record(folder)
-    kept = any(call.outcome == "ok" for call in record.calls)  # A run in which nothing happened proves nothing.
+    kept = any(
+        call.outcome == "ok" for call in record.calls
+    )  # A run in which nothing happened proves nothing.
     print(folder)
     describe(record)
     for rule in RULES:
@@ -133,10 +145,14 @@ def report(folder):
         kept &= not broken and caught is not False
         if verdicts:
             doctored = {True: "caught", False: "MISSED", None: "not tried"}[caught]
-            counts = f"{len(verdicts):7} judged {len(broken):4} broken {len(complaints) - len(broken):4} late core"
+            counts = (
+                f"{len(verdicts):7} judged {len(broken):4} broken {len(complaints) - len(broken):4} late core"
+            )
             print(f"  {rule.__name__:28}{counts}; doctoring {doctored}")
         for subject, complaint in broken[:5]:
-            fields = {k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))}
+            fields = {
+                k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))
+            }
             print(f"      {complaint}: {fields}")
     return kept
 

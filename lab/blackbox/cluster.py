@@ -68,13 +68,17 @@ class Cluster:
             time.sleep(4)
         self.tell_callers("rest")
         time.sleep(5)  # For replays, and for calls that might run late.
-        died = [process.args for process in self.processes if process.poll() is not None and not process.doomed]
+        died = [
+            process.args for process in self.processes if process.poll() is not None and not process.doomed
+        ]
         self.note("finish", layer=self.layer, died=died)
         self.relay.stdin.close()
         self.relay.wait()
 
     def note(self, event, **fields):
-        self.record.write(json.dumps({"event": event, "t": time.monotonic(), **fields}, default=str).encode() + b"\n")
+        self.record.write(
+            json.dumps({"event": event, "t": time.monotonic(), **fields}, default=str).encode() + b"\n"
+        )
 
     def address(self, host, port=17400):
         return f"{self.network}.{host + 1}:{port}"
@@ -87,7 +91,9 @@ class Cluster:
         settings |= dict(FOLDER=folder, LAYER=self.layer, NETWORK=f"{self.network}.0")
         environment = os.environ | {f"AUDIT_{name}": str(value) for name, value in settings.items()}
         environment["LANEBREAK_KEY_FILE"] = str(self.scratch / "key")
-        process = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stderr=log.open("w"), bufsize=0)
+        process = subprocess.Popen(
+            command, env=environment, stdin=subprocess.PIPE, stderr=log.open("w"), bufsize=0
+        )
         process.host, process.doomed = host, False
         self.processes.append(process)
         while not (record.exists() or "listening" in log.read_text()):
@@ -156,7 +162,8 @@ class Cluster:
         harms = [self.restarts] if self.layer == "tuned-rolling" else [self.outages, self.weather]
         threads = [
             threading.Thread(
-                target=harm, args=(host, random.Random(f"{self.seed} {self.layer} {host} {harm.__name__}"), until)
+                target=harm,
+                args=(host, random.Random(f"{self.seed} {self.layer} {host} {harm.__name__}"), until),
             )
             for host in self.hosts
             for harm in harms
@@ -173,7 +180,9 @@ class Cluster:
         while time.monotonic() + (rest := rng.uniform(1.5, 8)) < until:
             time.sleep(rest)
             action, length = next(actions), rng.choice([0.01, 0.1, 0.6, 1.3, 2.6])
-            harm = {"kill": self.stopped, "drain": self.stopped, "pause": self.paused}.get(action, self.mistreated)
+            harm = {"kill": self.stopped, "drain": self.stopped, "pause": self.paused}.get(
+                action, self.mistreated
+            )
             self.inflict(harm, host, action, length, 0.5 if action == "hold" else 1)
 
     def restarts(self, host, rng, until):

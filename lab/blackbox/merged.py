@@ -26,7 +26,9 @@ def read_faults(folder):
     """Hosts that were isolated at the same time were one side of a partition."""
     hosts = defaultdict(set)
     for event in rows(folder, "events"):
-        hosts[event["action"], seconds(event["began_ns"]), seconds(event["ended_ns"])].add(int(event["target"]))
+        hosts[event["action"], seconds(event["began_ns"]), seconds(event["ended_ns"])].add(
+            int(event["target"])
+        )
     return [Fault(*key, side) for key, side in hosts.items()]
 
 
@@ -36,7 +38,10 @@ def read_calls(folder):
         runs[int(run["row"])].append((int(run["host"]), run["intact"] == "1"))
     for row, (asked, got) in enumerate(zip(rows(folder, "trace"), rows(folder, "calls"), strict=True)):
         assert int(got["row"]) == row
-        hosts, times = (int(asked["src"]), int(asked["dst"])), map(seconds, (got["issued_ns"], got["ended_ns"]))
+        hosts, times = (
+            (int(asked["src"]), int(asked["dst"])),
+            map(seconds, (got["issued_ns"], got["ended_ns"])),
+        )
         yield Call(row, int(asked["start_us"]) / 1e6, hosts, *times, got["outcome"], runs.pop(row, []))
     assert not runs, "something ran that nobody sent"
 

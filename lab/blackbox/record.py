@@ -31,7 +31,18 @@ class Record:
         self.calls = sorted(self.events["send"], key=lambda call: call.t)
         for call in self.calls:
             call.runs = by_id.pop(("run", call.id), [])
-            for name in "end", "read", "cut_short", "reply", "cancel", "timeout", "stopped", "touched", "lent", "dropped":
+            for name in (
+                "end",
+                "read",
+                "cut_short",
+                "reply",
+                "cancel",
+                "timeout",
+                "stopped",
+                "touched",
+                "lent",
+                "dropped",
+            ):
                 setattr(call, name, by_id.get((name, call.id), [None])[0])
             call.outcome = call.end and call.end.outcome
         self.stray_runs = [run for (name, _), runs in by_id.items() if name == "run" for run in runs]
@@ -70,4 +81,8 @@ class Record:
 
 
 def _overlapping(spans, hosts, began, ended):
-    return [span for span in spans if span.began <= ended and span.t >= began and (span.host in hosts or None in hosts)]
+    return [
+        span
+        for span in spans
+        if span.began <= ended and span.t >= began and (span.host in hosts or None in hosts)
+    ]

@@ -12,7 +12,9 @@ from cluster import CLI, CLIENTS, LAYERS, NATIVE, NATIVE_LAYERS, PYTHON, ROOT, C
 
 
 def prepare(layers):
-    subprocess.run("cargo build --release -p lanebreak-blackbox -p lanebreak-lab".split(), cwd=ROOT, check=True)
+    subprocess.run(
+        "cargo build --release -p lanebreak-blackbox -p lanebreak-lab".split(), cwd=ROOT, check=True
+    )
     if set(layers) - set(NATIVE_LAYERS):
         subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
         subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", ROOT, "grpcio"], check=True)
@@ -28,7 +30,9 @@ def play_scenes():
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("layers", nargs="*", default=LAYERS, help=f"any of {', '.join(LAYERS)}; all by default")
+    parser.add_argument(
+        "layers", nargs="*", default=LAYERS, help=f"any of {', '.join(LAYERS)}; all by default"
+    )
     parser.add_argument("--seconds", type=float, default=30, help="of faults, for each layer")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", type=Path, default=ROOT / "runs/audit")
@@ -39,7 +43,9 @@ def main():
         prepare(arguments.layers)
     kept = "tuned-named" not in arguments.layers or play_scenes()
     for layer, script in ("python", "edges.py"), ("python", "probes.py"), ("grpc", "grpc_edges.py"):
-        kept &= layer not in arguments.layers or subprocess.run([PYTHON, CLIENTS / script, CLI]).returncode == 0
+        kept &= (
+            layer not in arguments.layers or subprocess.run([PYTHON, CLIENTS / script, CLI]).returncode == 0
+        )
     for layer in arguments.layers:
         out = arguments.out / f"{layer}-{arguments.seed}"
         with Cluster(layer, arguments.seed, out) as cluster:

@@ -32,7 +32,12 @@ def play_inside(name, seed, built, out):
     os.chdir(memory)
     Path("pool").write_bytes(random.Random(seed).randbytes(POOL_BYTES))
     Path("keys").write_text(random.Random(seed).randbytes(32).hex() + "\n")
-    os.environ.update(AUDIT_NODE="stage", AUDIT_RECORD=f"{memory}/record", AUDIT_POOL=f"{memory}/pool", AUDIT_COMMAND=f"{built}/command")
+    os.environ.update(
+        AUDIT_NODE="stage",
+        AUDIT_RECORD=f"{memory}/record",
+        AUDIT_POOL=f"{memory}/pool",
+        AUDIT_COMMAND=f"{built}/command",
+    )
     os.environ.update(LANEBREAK_KEY_FILE=f"{memory}/keys", PYTHONPATH=f"{HERE}:{built}")
     try:
         SCENES[name](Stage(f"{seed} {name}"))
@@ -42,9 +47,15 @@ def play_inside(name, seed, built, out):
 
 def play(name, options, out):
     shutil.rmtree(out, ignore_errors=True)
-    began, inside = time.time(), [sys.executable, __file__, "--inside", "--built", options.built, "--seed", str(options.seed), name]
+    began, inside = (
+        time.time(),
+        [sys.executable, __file__, "--inside", "--built", options.built, "--seed", str(options.seed), name],
+    )
     played = subprocess.run(["timeout", "-s", "KILL", str(SCENE_SECONDS), *APART, *inside]).returncode == 0
-    print(f"{'played' if played else 'COULD NOT PLAY'} {name}, seed {options.seed}, in {time.time() - began:.0f} s", flush=True)
+    print(
+        f"{'played' if played else 'COULD NOT PLAY'} {name}, seed {options.seed}, in {time.time() - began:.0f} s",
+        flush=True,
+    )
     return played
 
 
@@ -55,15 +66,28 @@ def judge(name, out):
     for rule, (function, _) in RULES.items():
         if judged := list(function(record)):
             passed = [it for it, complaint in judged if not complaint]
-            complaints = [f"{rule}: {it.node} {it.id} at {it.begin - zero:.2f} s: {complaint}" for it, complaint in judged if complaint]
+            complaints = [
+                f"{rule}: {it.node} {it.id} at {it.begin - zero:.2f} s: {complaint}"
+                for it, complaint in judged
+                if complaint
+            ]
             samples = random.Random(0).sample(passed, min(len(passed), 12))
             verdicts[rule] = len(judged), complaints, catches_doctored(record, rule, samples)
-    (out / "complaints.txt").write_text("".join(f"{it}\n" for _, complaints, _ in verdicts.values() for it in complaints))
-    listed = lambda counts: ", ".join(f"{count:,} {it}" for it, count in counts.items())
+    (out / "complaints.txt").write_text(
+        "".join(f"{it}\n" for _, complaints, _ in verdicts.values() for it in complaints)
+    )
+
+    def listed(counts):
+        return ", ".join(f"{count:,} {it}" for it, count in counts.items())
+
     work = record.of("push", "pull", "batch", "load", "ask", "step")
-    print(f"\n{name}: {listed(Counter(it.kind for it in work))}, of which {sum(bool(it.ok) for it in work):,} succeeded")
+    print(
+        f"\n{name}: {listed(Counter(it.kind for it in work))}, of which {sum(bool(it.ok) for it in work):,} succeeded"
+    )
     print(f"    faults: {listed(Counter(it.how for it in record.of('fault') if it.how != 'end')) or 'none'}")
-    print(f"    a core was held up for at most {max([it.end - it.begin for it in record.of('held') if it.node == 'machine'] + [0]):.2f} s")
+    print(
+        f"    a core was held up for at most {max([it.end - it.begin for it in record.of('held') if it.node == 'machine'] + [0]):.2f} s"
+    )
     for _, complaints, _ in verdicts.values():
         for complaint in complaints[:3] + [f"and {len(complaints) - 3:,} more"] * (len(complaints) > 3):
             print(f"    BROKEN {complaint[:240]}")
@@ -74,23 +98,31 @@ def report(scenes):
     print(f"\n{'Rule':22}{'judged':>9}{'broken':>8}  caught a doctored record")
     for rule in RULES:
         if verdicts := [it[rule] for it in scenes.values() if rule in it]:
-            judged, complaints, caught = zip(*verdicts)
-            print(f"{rule:22}{sum(judged):>9,}{sum(map(len, complaints)) or '':>8}  {'yes' if any(caught) else 'NO'}")
+            judged, complaints, caught = zip(*verdicts, strict=False)
+            print(
+                f"{rule:22}{sum(judged):>9,}{sum(map(len, complaints)) or '':>8}  {'yes' if any(caught) else 'NO'}"
+            )
     held, unjudged = [], []
     print()
     for promise, pairs in JUDGED_BY.items():
-        verdicts = {f"{rule} in {name}": scenes[name][rule] for rule, name in pairs if rule in scenes.get(name, ())}
+        verdicts = {
+            f"{rule} in {name}": scenes[name][rule] for rule, name in pairs if rule in scenes.get(name, ())
+        }
         if broken := [where for where, (_, complaints, _) in verdicts.items() if complaints]:
             print(f"{promise} is BROKEN, by {', '.join(broken)}")
         else:
             (held if verdicts else unjudged).append(promise)
-    print(f"Held: {' '.join(held)}\nNot judged by this run: {' '.join(unjudged) or 'none of those that these scenes can'}")
+    print(
+        f"Held: {' '.join(held)}\nNot judged by this run: {' '.join(unjudged) or 'none of those that these scenes can'}"
+    )
     return any(complaints for verdicts in scenes.values() for _, complaints, _ in verdicts.values())
 
 
 def main():
     listing = "\n".join(f"  {name:12}{scene.__doc__}" for name, scene in SCENES.items())
-    parser = argparse.ArgumentParser("run [--of CHECKOUT]", epilog="scenes:\n" + listing, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        "run [--of CHECKOUT]", epilog="scenes:\n" + listing, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--judge", action="store_true", help="only judge again what this seed left")
     parser.add_argument("--built", required=True, help=argparse.SUPPRESS)
@@ -103,7 +135,11 @@ def main():
     records = built / "records" / f"seed-{options.seed}"
     if options.inside:
         return play_inside(names[0], options.seed, built, records / names[0])
-    played = [name for name in names if ((records / name).exists() if options.judge else play(name, options, records / name))]
+    played = [
+        name
+        for name in names
+        if ((records / name).exists() if options.judge else play(name, options, records / name))
+    ]
     is_broken = report({name: judge(name, records / name) for name in played})
     print(f"Every complaint is in {records}/SCENE/complaints.txt")
     if missing := [name for name in names if name not in played]:

@@ -24,9 +24,15 @@ class Host:
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.002)
         self.inside = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
-        sh(f"ip link add {port} type veth peer name nic netns {holder.pid} && ip link set {port} master switch up")
+        sh(
+            f"ip link add {port} type veth peer name nic netns {holder.pid} && ip link set {port} master switch up"
+        )
         # Packets cross the bridge one by one, and not in batches, so that a fault sees each with its true length.
-        self.configure("link set lo up", f"link set nic address {self.mac} gso_max_segs 1 up", f"address add {self.ip}/24 dev nic")
+        self.configure(
+            "link set lo up",
+            f"link set nic address {self.mac} gso_max_segs 1 up",
+            f"address add {self.ip}/24 dev nic",
+        )
         if mbps:
             shaped = f"root tbf rate {mbps}mbit burst 32k limit {min(1_000_000, mbps * 6_000)}"
             sh(f"tc qdisc add dev {port} {shaped} && {' '.join(self.inside)} tc qdisc add dev nic {shaped}")
@@ -52,7 +58,9 @@ class Network:
     @contextlib.contextmanager
     def dropping(self, *matches):
         chain = f"bridge faults fault{next(self._chains)}"
-        lines = [f"add chain {chain} {{ type filter hook forward priority 0; }}"] + [f"add rule {chain} {it} drop" for it in matches]
+        lines = [f"add chain {chain} {{ type filter hook forward priority 0; }}"] + [
+            f"add rule {chain} {it} drop" for it in matches
+        ]
         sh("nft -f -", "\n".join(lines))
         yield
         sh("nft -f -", f"flush chain {chain}\ndelete chain {chain}")

@@ -44,10 +44,22 @@ TABLE = [
     ("P86", "process.drains process.lives", "proxies"),
     ("P90", "exchange.dropped", "generators"),
     ("P91", "exchange.start exchange.outcome", "slow"),
-    ("P93", "exchange.once exchange.outcome exchange.order exchange.complete exchange.upload exchange.timeout", "generators narrow"),
-    ("P93", "exchange.silence exchange.dropped exchange.needless exchange.moves exchange.apart", "generators narrow"),
+    (
+        "P93",
+        "exchange.once exchange.outcome exchange.order exchange.complete exchange.upload exchange.timeout",
+        "generators narrow",
+    ),
+    (
+        "P93",
+        "exchange.silence exchange.dropped exchange.needless exchange.moves exchange.apart",
+        "generators narrow",
+    ),
     ("P93", "exchange.reason process.hang process.lives process.drains", "generators narrow"),
-    ("P94", "object.whole object.untouched object.saved object.fence object.silence object.needless", PYTHON_TRANSFERS),
+    (
+        "P94",
+        "object.whole object.untouched object.saved object.fence object.silence object.needless",
+        PYTHON_TRANSFERS,
+    ),
     ("P94", "check.still process.hang process.lives", PYTHON_TRANSFERS),
     ("P96", "check.fork", "forks"),
     ("P97 P98", "kv.right process.lives", "connector"),
@@ -68,7 +80,9 @@ def _by_promise():
     pairs = {}
     for promises, rules, scenes in TABLE:
         for promise in promises.split():
-            pairs.setdefault(promise, []).extend((rule, scene) for rule in rules.split() for scene in scenes.split())
+            pairs.setdefault(promise, []).extend(
+                (rule, scene) for rule in rules.split() for scene in scenes.split()
+            )
     return dict(sorted(pairs.items(), key=lambda it: int(it[0][1:])))
 
 

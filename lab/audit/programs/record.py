@@ -86,7 +86,9 @@ class Record:
     @classmethod
     def read(cls, folder):
         # What follows a file's last newline was being written when its process was killed.
-        return cls(json.loads(line) for path in folder.glob("*.jsonl") for line in path.read_text().split("\n")[:-1])
+        return cls(
+            json.loads(line) for path in folder.glob("*.jsonl") for line in path.read_text().split("\n")[:-1]
+        )
 
     def of(self, *kinds):
         return [entry for kind in kinds for entry in self._kinds.get(kind, ())]

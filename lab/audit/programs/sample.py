@@ -32,12 +32,31 @@ def sample():
     add("batch", 11, 11.1, operation="get", loaded=["V"], **batch)
 
     # The connector. Its prefill engine is cut off at 20.
-    add("load", 2.1, 2.5, offer=add("offer", 2, 2.6, node="prefill", digest="KV"), needs=["prefill"], started=2.1, ok=True, digest="KV")
+    add(
+        "load",
+        2.1,
+        2.5,
+        offer=add("offer", 2, 2.6, node="prefill", digest="KV"),
+        needs=["prefill"],
+        started=2.1,
+        ok=True,
+        digest="KV",
+    )
     fault("cut", "prefill", 20, 24)
-    add("load", 19.9, 22, offer=add("offer", 19.8, 22, node="prefill", digest="KW"), needs=["prefill"], started=19.9, ok=False)
+    add(
+        "load",
+        19.9,
+        22,
+        offer=add("offer", 19.8, 22, node="prefill", digest="KW"),
+        needs=["prefill"],
+        started=19.9,
+        ok=False,
+    )
 
     # A stream that ends well, one that times out, and one that is cut off at 20.
-    stream = dict(how="stream", needs=["handler"], sends=["up"], finished=True, ending="well", longest_wait=0.1)
+    stream = dict(
+        how="stream", needs=["handler"], sends=["up"], finished=True, ending="well", longest_wait=0.1
+    )
     run = dict(node="handler", sends=["1", "2"], got=["up"], whole=True)
     add("ask", 1, 1.2, call="whole", timeout=1, got=["1", "2"], ok=True, bulk=True, is_quick=True, **stream)
     add("run", 1.01, 1.19, call="whole", finished=True, **run)

@@ -22,7 +22,19 @@ BRIEF_SECONDS, LONG_SECONDS = 0.7, 3.0
 def slowed(calls, seconds):
     """What to start a node under, so that each of those system calls takes that long."""
     delay = f"inject={calls}:delay_enter={int(seconds * 1e6)}"
-    return ["strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", "/dev/null", "-e", f"trace={calls}", "-e", delay]
+    return [
+        "strace",
+        "-D",
+        "-f",
+        "--seccomp-bpf",
+        "-qq",
+        "-o",
+        "/dev/null",
+        "-e",
+        f"trace={calls}",
+        "-e",
+        delay,
+    ]
 
 
 def slow_syncs(seconds):
@@ -40,7 +52,9 @@ class Node:
         with open(self.log, "a") as log:
             said, environment = log.tell(), os.environ | {"AUDIT_NODE": self.name}
             errors = log if self.has_log else subprocess.PIPE
-            self.process = subprocess.Popen(self.host.inside + self.words, stdout=log, stderr=errors, env=environment)
+            self.process = subprocess.Popen(
+                self.host.inside + self.words, stdout=log, stderr=errors, env=environment
+            )
         if not self.has_log:
             next(line for line in self.process.stderr if b"listening" in line)
             return self.process.stderr.close()
@@ -57,7 +71,12 @@ class Node:
         """Sends a signal, if one is given, and records how the process ends. `status` is `None` if it does not."""
         if self.is_server and self.process.poll() is not None:
             return note("exit", target=self.name, asked="nothing", status=self.process.returncode)
-        exit = Entry("exit", target=self.name, asked=number.name if number else "to finish", peak_bytes=self.peak_bytes())
+        exit = Entry(
+            "exit",
+            target=self.name,
+            asked=number.name if number else "to finish",
+            peak_bytes=self.peak_bytes(),
+        )
         if number:
             self.signal(number)
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -68,7 +87,9 @@ class Node:
 
     def peak_bytes(self):
         with contextlib.suppress(IndexError, OSError):
-            return 1024 * int(Path(f"/proc/{self.process.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+            return 1024 * int(
+                Path(f"/proc/{self.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+            )
 
 
 class Stage:
@@ -85,7 +106,14 @@ class Stage:
 
     def python(self, name, host, program, /, *, is_server=False, under=(), **settings):
         """`program` is a module in `nodes`, or `module.function`."""
-        words = [*under, sys.executable, "-m", "nodes", program, json.dumps(dict(settings, seed=f"{self.seed} {name}"))]
+        words = [
+            *under,
+            sys.executable,
+            "-m",
+            "nodes",
+            program,
+            json.dumps(dict(settings, seed=f"{self.seed} {name}")),
+        ]
         self.nodes.append(Node(name, host, words, is_server))
         return self.nodes[-1]
 
@@ -140,7 +168,10 @@ class Stage:
     def cut(self, node, seconds=LONG_SECONDS):
         """Its host is cut off, one way or both."""
         ways = self.rng.choice([["saddr"], ["daddr"], ["saddr", "daddr"]])
-        with self.fault("cut", node) as fault, self.network.dropping(*[f"ip {way} {node.host.ip}" for way in ways]):
+        with (
+            self.fault("cut", node) as fault,
+            self.network.dropping(*[f"ip {way} {node.host.ip}" for way in ways]),
+        ):
             fault.add(ways=ways)
             self.hold(fault, seconds)
 

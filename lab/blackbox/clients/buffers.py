@@ -45,4 +45,8 @@ def wipe(buffer):
 def is_wiped(buffer):
     """`buffer.count(0) == len(buffer)`: the first byte is zero, and each is the same as the next."""
     view = memoryview(buffer)
-    return not view or view[0] == 0 and _libc.memcmp(_start(view), _start(view[1:]), c_size_t(len(view) - 1)) == 0
+    return (
+        not view
+        or view[0] == 0
+        and _libc.memcmp(_start(view), _start(view[1:]), c_size_t(len(view) - 1)) == 0
+    )

@@ -29,14 +29,18 @@ def use(connector):
     def batch(rng):
         keys, storing = [f"key-{key}" for key in rng.sample(range(KEYS), 3)], rng.random() < 0.4
         ids, lengths = [next(IDS) for _ in keys], map(length_of, keys)
-        buffers = [bytearray(POOL[rng.randrange(10**6) :][:length] if storing else length) for length in lengths]
-        kind, submit = ("store", connector.submit_batch_set) if storing else ("load", connector.submit_batch_get)
-        for id, key, value in zip(ids, keys, [digest(buffer) for buffer in buffers]):
+        buffers = [
+            bytearray(POOL[rng.randrange(10**6) :][:length] if storing else length) for length in lengths
+        ]
+        kind, submit = (
+            ("store", connector.submit_batch_set) if storing else ("load", connector.submit_batch_get)
+        )
+        for id, key, value in zip(ids, keys, [digest(buffer) for buffer in buffers], strict=False):
             note("send", id=id, kind=kind, name=key, digest=value, bytes=length_of(key))
         ended, results = results_of(submit(keys, buffers))
         before = [digest(buffer) for buffer in buffers]
         time.sleep(0.05)
-        for id, buffer, value, succeeded in zip(ids, buffers, before, results):
+        for id, buffer, value, succeeded in zip(ids, buffers, before, results, strict=False):
             outcome = "ok" if succeeded else "failed" if storing else "miss"
             note("end", id=id, t=ended, outcome=outcome, digest=value if succeeded else None)
             note("touched", id=id, changed=digest(buffer) != value)

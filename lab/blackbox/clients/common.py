@@ -9,7 +9,9 @@ import threading
 import time
 import zlib
 
-HOST, HOSTS, PROCESS, SEED = (int(os.environ[f"AUDIT_{name}"]) for name in ("HOST", "HOSTS", "PROCESS", "SEED"))
+HOST, HOSTS, PROCESS, SEED = (
+    int(os.environ[f"AUDIT_{name}"]) for name in ("HOST", "HOSTS", "PROCESS", "SEED")
+)
 MB = 1_000_000
 POOL = memoryview(random.Random(SEED).randbytes(24 * MB))
 IDS = itertools.count(PROCESS << 32)
@@ -50,7 +52,9 @@ def obey(loops, drain=None):
     for order in sys.stdin:
         if order == "call\n":
             for number, loop in enumerate(loops):
-                threading.Thread(target=repeat, args=(loop, random.Random(f"{SEED} {PROCESS} {number}"))).start()
+                threading.Thread(
+                    target=repeat, args=(loop, random.Random(f"{SEED} {PROCESS} {number}"))
+                ).start()
             continue
         resting.set()
         if order == "drain\n":

@@ -31,7 +31,11 @@ handlers = {
     "keep": lambda request: kept.append(request.body),
 }
 kept, server = [], lanebreak.Endpoint("127.0.0.1:0", handlers, key=key)
-client, stranger, peer = lanebreak.Endpoint(key=key), lanebreak.Endpoint(key=lanebreak.generate_key()), server.address
+client, stranger, peer = (
+    lanebreak.Endpoint(key=key),
+    lanebreak.Endpoint(key=lanebreak.generate_key()),
+    server.address,
+)
 
 message = os.urandom(LARGEST)
 client.call(peer, "keep", message)

@@ -70,7 +70,12 @@ def stream_under_way(timeout=None):
         connection.settimeout(5)
         frames = endings(connection)
         assert next(frames) is None
-        yield dict(finish=finish.set, cancel=call.cancel, kill=near.kill, deadline=lambda: None), frames, far, talk
+        yield (
+            dict(finish=finish.set, cancel=call.cancel, kill=near.kill, deadline=lambda: None),
+            frames,
+            far,
+            talk,
+        )
 
 
 key = tempfile.NamedTemporaryFile("w", buffering=1)

@@ -23,7 +23,9 @@ def serve(requests, context):
     behaviour, expected, responses = plan(id)
     received = list(requests)
     if received != expected:
-        time.sleep(0.1)  # With or without proxies, grpcio ends a reset stream's iterator before it marks the call.
+        time.sleep(
+            0.1
+        )  # With or without proxies, grpcio ends a reset stream's iterator before it marks the call.
     if context.is_active():
         note("read", id=id, digest=digest(*received))
     else:
@@ -72,5 +74,7 @@ if sys.argv[1:] == ["serve"]:
         server.add_insecure_port(address(host, 17410))
     server.start()
     obey([])
-stubs = [grpc.insecure_channel(address(host, 17411), OPTIONS).stream_stream("/Audit/Talk") for host in range(HOSTS)]
+stubs = [
+    grpc.insecure_channel(address(host, 17411), OPTIONS).stream_stream("/Audit/Talk") for host in range(HOSTS)
+]
 obey([call] * 16)

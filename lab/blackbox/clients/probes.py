@@ -36,14 +36,18 @@ def calls_go_over_ipv6_and_by_name(spoilt):
     with pair(address="[::1]:0") as (server, client):
         echoes = [client.call(server.address, "echo", message)]
     with pair() as (server, client):
-        echoes.append(client.call(str(server.address).replace("127.0.0.1", "localhost"), "echo", message[spoilt:]))
+        echoes.append(
+            client.call(str(server.address).replace("127.0.0.1", "localhost"), "echo", message[spoilt:])
+        )
     return echoes == [message] * 2
 
 
 def a_waiting_thread_leaves_the_gil_free(spoilt):
     with pair() as (server, client), ThreadPoolExecutor() as pool:
         longest, last = 0, time.monotonic()
-        call = pool.submit(hold_the_gil, 600_000) if spoilt else pool.submit(client.call, server.address, "nap")
+        call = (
+            pool.submit(hold_the_gil, 600_000) if spoilt else pool.submit(client.call, server.address, "nap")
+        )
         while not longest or not call.done():
             time.sleep(0.001)
             longest, last = max(longest, time.monotonic() - last), time.monotonic()
@@ -118,7 +122,15 @@ def a_cache_forgets_the_least_recently_used(spoilt):
                     return results
 
     address, keys = f"127.99.{os.getpid() % 250}.1:17400", [f"key-{n}" for n in range(12)]
-    command = [sys.argv[1], "cache", "--listen", address, "--no-key", "--memory", "1GiB" if spoilt else "32MiB"]
+    command = [
+        sys.argv[1],
+        "cache",
+        "--listen",
+        address,
+        "--no-key",
+        "--memory",
+        "1GiB" if spoilt else "32MiB",
+    ]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
         try:
             next(line for line in server.stderr if "listening" in line)

@@ -10,7 +10,11 @@ from common import HOST, IDS, POOL, address, digest, note, obey, payload, pick_p
 
 import lanebreak
 
-OUTCOMES = {lanebreak.NotExecuted: "not_executed", lanebreak.Executed: "executed", lanebreak.OutcomeUnknown: "unknown"}
+OUTCOMES = {
+    lanebreak.NotExecuted: "not_executed",
+    lanebreak.Executed: "executed",
+    lanebreak.OutcomeUnknown: "unknown",
+}
 
 
 def plan(id):
@@ -74,8 +78,8 @@ def call(rng):
 
 
 def step(rng):
-    ids, calls = zip(*(begin("step", rng) for _ in range(8)))
-    for id, result in zip(ids, endpoint.step(calls)):
+    ids, calls = zip(*(begin("step", rng) for _ in range(8)), strict=False)
+    for id, result in zip(ids, endpoint.step(calls), strict=False):
         end(id, result)
 
 
@@ -148,10 +152,21 @@ def copy_in_place(rng):
 
     for kind, action, buffer in ("push", endpoint.push, source), ("pull", endpoint.pull_into, into):
         id, impatient = next(IDS), rng.random() < 0.4
-        note("send", id=id, kind=kind, peer=peer, name=name, digest=digest(source), bytes=length, impatient=impatient)
+        note(
+            "send",
+            id=id,
+            kind=kind,
+            peer=peer,
+            name=name,
+            digest=digest(source),
+            bytes=length,
+            impatient=impatient,
+        )
         try:
             filled = action(address(peer), name, buffer, progress=give_up if impatient else None)
-            note("end", id=id, t=time.monotonic(), outcome="ok", digest=digest(memoryview(into)[: filled or 0]))
+            note(
+                "end", id=id, t=time.monotonic(), outcome="ok", digest=digest(memoryview(into)[: filled or 0])
+            )
         except lanebreak.errors.ObjectNotFound:
             note("end", id=id, outcome="miss")
         except (lanebreak.TransferError, lanebreak.errors.CallError, Enough) as error:

@@ -14,7 +14,11 @@ def drains_take_nothing_new(record):
     for draining in record.events["draining"]:
         for drain in record.outages_of([draining.host], draining.t, draining.t, ["drain"]):
             for call in record.calls:
-                if call.peer == drain.host and draining.t + SLACK < call.t < drain.held and call.kind in CALLS:
+                if (
+                    call.peer == drain.host
+                    and draining.t + SLACK < call.t < drain.held
+                    and call.kind in CALLS
+                ):
                     yield call, "it ran" if any(run.t < drain.held for run in call.runs) else None
 
 

@@ -9,7 +9,8 @@ def calls_end(record):
             # A caller that was stopped when its timer was due has the timer's usual slack once it runs again.
             due = call.t + LIMIT
             due = max(
-                [due] + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])]
+                [due]
+                + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])]
             )
             yield call, overdue(record, [call.host], due, end_time(record, call), "ended")
 
@@ -30,7 +31,9 @@ def silence_is_noticed(record):
             ended = end_time(record, call)
             if not call.end and ended == record.finish.t:
                 yield call, "it never ended"
-            for fault in record.outages_of([call.peer], call.t, ended, ["kill", "pause", "cut", "mute", "deafen"]):
+            for fault in record.outages_of(
+                [call.peer], call.t, ended, ["kill", "pause", "cut", "mute", "deafen"]
+            ):
                 due = max(call.t, fault.held) + LIMIT
                 if fault.released > due and not record.outages_of([call.host], call.t, due, ["pause"]):
                     yield call, overdue(record, [call.host], due, ended, f"noticed the {fault.action}")
@@ -53,5 +56,7 @@ def lent_buffers_are_dropped(record):
     for call in record.calls:
         if call.lent and call.end and call.outcome != "ok":
             due = call.end.t + LIMIT
-            if due < record.finish.t and not record.outages_of([call.host], call.end.t, due, [*GONE, "pause"]):
+            if due < record.finish.t and not record.outages_of(
+                [call.host], call.end.t, due, [*GONE, "pause"]
+            ):
                 yield call, overdue(record, [call.host], due, (call.dropped or record.finish).t, "dropped")

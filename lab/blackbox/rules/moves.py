@@ -36,8 +36,15 @@ def messages_move_to_the_end(record):
     """The relay cannot tell whose message is whose, so a host's calls are paired with them in order of ending."""
     for flood in record.floods:
         for host in {call.host for call in flood.calls}:
-            calls = sorted((call for call in flood.calls if call.host == host), key=lambda call: end_time(record, call))
+            calls = sorted(
+                (call for call in flood.calls if call.host == host), key=lambda call: end_time(record, call)
+            )
             lasts = sorted(message.last for message in flood.messages if message.host == host)
             for call in reversed(calls):
                 due = max(call.t, lasts.pop() if lasts else 0) + STALL
-                yield call, overdue(record, [host, 0, BYSTANDER], due, end_time(record, call), "stood still and ended")
+                yield (
+                    call,
+                    overdue(
+                        record, [host, 0, BYSTANDER], due, end_time(record, call), "stood still and ended"
+                    ),
+                )

@@ -54,7 +54,10 @@ def repeat_on_threads(seed, *steps):
             traceback.print_exc()
             os._exit(1)
 
-    threads = [threading.Thread(target=repeat, args=(step, random.Random(f"{seed} {n}"))) for n, step in enumerate(steps)]
+    threads = [
+        threading.Thread(target=repeat, args=(step, random.Random(f"{seed} {n}")))
+        for n, step in enumerate(steps)
+    ]
     for thread in threads:
         thread.start()
     for thread in threads:

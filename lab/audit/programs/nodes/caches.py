@@ -8,11 +8,12 @@ import struct
 import time
 from functools import partial
 
+from record import Entry, check, content, digest
+
 import lanebreak
 from lanebreak.lmcache import Connector
 from nodes import repeat_on_threads
 from nodes.cp import fresh
-from record import Entry, check, content, digest
 
 # All values together fit in any one server, so that nothing is evicted.
 SIZES = {f"key{number}": size for number, size in enumerate([1, 100, 9_000, 20_000, 300_000, 2_000_000] * 6)}
@@ -33,22 +34,45 @@ def directly(cache, operation, *arguments):
 
 
 def batch(client, submit, servers, rng):
-    keys, operation = rng.sample(list(SIZES), rng.randint(1, 6)), rng.choice(["set"] * 4 + ["get"] * 8 + ["exists", "delete"])
+    keys, operation = (
+        rng.sample(list(SIZES), rng.randint(1, 6)),
+        rng.choice(["set"] * 4 + ["get"] * 8 + ["exists", "delete"]),
+    )
     # Now and then a buffer has another length than its value.
     sizes = [SIZES[key] + (operation == "get" and rng.random() < 0.03) for key in keys]
-    buffers = [bytearray(fresh(rng, size) if operation == "set" else size) for size in sizes] if operation in ("set", "get") else None
+    buffers = (
+        [bytearray(fresh(rng, size) if operation == "set" else size) for size in sizes]
+        if operation in ("set", "get")
+        else None
+    )
     values, needs = [digest(it) for it in buffers or ()], [servers[client.server_of(key)] for key in keys]
-    entry = Entry("batch", operation=operation, names=keys, needs=needs, stored=values, fits=[it in SIZES.values() for it in sizes])
+    entry = Entry(
+        "batch",
+        operation=operation,
+        names=keys,
+        needs=needs,
+        stored=values,
+        fits=[it in SIZES.values() for it in sizes],
+    )
     results = submit(client, operation, keys, *[buffers] * bool(buffers))
     entry.end(results=results, ok=all(results))
     if operation == "get":
-        entry.add(loaded=[digest(buffer) if is_hit else None for buffer, is_hit in zip(buffers, results)])
+        entry.add(
+            loaded=[
+                digest(buffer) if is_hit else None for buffer, is_hit in zip(buffers, results, strict=False)
+            ]
+        )
     # A late read of a buffer would now store zeros, and a late write would undo them.
     for buffer in buffers or ():
         buffer[:] = bytes(len(buffer))
     time.sleep(0.01 if all(results) else 0.05)
     if operation == "get" and not all(results):
-        check("buffers", f"bytes that changed after batch {entry.id}", 0, sum(len(it) - it.count(0) for it in buffers))
+        check(
+            "buffers",
+            f"bytes that changed after batch {entry.id}",
+            0,
+            sum(len(it) - it.count(0) for it in buffers),
+        )
 
 
 def main(seed, servers):
@@ -56,10 +80,19 @@ def main(seed, servers):
     with lanebreak.Cache(addresses) as cache, contextlib.closing(Connector(sorted(servers))) as connector:
         with lanebreak.Cache(addresses[1:]) as fewer:
             keys = [f"{seed} {number}" for number in range(1000)]
-            check("placement", "keys that move with the order", 0, sum(cache.server_of(it) != connector.server_of(it) for it in keys))
+            check(
+                "placement",
+                "keys that move with the order",
+                0,
+                sum(cache.server_of(it) != connector.server_of(it) for it in keys),
+            )
             moved = [it for it in keys if cache.server_of(it) not in (addresses[0], fewer.server_of(it))]
             check("placement", "keys that move when another server goes", 0, len(moved))
-        repeat_on_threads(seed, *[partial(batch, cache, directly, servers)] * 2, partial(batch, connector, through_connector, servers))
+        repeat_on_threads(
+            seed,
+            *[partial(batch, cache, directly, servers)] * 2,
+            partial(batch, connector, through_connector, servers),
+        )
 
 
 def evictions(seed, address, capacity):
@@ -73,7 +106,12 @@ def evictions(seed, address, capacity):
             cache.exists([kept])
         if all_stored:
             found = cache.exists([kept, names[0], names[-1]])
-            check("eviction", "the key that was looked up, the oldest, and the newest", [True, False, True], found)
+            check(
+                "eviction",
+                "the key that was looked up, the oldest, and the newest",
+                [True, False, True],
+                found,
+            )
         time.sleep(1)
 
     with lanebreak.Cache([address], timeout=1.5) as cache:

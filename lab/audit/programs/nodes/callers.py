@@ -6,13 +6,18 @@ import random
 import time
 from functools import partial
 
+from record import Entry, Item, content, now
+
 import lanebreak
 from nodes import is_over, repeat_in_tasks, repeat_on_threads
 from nodes.handlers import PAGE_BYTES, PAGES
 from nodes.plans import FAILURE_CODE, REST_SECONDS, Ask, draw
-from record import Entry, Item, content, now
 
-OUTCOMES = {lanebreak.NotExecuted: "not-executed", lanebreak.Executed: "executed", lanebreak.OutcomeUnknown: "unknown"}
+OUTCOMES = {
+    lanebreak.NotExecuted: "not-executed",
+    lanebreak.Executed: "executed",
+    lanebreak.OutcomeUnknown: "unknown",
+}
 
 
 @contextlib.contextmanager
@@ -20,12 +25,22 @@ def asking(plan, how, server, method, **fields):
     """Gives the entry, and the arguments and keywords of the call."""
     ask = Ask(plan, how, server[:1], finished=True, drops_items=how != "stream", **fields)
     try:
-        yield ask, (server[1], method, ask.requests[0]), dict(timeout=plan.timeout, metadata=ask.plan.encode())
+        yield (
+            ask,
+            (server[1], method, ask.requests[0]),
+            dict(timeout=plan.timeout, metadata=ask.plan.encode()),
+        )
         ask.end(ok=True)
     except lanebreak.Error as error:
         outcome = next((name for base, name in OUTCOMES.items() if isinstance(error, base)), None)
         is_handlers = (getattr(error, "code", 0), getattr(error, "message", "")) == (FAILURE_CODE, plan.id)
-        ask.end(ok=False, error=repr(error), outcome=outcome, is_handlers=is_handlers, timed_out=isinstance(error, TimeoutError))
+        ask.end(
+            ok=False,
+            error=repr(error),
+            outcome=outcome,
+            is_handlers=is_handlers,
+            timed_out=isinstance(error, TimeoutError),
+        )
     except GaveUp:
         ask.end(ok=False, error="cancelled")
 
@@ -37,7 +52,11 @@ class GaveUp(Exception):
 def on_a_thread(endpoint, servers, rng):
     how, server = rng.choice(["stream", "stream", "long_call"]), rng.choice(servers)
     plan, is_mistaken = draw(rng, 1, 40 if how == "stream" else 1), rng.random() < 0.05
-    with asking(plan, how, server, "plain" if is_mistaken else "stream", forbidden=is_mistaken) as (ask, arguments, keywords):
+    with asking(plan, how, server, "plain" if is_mistaken else "stream", forbidden=is_mistaken) as (
+        ask,
+        arguments,
+        keywords,
+    ):
         if how == "long_call":
             ask.receive(endpoint.long_call(*arguments, **keywords))
         else:
@@ -86,7 +105,11 @@ def fixed(up, down, delay=0, timeout=None):
 
 async def bulk_streams(seed, server, streams, items, item_bytes):
     async def read(endpoint):
-        with asking(fixed(1, [item_bytes] * items), "stream", server, "stream", bulk=True) as (ask, arguments, keywords):
+        with asking(fixed(1, [item_bytes] * items), "stream", server, "stream", bulk=True) as (
+            ask,
+            arguments,
+            keywords,
+        ):
             async with contextlib.aclosing(endpoint.stream(*arguments, **keywords)) as arriving:
                 async for item in arriving:
                     ask.receive(item)
@@ -140,8 +163,17 @@ async def pages(seed, servers, steps_per_second, step_pages):
         results = await endpoint.step((servers[it % len(servers)][1], "page", b"%d" % it) for it in numbers)
         errors = [it for it in results if isinstance(it, Exception)]
         entry.end(ok=not errors, failed=len(errors), error=repr(errors[:1]))
-        is_wrong = lambda number, page: len(page) != PAGE_BYTES or not everything.startswith(page, number * PAGE_BYTES)
-        entry.add(wrong=sum(is_wrong(*it) for it in zip(numbers, results) if not isinstance(it[1], Exception)))
+
+        def is_wrong(number, page):
+            return len(page) != PAGE_BYTES or not everything.startswith(page, number * PAGE_BYTES)
+
+        entry.add(
+            wrong=sum(
+                is_wrong(*it)
+                for it in zip(numbers, results, strict=False)
+                if not isinstance(it[1], Exception)
+            )
+        )
 
     async with lanebreak.AsyncEndpoint() as endpoint:
         await at_a_rate(seed, steps_per_second, step)

@@ -10,8 +10,9 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
-from nodes import length, repeat_on_threads
 from record import Entry, content, digest, digest_of_file
+
+from nodes import length, repeat_on_threads
 
 UNITS = {"B": 1, "kB": 1e3, "MB": 1e6}
 _sources = count()
@@ -35,7 +36,9 @@ class Copy:
         said = self.process.communicate()[0].strip()
         resumed = re.search(r"another ([\d.]+) (\w+) had arrived", said)
         ok = self.process.returncode == 0
-        self.entry.end(ok=ok, error=None if ok else said, resumed=float(resumed[1]) * UNITS[resumed[2]] if resumed else 0)
+        self.entry.end(
+            ok=ok, error=None if ok else said, resumed=float(resumed[1]) * UNITS[resumed[2]] if resumed else 0
+        )
         if self.pulled:
             self.entry.add(digest=digest_of_file(self.pulled), absent=not ok and "no object" in said)
         return ok
@@ -45,7 +48,10 @@ def push(server, address, name, data, *options, **fields):
     # A file of its own, since a copy that is stopped has not finished with the one before.
     source = own_file(f"source{next(_sources)}")
     source.write_bytes(data)
-    copy = Copy(Entry("push", name=name, needs=[server], digest=digest(data), **fields), [*options, source, f"{address}/{name}"])
+    copy = Copy(
+        Entry("push", name=name, needs=[server], digest=digest(data), **fields),
+        [*options, source, f"{address}/{name}"],
+    )
     threading.Thread(target=lambda: (copy.process.wait(), source.unlink(missing_ok=True))).start()
     return copy
 

@@ -4,9 +4,10 @@ import signal
 import time
 from pathlib import Path
 
+from record import content
+
 from nodes import repeat_on_threads
 from nodes.cp import fresh, pull, push
-from record import content
 
 
 def push_once(seed, server, name, size, **fields):

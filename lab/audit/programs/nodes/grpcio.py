@@ -9,9 +9,10 @@ import time
 from functools import partial
 
 import grpc
+from record import check, now
+
 from nodes import is_over, listening, repeat_on_threads
 from nodes.plans import FAILURE_CODE, REST_SECONDS, Ask, Run, draw
-from record import check, now
 
 KINDS = {"unary_unary": (1, 1), "unary_stream": (1, 40), "stream_unary": (40, 1), "stream_stream": (25, 25)}
 OUTCOME = "lanebreak-outcome"
@@ -33,7 +34,9 @@ async def respond(requests, context):
             await context.abort(grpc.StatusCode.FAILED_PRECONDITION, run.plan.id)
         if run.plan.ending == "oddly":
             # As when it passes on the status of a call of its own, to a server that is draining.
-            await context.abort(grpc.StatusCode.UNAVAILABLE, "another is draining", [(OUTCOME, "not-executed")])
+            await context.abort(
+                grpc.StatusCode.UNAVAILABLE, "another is draining", [(OUTCOME, "not-executed")]
+            )
         context.set_trailing_metadata([("echo-bin", metadata["echo-bin"])])
 
 
@@ -62,23 +65,42 @@ def call(channel, needs, rng):
 
     if kind.startswith("unary"):
         ask.add(finished=True)
-    method, argument = getattr(channel, kind)(f"/audit/{kind}"), bytes(ask.requests[0]) if kind.startswith("unary") else requests()
-    call = (method.future if kind.endswith("unary") else method)(argument, timeout=plan.timeout, metadata=metadata)
-    giving_up = threading.Timer(plan.gives_up_after or 1000, lambda: (ask.add(cancelled=now()), call.cancel()))
+    method, argument = (
+        getattr(channel, kind)(f"/audit/{kind}"),
+        bytes(ask.requests[0]) if kind.startswith("unary") else requests(),
+    )
+    call = (method.future if kind.endswith("unary") else method)(
+        argument, timeout=plan.timeout, metadata=metadata
+    )
+    giving_up = threading.Timer(
+        plan.gives_up_after or 1000, lambda: (ask.add(cancelled=now()), call.cancel())
+    )
     giving_up.start()
     try:
         for response in [call.result()] if kind.endswith("unary") else call:
             ask.receive(response)
             time.sleep(REST_SECONDS * (plan.rests == "down" and len(ask.got) == 1))
         ask.end(ok=True)
-        check("metadata", f"the trailer of {ask.id}", echo.hex(), dict(call.trailing_metadata()).get("echo-bin", b"?").hex())
+        check(
+            "metadata",
+            f"the trailer of {ask.id}",
+            echo.hex(),
+            dict(call.trailing_metadata()).get("echo-bin", b"?").hex(),
+        )
     except grpc.FutureCancelledError:
         ask.end(ok=False, error="cancelled")
     except grpc.RpcError as error:
         status, outcome = error.code().name, dict(error.trailing_metadata() or ()).get(OUTCOME)
         is_handlers = error.code().value[0] == FAILURE_CODE and error.details() == plan.id
-        ask.end(ok=False, error=f"{status}: {error.details()}", status=status, outcome=outcome, is_handlers=is_handlers,
-                drops_items=kind.endswith("unary"), timed_out=status == "DEADLINE_EXCEEDED")
+        ask.end(
+            ok=False,
+            error=f"{status}: {error.details()}",
+            status=status,
+            outcome=outcome,
+            is_handlers=is_handlers,
+            drops_items=kind.endswith("unary"),
+            timed_out=status == "DEADLINE_EXCEEDED",
+        )
     giving_up.cancel()
     time.sleep(rng.uniform(0, 0.1))
 

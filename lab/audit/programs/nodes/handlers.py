@@ -5,10 +5,11 @@ import signal
 import threading
 import time
 
+from record import content, note, now
+
 import lanebreak
 from nodes import listening
 from nodes.plans import FAILURE_CODE, Run
-from record import content, note, now
 
 PAGE_BYTES, PAGES = 20_000, 2_000
 
@@ -78,7 +79,9 @@ def on_threads(seed, address, threads=64):
         start = int(bytes(request.body)) * PAGE_BYTES
         return pages[start : start + PAGE_BYTES]
 
-    with lanebreak.Endpoint(address, {"stream": generate, "plain": plain, "page": page}, handler_threads=threads) as endpoint:
+    with lanebreak.Endpoint(
+        address, {"stream": generate, "plain": plain, "page": page}, handler_threads=threads
+    ) as endpoint:
         listening()
         while not stopping.wait(0.05):
             pass
@@ -96,7 +99,9 @@ async def on_loop(seed, address):
     stopping, loop = asyncio.Event(), asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, stopping.set)
     loop.add_signal_handler(signal.SIGHUP, block)
-    async with lanebreak.AsyncEndpoint(address, {"stream": generate_on_loop, "plain": plain_on_loop}) as endpoint:
+    async with lanebreak.AsyncEndpoint(
+        address, {"stream": generate_on_loop, "plain": plain_on_loop}
+    ) as endpoint:
         listening()
         await stopping.wait()
         await endpoint.drain()

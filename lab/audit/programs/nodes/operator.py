@@ -3,8 +3,9 @@
 import os
 import subprocess
 
-import lanebreak
 from record import check, now
+
+import lanebreak
 
 # "In a quarter of a second", and the slack of any timer.
 MISMATCH_SECONDS = 0.35

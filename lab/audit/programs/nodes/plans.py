@@ -2,8 +2,9 @@
 
 import json
 
-from nodes import length
 from record import Entry, Item, content, digest, now
+
+from nodes import length
 
 FAILURE_CODE = 9
 REST_SECONDS = 2.5
@@ -17,8 +18,19 @@ def draw(rng, ups, downs):
     """A plan of up to that many items each way, which lasts up to about 5 s."""
     is_long = rng.random() < 0.4
     most_bytes = rng.choice([100, 20_000] if is_long else [100, 20_000, 1_500_000])
-    sizes = lambda most: [length(rng, 1, most_bytes) for _ in range(1 if most == 1 else rng.randint(1, most if is_long else 5))]
-    plan = Item(up=sizes(ups), down=sizes(downs), gap=0.1 * is_long, ending=rng.choice(["well"] * 6 + ["status", "oddly"]))
+
+    def sizes(most):
+        return [
+            length(rng, 1, most_bytes)
+            for _ in range(1 if most == 1 else rng.randint(1, most if is_long else 5))
+        ]
+
+    plan = Item(
+        up=sizes(ups),
+        down=sizes(downs),
+        gap=0.1 * is_long,
+        ending=rng.choice(["well"] * 6 + ["status", "oddly"]),
+    )
     plan.delay = rng.uniform(2, 4) if is_long and ups == downs == 1 else 0
     plan.timeout = rng.choice([None] * 4 + [rng.uniform(0.02, 1.5)])
     plan.gives_up_after = rng.uniform(0, 1) if rng.random() < 0.15 else None
@@ -37,7 +49,9 @@ class Ask(Entry):
         self.requests, self.got, self.longest_wait = items(plan, "up"), [], 0
         self.plan = json.dumps(plan)
         sends, self.waiting_since = [digest(it) for it in self.requests], now()
-        is_quick = not (plan.gap or plan.delay or fields.get("forbidden")) and sum(plan.up + plan.down) < 50_000
+        is_quick = (
+            not (plan.gap or plan.delay or fields.get("forbidden")) and sum(plan.up + plan.down) < 50_000
+        )
         fields.update(timeout=plan.timeout, ending=plan.ending, rests=plan.rests == "down", is_quick=is_quick)
         super().__init__("ask", call=plan.id, how=how, needs=needs, sends=sends, **fields)
 

@@ -11,9 +11,10 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
+from record import check, digest, digest_of_file, now
+
 from nodes import repeat_on_threads
 from nodes.cp import Copy, fresh, look, pull, push
-from record import check, digest, digest_of_file, now
 
 SIZE = 10_000_000
 _rounds = count()
@@ -26,7 +27,10 @@ def arrived(folder, data):
             held = draft.read_bytes()
         except FileNotFoundError:
             continue
-        return next((at for at in range(0, len(data), 10**6) if held[at : at + 10**6] != data[at : at + 10**6]), len(data))
+        return next(
+            (at for at in range(0, len(data), 10**6) if held[at : at + 10**6] != data[at : at + 10**6]),
+            len(data),
+        )
     return 0
 
 
@@ -89,7 +93,11 @@ def overtaken_in_a_commit(sluggish, servers, folder, rng):
 
 
 def stalls(seed, servers, sluggish, folder):
-    repeat_on_threads(seed, *[partial(overtaken, servers, folder)] * 3, partial(overtaken_in_a_commit, sluggish, servers, folder))
+    repeat_on_threads(
+        seed,
+        *[partial(overtaken, servers, folder)] * 3,
+        partial(overtaken_in_a_commit, sluggish, servers, folder),
+    )
 
 
 def after_a_dead_push(seed, first, second, folder):
@@ -114,7 +122,9 @@ def renamed_folder(peer, folder, name, rng):
         ok = push(*peer, name, fresh(rng, SIZE)).wait()
     # Unless the push was quicker than the signal, or its commit was already on its way.
     if kept == digest(old):
-        check("bystander", f"{aside}/weights, after a push to {name}", kept, digest_of_file(aside / "weights"))
+        check(
+            "bystander", f"{aside}/weights, after a push to {name}", kept, digest_of_file(aside / "weights")
+        )
         if ok:
             look(name, Path(folder, name))
     shutil.rmtree(aside)
@@ -126,7 +136,9 @@ def linked_draft(peer, folder, name, rng):
     kill(stopped_push(peer, folder, name, data := fresh(rng, SIZE)))
     time.sleep(0.2)
     if here.exists():
-        shutil.copytree(here, Path(folder, twin).parent, copy_function=os.link, ignore=shutil.ignore_patterns("weights"))
+        shutil.copytree(
+            here, Path(folder, twin).parent, copy_function=os.link, ignore=shutil.ignore_patterns("weights")
+        )
         push(*peer, name, data).wait()
         push(*peer, twin, fresh(rng, SIZE)).wait()
         for it in name, twin:
@@ -147,10 +159,20 @@ def out_of_bounds(read_only, peer, folder, name, rng):
     here.mkdir()
     (here / "up").symlink_to(outside.parent)
     for way in f"../{outside.name}", f"{here.name}/../../{outside.name}", f"{here.name}/up/{outside.name}":
-        check("confined", f"a push to {way} succeeds", False, push(*peer, way, fresh(rng, 1000), forbidden=True).wait())
+        check(
+            "confined",
+            f"a push to {way} succeeds",
+            False,
+            push(*peer, way, fresh(rng, 1000), forbidden=True).wait(),
+        )
         check("confined", f"a pull of {way} succeeds", False, pull(*peer, way, forbidden=True).wait())
     check("confined", "a file outside the folder", digest(secret), digest_of_file(outside))
-    check("confined", "a push to a read-only server succeeds", False, push(*read_only, name, secret, forbidden=True).wait())
+    check(
+        "confined",
+        "a push to a read-only server succeeds",
+        False,
+        push(*read_only, name, secret, forbidden=True).wait(),
+    )
     check("confined", "the file that it would have made", None, digest_of_file(Path(folder, name)))
     push(*peer, name, secret).wait()
     os.mknod(null := Path(f"{outside}.null"), stat.S_IFCHR | 0o666, os.makedev(1, 3))

@@ -7,10 +7,11 @@ import signal
 import time
 from functools import partial
 
+from record import Entry, check, content, digest, digest_of_file, now
+
 import lanebreak
 from nodes import length, listening, repeat_in_tasks
 from nodes.cp import fresh
-from record import Entry, check, content, digest, digest_of_file, now
 
 STALLED_BYTES = 16_000_000
 
@@ -50,7 +51,9 @@ def once(seed, server, kind, name, stalls=False):
             os.kill(os.getpid(), stops.pop())
 
     with lanebreak.Endpoint() as endpoint:
-        entry = Entry(kind, name=name, needs=server[:1], patient=True, digest=digest(data) if kind == "push" else None)
+        entry = Entry(
+            kind, name=name, needs=server[:1], patient=True, digest=digest(data) if kind == "push" else None
+        )
         try:
             if kind == "push":
                 endpoint.push(server[1], name, data, progress=progress, resume_for=10)
@@ -59,7 +62,12 @@ def once(seed, server, kind, name, stalls=False):
             entry.end(ok=True)
         except lanebreak.Error as error:
             entry.end(ok=False, error=repr(error))
-        check("fork", "what a child gets from its parent's endpoint", "ForkError", in_a_child(endpoint, server[1]))
+        check(
+            "fork",
+            "what a child gets from its parent's endpoint",
+            "ForkError",
+            in_a_child(endpoint, server[1]),
+        )
 
 
 def in_a_child(endpoint, peer):
@@ -76,9 +84,15 @@ def in_a_child(endpoint, peer):
 
 
 async def transfer(endpoint, server, names, own_name, rng):
-    name, how = rng.choice([*names, own_name]), rng.choice(["push", "push", "push_file", "pull", "pull_into", "pull_file", "pull_file"])
+    name, how = (
+        rng.choice([*names, own_name]),
+        rng.choice(["push", "push", "push_file", "pull", "pull_into", "pull_file", "pull_file"]),
+    )
     path = f"{own_name.replace('/', '-')}.{how}"
-    patience, timeout = rng.choice([0, 0, 10]), rng.uniform(0, 0.5) if name != own_name and rng.random() < 0.35 else None
+    patience, timeout = (
+        rng.choice([0, 0, 10]),
+        rng.uniform(0, 0.5) if name != own_name and rng.random() < 0.35 else None,
+    )
     fields, buffer = dict(name=name, needs=server[:1], how=how, patient=patience > 0), None
     if how.startswith("push"):
         data = fresh(rng, rng.choice([0, 4_000_000, 4_000_000, length(rng, 1, 8_000_000)]))
@@ -100,12 +114,24 @@ async def transfer(endpoint, server, names, own_name, rng):
     except TimeoutError:
         entry.end(ok=False, error="cancelled", interrupted="cancelled")
     if how.startswith("pull"):
-        held = lambda: digest_of_file(path) if how == "pull_file" else digest(buffer)
-        entry.add(digest=held() if how == "pull_file" else digest(buffer[:result] if buffer and result is not None else result))
+
+        def held():
+            return digest_of_file(path) if how == "pull_file" else digest(buffer)
+
+        entry.add(
+            digest=held()
+            if how == "pull_file"
+            else digest(buffer[:result] if buffer and result is not None else result)
+        )
         if result is None and how != "pull":
             at_the_end = held()
             await asyncio.sleep(0.5)
-            check("still", f"the destination of {how} {entry.id}, half a second after its end", at_the_end, held())
+            check(
+                "still",
+                f"the destination of {how} {entry.id}, half a second after its end",
+                at_the_end,
+                held(),
+            )
     await asyncio.sleep(rng.uniform(0, 0.2))
 
 

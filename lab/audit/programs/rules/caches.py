@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 
 from record import Item
+
 from rules import delaying, rule, setting
 from rules.excuses import SILENCE, SLACK, faults, held, took
 
@@ -14,8 +15,12 @@ TIMEOUT_SECONDS, PROBE_SECONDS = 0.3, 1.0
 def parts(record, *operations):
     for batch in record.of("batch"):
         if batch.operation in operations and batch.results:
-            digests = {"set": batch.stored, "get": batch.loaded}.get(batch.operation) or [None] * len(batch.names)
-            for name, server, ok, fits, digest in zip(batch.names, batch.needs, batch.results, batch.fits, digests):
+            digests = {"set": batch.stored, "get": batch.loaded}.get(batch.operation) or [None] * len(
+                batch.names
+            )
+            for name, server, ok, fits, digest in zip(
+                batch.names, batch.needs, batch.results, batch.fits, digests, strict=False
+            ):
                 yield Item(batch, name=name, needs=[server], ok=ok, fits=fits, digest=digest, batch=batch)
 
 
@@ -43,7 +48,11 @@ def load_an_ancient_value(record, batch):
 def whole(record):
     for load, writes in loads(record):
         if load.ok:
-            yield load.batch, load.digest not in [it.digest for it in writes] and f"{load.name} was {load.digest}, which nobody stored"
+            yield (
+                load.batch,
+                load.digest not in [it.digest for it in writes]
+                and f"{load.name} was {load.digest}, which nobody stored",
+            )
 
 
 @rule("cache.saved", load_an_ancient_value)
@@ -52,27 +61,49 @@ def saved(record):
     for load, writes in loads(record):
         newest = max((it.begin for it in writes if it.ok and it.end < load.begin), default=None)
         if load.ok and newest and (its := [it for it in writes if it.digest == load.digest]):
-            yield load.batch, all(it.ok and it.end < newest for it in its) and f"{load.name} had a value that was replaced or deleted"
+            yield (
+                load.batch,
+                all(it.ok and it.end < newest for it in its)
+                and f"{load.name} had a value that was replaced or deleted",
+            )
 
 
 @rule("cache.restart", load_an_ancient_value)
 def restart(record):
     for load, writes in loads(record):
-        ends = [it for it in record.of("fault") if it.how in ("kill", "drain") and it.target in load.needs and it.end < load.begin]
+        ends = [
+            it
+            for it in record.of("fault")
+            if it.how in ("kill", "drain") and it.target in load.needs and it.end < load.begin
+        ]
         if load.ok and ends and (its := [it for it in writes if it.digest == load.digest]):
-            yield load.batch, all(it.end < ends[-1].begin for it in its) and f"{load.name} outlasted its server"
+            yield (
+                load.batch,
+                all(it.end < ends[-1].begin for it in its) and f"{load.name} outlasted its server",
+            )
 
 
 @rule("cache.needless", setting(results=[False] * 6))
 def needless(record):
     for store in parts(record, "set"):
         if is_calm(record, store):
-            yield store.batch, not store.ok and f"{store.name} was not stored, though {store.needs[0]} was well"
+            yield (
+                store.batch,
+                not store.ok and f"{store.name} was not stored, though {store.needs[0]} was well",
+            )
     for load, writes in loads(record):
         stores = [it for it in writes if it.operation == "set" and it.ok and it.end < load.begin]
         if stores and load.fits and is_calm(record, Item(load, begin=stores[-1].begin)):
-            may_be_gone = any((it.end if it.ok else it.end + SILENCE) > stores[-1].begin for it in writes if it.operation == "delete")
-            yield load.batch, not (load.ok or may_be_gone) and f"{load.name} missed, though it was stored and {load.needs[0]} was well"
+            may_be_gone = any(
+                (it.end if it.ok else it.end + SILENCE) > stores[-1].begin
+                for it in writes
+                if it.operation == "delete"
+            )
+            yield (
+                load.batch,
+                not (load.ok or may_be_gone)
+                and f"{load.name} missed, though it was stored and {load.needs[0]} was well",
+            )
 
 
 @rule("cache.ends", delaying(10))

@@ -1,6 +1,7 @@
 """Rules for the connector. An offer ends when its blocks are given back, and a load when every rank has reported it."""
 
 from record import Item
+
 from rules import delaying, rule, setting
 from rules.excuses import held, is_disturbed, silences, took
 
@@ -23,7 +24,13 @@ def right(record):
     for load, offer in loads(record):
         if load.ok:
             is_wrong = load.digest != offer.digest and not load.aborted
-            yield load, load.tampered and f"it loaded with another {load.tampered}" or is_wrong and "it loaded other bytes than were offered"
+            yield (
+                load,
+                load.tampered
+                and f"it loaded with another {load.tampered}"
+                or is_wrong
+                and "it loaded other bytes than were offered",
+            )
 
 
 @rule("kv.silence", delaying(10))
@@ -32,20 +39,32 @@ def silence(record):
         if load.started:
             for since, fault in silences(record, Item(load, begin=load.started)):
                 seconds = took(record, load, since)
-                yield load, seconds > GIVE_UP_SECONDS and f"it ended {seconds:.2f} s after the {fault.how} of the prefill engine"
+                yield (
+                    load,
+                    seconds > GIVE_UP_SECONDS
+                    and f"it ended {seconds:.2f} s after the {fault.how} of the prefill engine",
+                )
 
 
 @rule("kv.needless", setting(ok=False))
 def needless(record):
     """An offer that nobody claims within its lease is rightly lost."""
     for load, offer in loads(record):
-        if not (load.tampered or load.aborted) and load.begin < offer.begin + 1 and is_calm(record, load, offer):
+        if (
+            not (load.tampered or load.aborted)
+            and load.begin < offer.begin + 1
+            and is_calm(record, load, offer)
+        ):
             yield load, not load.ok and f"it was recomputed, {load.end - offer.begin:.2f} s after its offer"
 
 
 @rule("kv.released", lambda record, load: load.update(end=load.end - 1.5))
 def released(record):
     for load, offer in loads(record):
-        if not load.tampered and load.begin < offer.begin + 1 and is_calm(record, Item(load, end=load.end + RELEASE_SECONDS), offer):
+        if (
+            not load.tampered
+            and load.begin < offer.begin + 1
+            and is_calm(record, Item(load, end=load.end + RELEASE_SECONDS), offer)
+        ):
             seconds = offer.end - load.end - held(record, [offer.node, load.node], load.end, offer.end)
             yield load, seconds > RELEASE_SECONDS and f"its blocks were held for {seconds:.2f} s more"

@@ -27,14 +27,20 @@ def took(record, entry, since=None):
 def faults(record, entry, after=RECOVERY):
     """Those that befell its node, or one that it needs, while it lasted or just before."""
     nodes = (entry.node, *entry.needs)
-    return [it for it in record.of("fault") if it.target in nodes and it.begin < entry.end and it.end + after > entry.begin]
+    return [
+        it
+        for it in record.of("fault")
+        if it.target in nodes and it.begin < entry.end and it.end + after > entry.begin
+    ]
 
 
 def is_disturbed(record, entry, pause=RIDDEN_OUT, restart=0, ignoring=()):
     """Whether it met more than 1% of loss, a pause of under `pause` seconds, or a restart within `restart` seconds."""
     borne = {"loss": 1e9, "hangup": 1e9, "pause": pause, "kill": restart, "drain": restart}
     for fault in faults(record, entry):
-        seconds = fault.end - fault.begin + held(record, [], fault.begin - 0.5, min(fault.end, entry.end) + 0.5)
+        seconds = (
+            fault.end - fault.begin + held(record, [], fault.begin - 0.5, min(fault.end, entry.end) + 0.5)
+        )
         if seconds >= borne.get(fault.how, 0) and fault not in ignoring:
             return True
     return held(record, [], entry.end - SILENCE, entry.end) > RIDDEN_OUT / 2

@@ -3,6 +3,7 @@
 import math
 
 from record import Item
+
 from rules import delaying, rule, setting
 from rules.excuses import SILENCE, SLACK, faults, held, is_disturbed, silences, took
 
@@ -30,7 +31,12 @@ def sources(pushes, read, digest):
 def read_an_older_push(**fields):
     def doctor(record, read):
         begin = newest_confirmed(record.by("name", "push")[read.name], read).begin
-        record.add(Item(dict(id="older", kind="push", name=read.name, digest="older", begin=begin - 2, end=begin - 1), **fields))
+        record.add(
+            Item(
+                dict(id="older", kind="push", name=read.name, digest="older", begin=begin - 2, end=begin - 1),
+                **fields,
+            )
+        )
         read.update(digest="older", absent=False)
 
     return doctor
@@ -39,7 +45,12 @@ def read_an_older_push(**fields):
 @rule("object.whole", setting(digest="torn", absent=False))
 def whole(record):
     for read, digest, pushes in reads(record):
-        yield read, digest and not sources(pushes, read, digest) and f"{read.name} was {digest}, which nobody had pushed"
+        yield (
+            read,
+            digest
+            and not sources(pushes, read, digest)
+            and f"{read.name} was {digest}, which nobody had pushed",
+        )
 
 
 @rule("object.untouched", setting(digest="torn"))
@@ -49,7 +60,12 @@ def untouched(record):
     for it in record.of("pull"):
         if it.ok is False and not it.forbidden:
             is_new = it.interrupted in ("SIGKILL", "SIGTERM") and sources(pushes[it.name], it, it.digest)
-            yield it, it.digest != it.before and not is_new and f"it failed ({it.error}), and left {it.digest} for {it.before}"
+            yield (
+                it,
+                it.digest != it.before
+                and not is_new
+                and f"it failed ({it.error}), and left {it.digest} for {it.before}",
+            )
 
 
 @rule("object.saved", read_an_older_push(), setting(digest=None))
@@ -58,12 +74,18 @@ def saved(record):
         if not read.after_power_loss and (newest := newest_confirmed(pushes, read)):
             its = sources(pushes, read, digest)
             is_older = digest is None or its and all(it.end < newest.begin for it in its)
-            yield read, is_older and f"{read.name} was {digest}, after push {newest.id} of {newest.digest} was confirmed"
+            yield (
+                read,
+                is_older
+                and f"{read.name} was {digest}, after push {newest.id} of {newest.digest} was confirmed",
+            )
 
 
 def claimed(record, push):
     """When it had surely begun at its server. A presumption counts only if no core was held up meanwhile."""
-    is_sure = push.claimed and not (push.is_claim_presumed and held(record, [push.node], push.begin, push.claimed))
+    is_sure = push.claimed and not (
+        push.is_claim_presumed and held(record, [push.node], push.begin, push.claimed)
+    )
     return push.claimed if is_sure else math.inf
 
 
@@ -81,16 +103,26 @@ def durable(record):
     """In these scenes a name has only one version."""
     for read, digest, pushes in reads(record):
         if read.after_power_loss and (newest := newest_confirmed(pushes, read)):
-            pulls = [it for it in record.of("pull") if it.saves and it.name == read.name and it.end < read.begin]
+            pulls = [
+                it for it in record.of("pull") if it.saves and it.name == read.name and it.end < read.begin
+            ]
             if read.disk != "pulled" or any(it.ok for it in pulls):
-                yield read, digest != newest.digest and f"{read.name} was confirmed as {newest.digest}, and is {digest} on the disk"
+                yield (
+                    read,
+                    digest != newest.digest
+                    and f"{read.name} was confirmed as {newest.digest}, and is {digest} on the disk",
+                )
 
 
 @rule("object.resumes", setting(resumed=0))
 def resumes(record):
     for it in record.of("push"):
         if it.ok and (it.had or 0) > 2 * PIECE_BYTES and not is_disturbed(record, it):
-            yield it, it.resumed < it.had - PIECE_BYTES and f"{it.had} bytes had arrived, and only {it.resumed:.0f} were kept"
+            yield (
+                it,
+                it.resumed < it.had - PIECE_BYTES
+                and f"{it.had} bytes had arrived, and only {it.resumed:.0f} were kept",
+            )
 
 
 @rule("object.silence", delaying(5))
@@ -100,14 +132,23 @@ def silence(record):
         if not it.patient and it.interrupted != "SIGSTOP" and not (it.ok and it.kind == "pull"):
             for since, fault in silences(record, it):
                 seconds, most = took(record, it, since), SILENCE + SLACK + PROCESS_SECONDS * (not it.how)
-                yield it, seconds > most and f"it ended {seconds:.2f} s after the {fault.how} of {fault.target}: {it.error}"
+                yield (
+                    it,
+                    seconds > most
+                    and f"it ended {seconds:.2f} s after the {fault.how} of {fault.target}: {it.error}",
+                )
 
 
 @rule("object.stalled", delaying(60))
 def stalled(record):
     for it in record.of("push", "pull"):
         if any(fault.how == "block" for fault in faults(record, it)):
-            yield it, not it.ok and it.end - it.begin > STALL_SECONDS and f"nothing got through, and it took {it.end - it.begin:.0f} s"
+            yield (
+                it,
+                not it.ok
+                and it.end - it.begin > STALL_SECONDS
+                and f"nothing got through, and it took {it.end - it.begin:.0f} s",
+            )
 
 
 @rule("object.needless", setting(ok=False, error="doctored", absent=False))
@@ -115,9 +156,16 @@ def needless(record):
     """A push may give way to a rival, and a pull whose object keeps changing may fail."""
     pushes = record.by("name", "push")
     for it in record.of("push", "pull"):
-        if it.ok is None or it.interrupted or it.forbidden or is_disturbed(record, it, restart=RESTART_SECONDS):
+        if (
+            it.ok is None
+            or it.interrupted
+            or it.forbidden
+            or is_disturbed(record, it, restart=RESTART_SECONDS)
+        ):
             continue
         others = [other for other in pushes[it.name] if other is not it and other.begin < it.end]
         has_rival = any(other.end + FORGOTTEN_SECONDS * (not other.ok) > it.begin for other in others)
-        gave_way = has_rival and any(words in (it.error or "") for words in ("another push", "object changed"))
+        gave_way = has_rival and any(
+            words in (it.error or "") for words in ("another push", "object changed")
+        )
         yield it, not (it.ok or it.absent or gave_way) and f"this {it.kind} of {it.name} failed: {it.error}"

@@ -13,19 +13,41 @@ def cache(stage, name, mib, *options, **how):
     address = f"{host.ip}:{PORT}"
     # The guide's bound: its values, 64 MiB, and in flight four times its memory for each of two lane threads.
     note("bound", target=name, most_bytes=(mib + 64 + 8 * mib) * MIB)
-    return stage.command(name, host, "cache", "--listen", address, "--memory", f"{mib}MiB", "--lane-threads", "2", *options, **how), address
+    return stage.command(
+        name,
+        host,
+        "cache",
+        "--listen",
+        address,
+        "--memory",
+        f"{mib}MiB",
+        "--lane-threads",
+        "2",
+        *options,
+        **how,
+    ), address
 
 
 def caches(stage):
     """Three `cache` commands under `Cache` and LMCache's connector. A fourth evicts, and a fifth is abused."""
-    (one, two, three), addresses = zip(*[cache(stage, f"cache{number}", 64, has_log=number > 0) for number in range(3)])
-    servers = dict(zip(addresses, [one.name, two.name, three.name]))
+    (one, two, three), addresses = zip(
+        *[cache(stage, f"cache{number}", 64, has_log=number > 0) for number in range(3)], strict=False
+    )
+    servers = dict(zip(addresses, [one.name, two.name, three.name], strict=False))
     for number in range(2):
         stage.python(f"client{number}", stage.host(), "caches", servers=servers)
-    stage.python("filler", stage.host(), "caches.evictions", address=cache(stage, "small", 16)[1], capacity=16 * MIB)
+    stage.python(
+        "filler", stage.host(), "caches.evictions", address=cache(stage, "small", 16)[1], capacity=16 * MIB
+    )
     abused, address = cache(stage, "abused", 16, "--metrics", "127.0.0.1:9400")
     stage.python("abuser", abused.host, "caches.abuse", address=address, metrics=["127.0.0.1", 9400])
-    faults = [(stage.hang_up, one), (stage.drain, one), (stage.kill, two), (stage.kill, one, LONG_SECONDS), (stage.cut, two)]
+    faults = [
+        (stage.hang_up, one),
+        (stage.drain, one),
+        (stage.kill, two),
+        (stage.kill, one, LONG_SECONDS),
+        (stage.cut, two),
+    ]
     stage.inflict(*faults, (stage.pause, two), (stage.lose, one, 1), calm=(1, 1.5))
     stage.finish()
 
@@ -35,8 +57,15 @@ def connector(stage):
     os.mkdir("offers")
     host = stage.host(1000)
     prefill = stage.python("prefill", host, "engines.prefill", is_server=True, ip=host.ip)
-    decoder = stage.python("decoder0", stage.host(), "engines.decode", tampers=["prompt", "adapter", "blocks"])
+    decoder = stage.python(
+        "decoder0", stage.host(), "engines.decode", tampers=["prompt", "adapter", "blocks"]
+    )
     stage.python("decoder1", stage.host(), "engines.decode", tampers=["port"])
-    faults = [(stage.kill, prefill), (stage.kill, prefill, LONG_SECONDS + 1), (stage.cut, prefill), (stage.pause, prefill)]
+    faults = [
+        (stage.kill, prefill),
+        (stage.kill, prefill, LONG_SECONDS + 1),
+        (stage.cut, prefill),
+        (stage.pause, prefill),
+    ]
     stage.inflict(*faults, (stage.pause, decoder, LONG_SECONDS), calm=(1.5, 2))
     stage.finish(linger=1.5)

@@ -4,8 +4,9 @@ import os
 import time
 from pathlib import Path
 
-from scenes.storage import serve
 from stage import PORT
+
+from scenes.storage import serve
 
 # "Within a second", and a little for a late thread.
 FOLLOW_SECONDS = 1.2
@@ -22,11 +23,27 @@ def keys(stage):
         os.rename("keys.new", "keys")
 
     def probe(subject, key, is_member):
-        stage.wait(stage.python("prober", host, "operator.probe", address=peer[1], subject=subject, key=key, is_member=is_member))
+        stage.wait(
+            stage.python(
+                "prober",
+                host,
+                "operator.probe",
+                address=peer[1],
+                subject=subject,
+                key=key,
+                is_member=is_member,
+            )
+        )
 
     with stage.network.dropping(f"ip daddr {server.host.ip} udp dport != {PORT}-{PORT + 1}"):
-        copier = stage.python("copier", stage.host(), "cp", servers=dict([peer]), names=[], most_bytes=8_000_000, signals=False)
-        steps = (old + new, "followed", new, True), (new + old, "followed", old, True), (new, "expelled", old, False)
+        copier = stage.python(
+            "copier", stage.host(), "cp", servers=dict([peer]), names=[], most_bytes=8_000_000, signals=False
+        )
+        steps = (
+            (old + new, "followed", new, True),
+            (new + old, "followed", old, True),
+            (new, "expelled", old, False),
+        )
         for text, subject, key, is_member in steps:
             write(text)
             time.sleep(FOLLOW_SECONDS)
@@ -46,5 +63,7 @@ def keys(stage):
         probe("expelled", stray, False)
         stage.wait(stage.python("doctor", host, "operator.doctor", address=peer[1], is_well=True))
     with stage.network.dropping(f"udp dport {PORT + 1}"):
-        stage.wait(stage.python("doctor", host, "operator.doctor", address=peer[1], is_well=False), patience=30)
+        stage.wait(
+            stage.python("doctor", host, "operator.doctor", address=peer[1], is_well=False), patience=30
+        )
     stage.finish()

@@ -22,7 +22,13 @@ def serve(stage, name, folder, *options, mbps=None, **how):
 
 
 def usual_faults(stage, node):
-    return [(stage.kill, node), (stage.kill, node, LONG_SECONDS), (stage.pause, node), (stage.cut, node), (stage.lose, node, 1)]
+    return [
+        (stage.kill, node),
+        (stage.kill, node, LONG_SECONDS),
+        (stage.pause, node),
+        (stage.cut, node),
+        (stage.lose, node, 1),
+    ]
 
 
 def copies(stage):
@@ -43,10 +49,18 @@ def folder(stage):
     _, sluggish = serve(stage, "sluggish", "served", under=slow_syncs(1.2))
     servers = dict([first, second])
     stage.python("watcher", one.host, "cp.watch", folder="served", names=NAMES)
-    stage.python("staller", stage.host(), "tampering.stalls", servers=servers, sluggish=sluggish, folder="served")
+    stage.python(
+        "staller", stage.host(), "tampering.stalls", servers=servers, sluggish=sluggish, folder="served"
+    )
     for number in range(2):
-        stage.python(f"client{number}", stage.host(), "cp", servers=servers, names=NAMES, most_bytes=4_000_000)
-    faults = [(stage.kill, one), (stage.kill, other)] * 3 + [(stage.pause, one), (stage.drain, other), (stage.cut, one, 1)]
+        stage.python(
+            f"client{number}", stage.host(), "cp", servers=servers, names=NAMES, most_bytes=4_000_000
+        )
+    faults = [(stage.kill, one), (stage.kill, other)] * 3 + [
+        (stage.pause, one),
+        (stage.drain, other),
+        (stage.cut, one, 1),
+    ]
     stage.inflict(*faults, calm=(1, 2))
     # A server keeps the draft of a dead push for 30 s, and a push at the other waits that out.
     stage.finish(patience=45)
@@ -64,7 +78,9 @@ def tampering(stage):
 def thin_disk(name):
     """ext4 on a volume whose pool is full: writes succeed, and their write-back fails. The metadata and journal are backed."""
     image = f"{name}.pool/image"
-    sh(f"mkdir {name} {name}.pool && mount -t tmpfs -o size=132m pool {name}.pool && head -c 128M /dev/zero > {image}")
+    sh(
+        f"mkdir {name} {name}.pool && mount -t tmpfs -o size=132m pool {name}.pool && head -c 128M /dev/zero > {image}"
+    )
     sh(f"mkfs.ext4 -q -b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 {image}")
     sh(f"fallocate -p -o 32M -l 96M {image} && fallocate -l 32M {image}")
     sh(f"cat /dev/zero > {name}.pool/filler; mount -o loop {image} {name}")
@@ -73,7 +89,9 @@ def thin_disk(name):
 def lose_power(disk, names):
     """Mounts a copy of the device as it is, with nothing of the kernel's cache, and reads each name there."""
     begin = now()
-    sh(f"cp --sparse=always {disk}.pool/image rebooted.image && mkdir -p rebooted && mount -o loop rebooted.image rebooted")
+    sh(
+        f"cp --sparse=always {disk}.pool/image rebooted.image && mkdir -p rebooted && mount -o loop rebooted.image rebooted"
+    )
     for name in names:
         look(name, Path("rebooted", name), begin=begin, disk=disk, after_power_loss=True)
     sh("umount rebooted && rm rebooted.image")
@@ -81,7 +99,9 @@ def lose_power(disk, names):
 
 def syncs(stage):
     """Write-back fails under a push and a pull, which are run again. Power is lost. File times are whole seconds."""
-    sh("truncate -s 100M coarse.image && mkfs.ext4 -q -I 128 coarse.image && mkdir coarse && mount -o loop coarse.image coarse")
+    sh(
+        "truncate -s 100M coarse.image && mkfs.ext4 -q -I 128 coarse.image && mkdir coarse && mount -o loop coarse.image coarse"
+    )
     _, coarse = serve(stage, "coarse", "coarse")
     stage.python("racer", stage.host(), "disks.within_a_second", server=coarse)
     thin_disk("served")
@@ -122,19 +142,29 @@ def blocked(stage):
         server, peer = serve(stage, name, "served")
         matches += [f"ip {way} {server.host.ip} {match}" for way in ("saddr", "daddr")]
         clients.append((stage.host(), peer))
-    stage.wait(stage.python("client", clients[0][0], "disks.push_once", server=clients[0][1], name="old", size=20_000_000))
+    stage.wait(
+        stage.python(
+            "client", clients[0][0], "disks.push_once", server=clients[0][1], name="old", size=20_000_000
+        )
+    )
     server, hung = serve(stage, "hung", "served", under=slowed("pwrite64", 100))
     # It cannot be waited for, and ends with the scene's namespace.
     stage.nodes.remove(server)
     Entry("fault", how="block", target="hung")
     stage.python("hung-push", stage.host(), "disks.push_once", server=hung, name="hung", size=20_000_000)
     (_, idle), (_, second) = serve(stage, "idle", "shared", mbps=400), serve(stage, "second", "shared")
-    stage.python("heir", stage.host(), "tampering.after_a_dead_push", first=idle, second=second, folder="shared")
+    stage.python(
+        "heir", stage.host(), "tampering.after_a_dead_push", first=idle, second=second, folder="shared"
+    )
     with stage.network.dropping(*matches):
         for host, peer in clients:
             Entry("fault", how="block", target=peer[0])
-            stage.python(f"{peer[0]}-push", host, "disks.push_once", server=peer, name=peer[0], size=20_000_000)
-            stage.python(f"{peer[0]}-pull", host, "disks.pull_once", server=peer, name="old", to=f"{peer[0]}.copy")
+            stage.python(
+                f"{peer[0]}-push", host, "disks.push_once", server=peer, name=peer[0], size=20_000_000
+            )
+            stage.python(
+                f"{peer[0]}-pull", host, "disks.pull_once", server=peer, name="old", to=f"{peer[0]}.copy"
+            )
         stage.finish(patience=45)
 
 
@@ -151,7 +181,10 @@ def forks(stage):
     server, in_folder, in_memory = python_server(stage, "supervisor", 600)
     host = stage.host()
     stage.python("load", stage.host(100), "transfers.load", server=in_folder, names=NAMES)
-    once = lambda role, **settings: stage.python(role, host, "transfers.once", **settings)
+
+    def once(role, **settings):
+        return stage.python(role, host, "transfers.once", **settings)
+
     for number in range(5):
         name = f"round{number}"
         stalled = [once("pusher", server=in_folder, kind="push", name=name, stalls=True)]
