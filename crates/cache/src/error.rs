@@ -28,6 +28,8 @@ pub enum SetupError {
     NoServers,
     #[error("{0:?} is not a server's address: give HOST:PORT, such as 10.0.0.1:7400")]
     Address(String),
+    #[error("{server:?} is not one server: {why}")]
+    SeveralAddresses { server: String, why: String },
     #[error(transparent)]
     Bind(#[from] BindError),
 }

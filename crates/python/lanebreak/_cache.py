@@ -18,6 +18,7 @@ _LOG_EVERY_SECONDS = 10
 
 class Cache:
     """Spreads keys over `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
+    A name must stand for one host: one with several IPv4 or several IPv6 addresses raises `SetupError`.
 
     Every method takes a batch and gives a result for each key. A key that fails is a miss, or is not stored, and the
     reason goes to the logger `lanebreak`. Any number of threads may share it.

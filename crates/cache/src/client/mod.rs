@@ -5,6 +5,7 @@
 
 mod health;
 mod lease;
+mod names;
 mod remote;
 mod streams;
 
@@ -45,6 +46,7 @@ pub struct Client {
 
 impl Client {
     /// A client of `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
+    /// A name must stand for one host, with at most one IPv4 and one IPv6 address.
     /// `endpoint` gives the settings of each endpoint that it needs: [`lanebreak::Endpoint::builder`] will do.
     pub fn new(
         servers: &[impl AsRef<str>],

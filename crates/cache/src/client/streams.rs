@@ -3,7 +3,6 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::pin::pin;
 use std::sync::RwLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -11,9 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
 use std::time::Duration;
 
+use lanebreak::internal::BuilderExt;
 use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure, MAX_TIMEOUT};
 
-use super::Options;
+use super::{Options, names};
 use crate::SetupError;
 
 /// About what one bulk thread can move.
@@ -49,8 +49,8 @@ impl Streams {
         options: &Options,
         builder: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
-        let addresses = resolve(servers)?;
-        let local = local_address(&addresses);
+        let local = names::local_address(&names::resolve(servers)?);
+        let builder = || builder().check_names(names::check_is_one_host);
         let link_gbps = builder().bind(local)?.link_gbps();
         let by_default = match link_gbps {
             Some(gbps) => ((gbps / STREAM_GBPS).ceil() as usize).min(crate::parallelism()),
@@ -95,30 +95,5 @@ impl Streams {
             _ => Poll::Ready(Err(CallError { peer: None, failure: Failure::Unknown(Doubt::Closed) })),
         })
         .await
-    }
-}
-
-/// `None` for a name that does not resolve, since it may do so later.
-fn resolve(servers: &[&str]) -> Result<Vec<Option<SocketAddr>>, SetupError> {
-    if servers.is_empty() {
-        return Err(SetupError::NoServers);
-    }
-    let resolve = |&server: &&str| match server.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
-            Ok(server.to_socket_addrs().ok().and_then(|found| found.min_by_key(SocketAddr::is_ipv6)))
-        }
-        _ => Err(SetupError::Address(server.into())),
-    };
-    servers.iter().map(resolve).collect()
-}
-
-/// Where to bind so as to reach all of `servers`.
-fn local_address(servers: &[Option<SocketAddr>]) -> SocketAddr {
-    if servers.iter().flatten().any(SocketAddr::is_ipv6) {
-        (Ipv6Addr::UNSPECIFIED, 0).into()
-    } else if servers.iter().all(|server| server.is_some_and(|server| server.ip().is_loopback())) {
-        (Ipv4Addr::LOCALHOST, 0).into()
-    } else {
-        (Ipv4Addr::UNSPECIFIED, 0).into()
     }
 }

@@ -27,8 +27,11 @@ pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss
         is_denial: lanebreak_udp::is_denial(&error),
     })?;
     let mut seen = HashSet::new();
+    let found = Vec::from_iter(found.filter(|&address| seen.insert(address)));
+    (lanes.settings.check_name)(&found)
+        .map_err(|why| Miss { failure: unresolved(text, &why), is_denial: true })?;
     let (mut addresses, others): (Vec<_>, Vec<_>) =
-        found.filter(|&address| seen.insert(address)).partition(|&address| lanes.can_reach(address));
+        found.into_iter().partition(|&address| lanes.can_reach(address));
     addresses.sort_by_key(SocketAddr::is_ipv6);
     let failure = match (addresses.is_empty(), others.first()) {
         (false, _) => return Ok(addresses),

@@ -1,0 +1,103 @@
+//! Servers by name, with an `/etc/hosts` of the test's own.
+
+use std::process::Command;
+use std::time::Duration;
+
+use lanebreak::{Builder, Endpoint, Key};
+use lanebreak_cache::{Client, Options, Server, SetupError};
+use lanebreak_test_support::in_own_network;
+use tempfile::NamedTempFile;
+
+const NAME: &str = "kv.test:7400";
+
+struct Hosts(NamedTempFile);
+
+impl Hosts {
+    fn mount() -> Self {
+        let (hosts, settings) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
+        // Without this, the C library takes only the first line that has a name.
+        std::fs::write(&settings, "multi on\n").unwrap();
+        for (file, place) in [(&hosts, "/etc/hosts"), (&settings, "/etc/host.conf")] {
+            assert!(
+                Command::new("mount").arg("--bind").arg(file.path()).arg(place).status().unwrap().success()
+            );
+        }
+        Self(hosts)
+    }
+
+    fn set(&self, addresses: &[&str]) {
+        std::fs::write(&self.0, String::from_iter(addresses.iter().map(|ip| format!("{ip} kv.test\n"))))
+            .unwrap();
+    }
+}
+
+fn builder() -> Builder {
+    Endpoint::builder().keys(Key::from([7; 32]))
+}
+
+fn server(ip: &str) -> Endpoint {
+    Server::new(1 << 20).serve(builder(), Some(1)).bind((ip, 7400)).unwrap()
+}
+
+fn client() -> Result<Client, SetupError> {
+    Client::new(&[NAME], Options { timeout: Duration::from_secs(1), streams: Some(1) }, builder)
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(future)
+}
+
+fn store(client: &Client) -> Result<(), String> {
+    block_on(client.set([("key", "value")])).remove(0).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_name_with_several_addresses_is_refused() {
+    in_own_network(|| {
+        let hosts = Hosts::mount();
+        for addresses in [&["127.0.0.2", "127.0.0.3"][..], &["127.0.0.2", "fd00::2", "fd00::3"]] {
+            hosts.set(addresses);
+            let error = client().err().expect("it was taken for one server").to_string();
+            let last = addresses.last().unwrap();
+            assert!([NAME, last, "list each server"].iter().all(|part| error.contains(part)), "{error}");
+        }
+    });
+}
+
+#[test]
+fn one_hosts_ipv4_and_ipv6_addresses_are_one_server_even_if_listed_twice() {
+    in_own_network(|| {
+        let (hosts, _server) = (Hosts::mount(), server("127.0.0.1"));
+        hosts.set(&["::1", "127.0.0.1", "127.0.0.1"]);
+        assert_eq!(store(&client().unwrap()), Ok(()));
+    });
+}
+
+#[test]
+fn a_name_that_first_resolves_to_several_addresses_after_the_client_was_made_is_not_called() {
+    in_own_network(|| {
+        let (hosts, _servers) = (Hosts::mount(), ["127.0.0.2", "127.0.0.3"].map(server));
+        let client = client().unwrap();
+        hosts.set(&["127.0.0.2", "127.0.0.3"]);
+        assert!(store(&client).unwrap_err().contains("list each server"));
+    });
+}
+
+#[test]
+fn a_name_that_gains_an_address_keeps_its_server_and_moves_to_no_other_until_it_has_one_again() {
+    in_own_network(|| {
+        let (hosts, [first, _second]) = (Hosts::mount(), ["127.0.0.2", "127.0.0.3"].map(server));
+        hosts.set(&["127.0.0.2"]);
+        let client = client().unwrap();
+        assert_eq!(store(&client), Ok(()));
+
+        hosts.set(&["127.0.0.3", "127.0.0.2"]);
+        assert_eq!(block_on(client.exists(["key"])), [Ok(true)]);
+        drop(first);
+        let attempts = || (0..500).map(|_| (std::thread::sleep(Duration::from_millis(20)), store(&client)).1);
+        assert!(attempts().any(|stored| stored.expect_err("it moved on").contains("list each server")));
+
+        hosts.set(&["127.0.0.3"]);
+        assert!(attempts().any(|stored| stored.is_ok()));
+    });
+}
