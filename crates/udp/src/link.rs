@@ -6,9 +6,13 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::AsRawFd;
 
+use netlink_packet_core::NLM_F_ACK;
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::link::{LinkAttribute, LinkInfo, LinkMessage};
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
+use crate::netlink::ask;
 use crate::sys::check;
 
 /// A network interface.
@@ -70,9 +74,17 @@ fn link_named(name: &str) -> Option<Link> {
     Some(Link { mtu: mtu as usize, bits_per_second })
 }
 
-/// A veth or TUN device claims 10 Gbit/s whatever lies behind it, and pacing to that would be a limit.
+/// A veth or TUN device claims 10 Gbit/s whatever lies behind it, and pacing to that would be a limit. Only devices
+/// made in software have a kind.
 fn is_hardware(name: &str) -> bool {
-    std::path::Path::new("/sys/class/net").join(name).join("device").exists()
+    let mut request = LinkMessage::default();
+    request.attributes.push(LinkAttribute::IfName(name.into()));
+    let answers = ask(RouteNetlinkMessage::GetLink(request), NLM_F_ACK).unwrap_or_default();
+    let [RouteNetlinkMessage::NewLink(link)] = &answers[..] else { return false };
+    !link.attributes.iter().any(|attribute| match attribute {
+        LinkAttribute::LinkInfo(facts) => facts.iter().any(|fact| matches!(fact, LinkInfo::Kind(_))),
+        _ => false,
+    })
 }
 
 fn speed(socket: &socket2::Socket, mut request: libc::ifreq) -> Option<u64> {
@@ -113,3 +125,7 @@ fn assigned_addresses() -> impl Iterator<Item = Assigned> {
         Some(Assigned { ip, interface, flags: entry.flags })
     })
 }
+
+#[cfg(test)]
+#[path = "link_tests.rs"]
+mod tests;
