@@ -4,7 +4,7 @@
 use crate::units::Time;
 
 /// Two full batches: one on the wire while the next is asked for. Grants are paced, so this is no burst.
-pub(super) const INITIAL_BYTES: usize = 128 << 10;
+pub(in crate::bulk) const INITIAL_BYTES: usize = 128 << 10;
 /// What is left of the window after a loss.
 const LOSS_FACTOR: f64 = 0.7;
 /// A path may lose so many chunks in a round trip, or one in so many, with no congestion. PCC allows the same part.

@@ -24,7 +24,7 @@ const MAX_CUSHION: Duration = Duration::from_micros(500);
 /// A host that is later than that cushion makes up for, with more messages than this, only falls further behind.
 const CROWD_MESSAGES: usize = 500;
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
-pub(super) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
+pub(in crate::bulk) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for a round trip of the pace, and at least for this time and these bytes.
 const CATCH_UP: Duration = Duration::from_micros(200);
 const CATCH_UP_BYTES: usize = 10 << 10;
@@ -58,7 +58,7 @@ pub(super) struct Pacer {
 
 /// From a grant to the reading of its first chunk.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct RoundTrip {
+pub(in crate::bulk) struct RoundTrip {
     pub whole: Duration,
     /// The part that an empty network takes, and the part that was spent in its queues. The rest was spent in hosts.
     pub base: Duration,
@@ -100,14 +100,6 @@ impl Pacer {
         let is_behind = self.is_pressed || self.lateness > MAX_CUSHION;
         self.is_laxity_low = is_laxity_low;
         self.is_pressed = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
-    }
-
-    pub fn has_fixed_cap(&self) -> bool {
-        self.fixed_cap_bytes.is_some()
-    }
-
-    pub fn packet_bytes(&self) -> usize {
-        self.packet_bytes
     }
 
     /// The bottleneck's rate, if anything is known of it.

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use super::ACTIVE_FLOWS;
 use super::window::Window;
+use crate::bulk::scheduler::ACTIVE_FLOWS;
 use crate::units::Time;
 
 /// It grows by so many chunks a round trip. That is half of what the windows of all active flows do.
