@@ -11,6 +11,7 @@ mod merge;
 mod recovery;
 mod run;
 mod scenario;
+mod scoreboard;
 mod sim;
 mod survey;
 mod swarm;
@@ -33,6 +34,8 @@ enum Command {
     Survey(survey::Arguments),
     /// Put short calls through outages and overloads, and say how they came back
     Recovery(recovery::Arguments),
+    /// Simulate a thousand loads, and compare what they come to with another build's or a saved result
+    Scoreboard(scoreboard::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
     /// Be one host of a scenario, on a real network
@@ -63,6 +66,7 @@ impl Command {
             Self::Generate(arguments) => arguments.run(),
             Self::Survey(arguments) => arguments.run(),
             Self::Recovery(arguments) => arguments.run(),
+            Self::Scoreboard(arguments) => arguments.run(),
             Self::Swarm(arguments) => arguments.run(),
             Self::Host(arguments) => arguments.run(),
             Self::Merge(arguments) => arguments.run(),

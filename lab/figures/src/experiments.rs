@@ -245,16 +245,6 @@ fn throughout(workload: &mut Workload, action: Action, target: Target, value: f6
     workload.faults.insert(0, Fault { at_ns: 0, action, target, duration_ns, value });
 }
 
-/// Keeps what comes before the second lone phase, if there is one.
-pub(crate) fn keep_first_round(workload: &mut Workload) {
-    let second_lone = workload.phases.iter().filter(|phase| phase.load == Load::Lone).nth(1);
-    if let Some(end_ns) = second_lone.map(|phase| phase.start_ns) {
-        workload.trace.retain(|row| row.start_ns < end_ns);
-        workload.phases.retain(|phase| phase.start_ns < end_ns);
-        workload.faults.retain(|fault| fault.at_ns < end_ns);
-    }
-}
-
 #[cfg(test)]
 #[path = "experiments_tests.rs"]
 mod tests;

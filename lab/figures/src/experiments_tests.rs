@@ -11,7 +11,7 @@ fn every_ratio_is_over_a_rival_that_runs() {
 #[test]
 fn pushed_shards_leave_the_caller_and_a_flood_lasts_as_long_as_they_must_fill_its_link() {
     let mut workload = Experiment::named("push").workload(1, 1.0).unwrap();
-    keep_first_round(&mut workload);
+    workload.keep_first_round();
     let shards = Vec::from_iter(workload.trace.iter().filter(|row| !row.is_short()));
     assert_eq!(shards.len(), 100);
     assert!(shards.iter().all(|row| row.src == CALLER && row.request_bytes == 16_000_000));

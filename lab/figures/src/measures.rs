@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use lanebreak_workload::figures::Latency;
+use lanebreak_workload::figures::{Latency, long_goodput_gbps};
 use lanebreak_workload::{CallRecord, History, MS, Outcome, Report, Row, SECOND, Workload};
 
 /// After an outage, service is back when so many slots in a row have a P99 within so many times that of the second
@@ -94,7 +94,7 @@ impl Measures {
             (Measure::FloodP99, p99(&short.flood)),
             (Measure::LateP99, p99(&figures.issue_delay)),
             (Measure::StepCpu, steps.and_then(|steps| steps.cpu_a_quiet_step_us).map(|time| time.0)),
-            (Measure::Gbps, figures.goodput_gbps.or_else(|| goodput_gbps(long_calls()))),
+            (Measure::Gbps, figures.goodput_gbps.or_else(|| long_goodput_gbps(workload, history))),
             (Measure::NeighbourGbps, counters.neighbour_gbps),
             (Measure::LongP50, long_ms(0.5)),
             (Measure::LongMax, long_ms(1.0)),
@@ -158,18 +158,6 @@ fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values.get(((share * values.len() as f64).ceil() as usize).saturating_sub(1)).copied()
-}
-
-/// For long calls that form no wave: the bytes of those that succeeded, over the time in which any was under way.
-fn goodput_gbps<'a>(calls: impl Iterator<Item = (&'a Row, &'a CallRecord)>) -> Option<f64> {
-    let (mut bytes, mut under_way_ns, mut counted_to_ns) = (0, 0, 0);
-    for (row, call) in calls {
-        let Some((issued_ns, ended_ns)) = call.issued_ns.zip(call.ended_ns) else { continue };
-        under_way_ns += ended_ns.saturating_sub(issued_ns.max(counted_to_ns));
-        counted_to_ns = counted_to_ns.max(ended_ns);
-        bytes += if call.outcome == Outcome::Ok { u64::from(row.size()) } else { 0 };
-    }
-    (under_way_ns > 0).then(|| 8.0 * bytes as f64 / under_way_ns as f64)
 }
 
 /// How long after the first outage's end service was back, if there was an outage and service before it.

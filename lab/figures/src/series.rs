@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use lanebreak_workload::{History, Workload, check};
 
-use crate::experiments::{Experiment, keep_first_round};
+use crate::experiments::Experiment;
 use crate::measures::{Measure, Measures};
 use crate::results::Results;
 
@@ -73,7 +73,7 @@ impl Series {
         'rounds: for (round, seed) in (1..=self.runs).zip(self.seed..) {
             let mut workload = experiment.workload(seed, self.scale)?;
             if self.quick {
-                keep_first_round(&mut workload);
+                workload.keep_first_round();
             }
             has_steps = workload.trace.iter().any(|row| row.step.is_some());
             for (entrant, (_, runs)) in entrants.iter().zip(&mut runs) {

@@ -13,6 +13,7 @@ mod host;
 mod network;
 mod recorder;
 mod region;
+pub mod scoreboard;
 mod script;
 pub mod swarm;
 mod world;

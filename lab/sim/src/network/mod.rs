@@ -124,11 +124,18 @@ impl<'a> Network<'a> {
     }
 
     pub fn set_fault(&mut self, host: Host, fault: Fault, percent: f64) {
-        self.faults[(host.0 - self.firsts[0]) as usize].set(fault, percent);
+        let port = self.port_of(host) - self.firsts[0];
+        self.faults[port as usize].set(fault, percent);
     }
 
     pub fn set_jitter(&mut self, host: Host, most_ns: u64) {
-        self.jitters[(host.0 - self.firsts[0]) as usize].iter_mut().for_each(|jitter| jitter.set(most_ns));
+        let port = self.port_of(host) - self.firsts[0];
+        self.jitters[port as usize].iter_mut().for_each(|jitter| jitter.set(most_ns));
+    }
+
+    /// The number of the port that `host` shares with the other endpoints of its machine.
+    fn port_of(&self, host: Host) -> u32 {
+        self.script.workload.topology.machine_of(host).start
     }
 
     pub fn set_path_loss(&mut self, rack: u32, percent: f64) {
@@ -158,7 +165,7 @@ impl<'a> Network<'a> {
 
     /// Puts a batch in its host's queue. Returns about when that will have been sent.
     pub fn send(&mut self, batch: &Batch, agenda: &mut Agenda) -> u64 {
-        let port = PortId(Hop::FromHost, batch.from.0);
+        let port = PortId(Hop::FromHost, self.port_of(batch.from));
         for packet in batch.packets() {
             assert!(
                 packet.ip_bytes <= self.fabric.mtu,
@@ -257,10 +264,10 @@ impl<'a> Network<'a> {
         let (from, to) = (packet.cargo.from, packet.cargo.to);
         let [near, far] = [from, to].map(|host| self.script.workload.topology.rack_of(host));
         let (switch, next) = match hop {
-            Hop::FromHost if near == far => (near, Some(PortId(Hop::ToHost, to.0))),
+            Hop::FromHost if near == far => (near, Some(PortId(Hop::ToHost, self.port_of(to)))),
             Hop::FromHost => (near, Some(self.uplink(Hop::OutOfRack, near, &packet))),
             Hop::OutOfRack => (near, Some(self.uplink(Hop::IntoRack, far, &packet))),
-            Hop::IntoRack => (far, Some(PortId(Hop::ToHost, to.0))),
+            Hop::IntoRack => (far, Some(PortId(Hop::ToHost, self.port_of(to)))),
             Hop::ToHost => (far, None),
         };
         if self.switch_is_dead[switch as usize] || self.is_cut(from, to, agenda.now_ns()) {

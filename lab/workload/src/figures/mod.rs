@@ -16,8 +16,8 @@ pub(crate) use latency::{Samples, latency_ns};
 use loads::Loads;
 use serde::Serialize;
 pub use steps::StepFigures;
-pub use waves::Wave;
 pub(crate) use waves::deliveries;
+pub use waves::{Wave, long_goodput_gbps};
 
 use crate::{History, Row, Workload};
 

@@ -99,6 +99,18 @@ pub(super) fn goodput_gbps(waves: &[Wave]) -> Option<f64> {
     (!waves.is_empty()).then(|| gbps(bytes, waves.iter().map(|wave| wave.end_ns - wave.start_ns).sum()))
 }
 
+/// The bytes of the long calls that succeeded, over the time in which any long call was under way. It needs no wave.
+pub fn long_goodput_gbps(workload: &Workload, history: &History) -> Option<f64> {
+    let (mut bytes, mut under_way_ns, mut counted_to_ns) = (0, 0, 0);
+    for (row, call) in workload.trace.iter().zip(&history.calls).filter(|(row, _)| !row.is_short()) {
+        let Some((issued_ns, ended_ns)) = call.issued_ns.zip(call.ended_ns) else { continue };
+        under_way_ns += ended_ns.saturating_sub(issued_ns.max(counted_to_ns));
+        counted_to_ns = counted_to_ns.max(ended_ns);
+        bytes += if call.outcome == Outcome::Ok { u64::from(row.size()) } else { 0 };
+    }
+    (under_way_ns > 0).then(|| gbps(bytes, under_way_ns))
+}
+
 fn gbps(bytes: u64, time_ns: u64) -> f64 {
     8.0 * bytes as f64 / time_ns.max(1) as f64
 }

@@ -129,6 +129,16 @@ impl Workload {
         FileError { path, line, problem: format!("`{word}` cannot work here. It works in {works_in}") }
     }
 
+    /// Keeps what comes before the second lone phase, if there is one.
+    pub fn keep_first_round(&mut self) {
+        let second_lone = self.phases.iter().filter(|phase| phase.load == Load::Lone).nth(1);
+        if let Some(end_ns) = second_lone.map(|phase| phase.start_ns) {
+            self.trace.retain(|row| row.start_ns < end_ns);
+            self.phases.retain(|phase| phase.start_ns < end_ns);
+            self.faults.retain(|fault| fault.at_ns < end_ns);
+        }
+    }
+
     /// When the last row has started and the last fault is over.
     pub fn span_ns(&self) -> u64 {
         let last_start = self.trace.last().map_or(0, |row| row.start_ns);

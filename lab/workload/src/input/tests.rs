@@ -133,3 +133,16 @@ fn a_trace_may_name_a_backup_for_some_rows() {
     assert_eq!(Workload::read(dir.path()).unwrap().trace, workload.trace);
     assert_refused("trace.csv", &format!("{header}1,,0,1,1,1,0,4\n"), 2, "backup is `4`");
 }
+
+#[test]
+fn the_last_number_of_endpoints_is_for_all_later_machines_of_each_rack() {
+    let machines = |endpoints_per_machine| {
+        let topology = Topology { endpoints_per_machine, ..Topology::new(2, 8, 1.0, 1.0) };
+        let mut machines = Vec::from_iter((0..16).map(|host| topology.machine_of(crate::Host(host))));
+        machines.dedup();
+        machines
+    };
+    assert_eq!(machines(vec![]).len(), 16);
+    assert_eq!(machines(vec![8]), [0..8, 8..16]);
+    assert_eq!(machines(vec![3, 1, 3]), [0..3, 3..4, 4..7, 7..8, 8..11, 11..12, 12..15, 15..16]);
+}

@@ -1,5 +1,6 @@
 //! `topology.json`: the racks, their hosts and their links.
 
+use std::ops::Range;
 use std::path::Path;
 use std::{fmt, fs};
 
@@ -42,6 +43,10 @@ pub struct Topology {
     pub port_buffer_bytes: u64,
     /// One rack's total rate to the others, each way.
     pub uplink_gbps: f64,
+    /// How many consecutive hosts are processes of one machine, and so share its link and its port. The first number
+    /// is for a rack's first machine, and so on. The last number is also for all later machines.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endpoints_per_machine: Vec<u32>,
     /// The largest IP packet.
     #[serde(default = "default::<1500>")]
     pub mtu: u64,
@@ -107,6 +112,22 @@ impl Topology {
         (rack * self.hosts_per_rack..(rack + 1) * self.hosts_per_rack).map(Host)
     }
 
+    /// The hosts that share a machine with `host`, which is among them. The machine's port has the first one's number.
+    pub fn machine_of(&self, host: Host) -> Range<u32> {
+        let rack_start = host.0 - host.0 % self.hosts_per_rack;
+        let (&usual, leading) = self.endpoints_per_machine.split_last().unwrap_or((&1, &[]));
+        let (mut start, mut size) = (rack_start, usual);
+        for &endpoints in leading {
+            if host.0 - start < endpoints {
+                size = endpoints;
+                break;
+            }
+            start += endpoints;
+        }
+        start += (host.0 - start) / size * size;
+        start..start.saturating_add(size).min(rack_start + self.hosts_per_rack)
+    }
+
     pub(crate) fn parse_host(&self, field: Field) -> Result<Host, String> {
         field.between(0, self.hosts() - 1).map(Host)
     }
@@ -121,6 +142,7 @@ impl Topology {
             ((1..=MAX_HOSTS).contains(&hosts), "hosts_per_rack", "1 or more, for at most 2^20 hosts in all"),
             (is_rate(self.link_gbps), "link_gbps", rate),
             (is_rate(self.uplink_gbps), "uplink_gbps", rate),
+            (!self.endpoints_per_machine.contains(&0), "endpoints_per_machine", "numbers of 1 or more"),
             ((576..=65_535).contains(&self.mtu), "mtu", "from 576 to 65535"),
             (self.port_buffer_bytes >= self.mtu, "port_buffer_bytes", buffer),
             (self.host_queue_bytes >= self.mtu, "host_queue_bytes", buffer),

@@ -33,6 +33,17 @@ pub(super) enum Figure {
     Last { from_ns: u64 },
 }
 
+impl Case {
+    /// Whether the trouble may fail this call: it meets an overload, or a peer that is dead or loses too much.
+    pub fn is_exposed(&self, row: &Row) -> bool {
+        match self.figure {
+            Figure::Overload { crosses, .. } => crosses(row) && row.start_ns < 8 * SECOND,
+            Figure::Healthy { is_healthy, .. } => !is_healthy(row),
+            Figure::Back { .. } | Figure::Last { .. } => false,
+        }
+    }
+}
+
 /// The name of every case.
 pub fn names() -> Vec<String> {
     let troubles = ["10", "100", "400", "800", "cold", "warm", "burst"];
