@@ -77,7 +77,7 @@ impl<'a> Script<'a> {
     pub fn new(workload: &'a Workload, mut options: Options) -> Self {
         let topology = &workload.topology;
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
-        options.no_link_rate |= options.hosts == Hosts::Plain;
+        options.no_link_rate |= options.hosts == Hosts::Plain && !topology.link_rate_known;
         let config = Config {
             partition: 0,
             partitions: 1,

@@ -118,6 +118,7 @@ pub(super) fn shared_ports(draw: &mut Draw) {
     let endpoints = draw.pick(&[2, 4, 8, 8, 8]);
     let hosts = usual_rack(draw, endpoints);
     draw.workload.topology.endpoints_per_machine = vec![endpoints, 1];
+    draw.workload.topology.private_memory = draw.options.seed % 3 == 2;
     let left = if draw.one_in(3) { draw.late_threads(0..endpoints, 3_300) } else { 1.0 };
     waves(draw, endpoints..hosts, 0..endpoints, left * draw.workload.topology.link_gbps, 400);
 }

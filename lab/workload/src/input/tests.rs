@@ -137,7 +137,7 @@ fn a_trace_may_name_a_backup_for_some_rows() {
 #[test]
 fn the_last_number_of_endpoints_is_for_all_later_machines_of_each_rack() {
     let machines = |endpoints_per_machine| {
-        let topology = Topology { endpoints_per_machine, ..Topology::new(2, 8, 1.0, 1.0) };
+        let topology = crate::Topology { endpoints_per_machine, ..crate::Topology::new(2, 8, 1.0, 1.0) };
         let mut machines = Vec::from_iter((0..16).map(|host| topology.machine_of(crate::Host(host))));
         machines.dedup();
         machines

@@ -47,6 +47,12 @@ pub struct Topology {
     /// is for a rack's first machine, and so on. The last number is also for all later machines.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endpoints_per_machine: Vec<u32>,
+    /// Whether each host has a `/dev/shm` of its own, so that the endpoints of a machine cannot share memory.
+    #[serde(default)]
+    pub private_memory: bool,
+    /// Whether plain hosts know their link's rate too, as they do behind a NIC that reports it.
+    #[serde(default)]
+    pub link_rate_known: bool,
     /// The largest IP packet.
     #[serde(default = "default::<1500>")]
     pub mtu: u64,
