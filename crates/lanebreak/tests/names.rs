@@ -261,11 +261,17 @@ fn calls_that_a_quorum_cancels_move_on_from_a_dead_address() {
 #[test]
 fn a_good_name_does_not_wait_while_every_lookup_hangs() {
     const MAX_LOOKUPS: usize = 4_096;
-    lanebreak_test_support::may_fail("bug-a-new-name-waits-while-4096-lookups-hang", || {
+    lanebreak_test_support::in_own_process(|| {
         let (server, client) = (bind(builder()), bind(builder()).with_timeout(ms(500)));
         let hang = |nth| client.with_timeout(ms(1_900)).send(format!("hang-{nth}.test:7400"), "note", "");
         (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
         eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
-        client.ping(name("good.test", &server), "").wait().unwrap();
+        lanebreak_test_support::expect_failure(
+            "bug-a-new-name-waits-while-4096-lookups-hang",
+            "NotExecuted",
+            || {
+                client.ping(name("good.test", &server), "").wait().unwrap();
+            },
+        );
     });
 }

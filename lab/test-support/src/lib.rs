@@ -22,7 +22,9 @@ const LIMIT_SECONDS: &str = "240";
 /// Runs the deterministic test of an open bug. It must fail, and with a message that contains `reason`.
 pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
     let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("{bug} no longer shows: make this an ordinary test, and take the bug off the README's list");
+        panic!(
+            "{bug} no longer shows: make this an ordinary test, and close the bug as CONTRIBUTING.md says"
+        );
     };
     let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
     let message = message.unwrap_or_default();
@@ -95,25 +97,21 @@ pub fn in_own_network(test: impl FnOnce()) {
 
 /// Runs a test's named cases at the same time, each as [`in_own_network`] would, and after `prepare`. In one process,
 /// a case that starts hundreds of threads on busy cores holds up every other's allocations, for a second or more.
-///
-/// The cases in `open` are named after their bugs, and are treated as by [`may_fail`].
-pub fn side_by_side(prepare: fn(), cases: &[(&str, fn())], open: &[(&str, fn())]) {
-    let all = || cases.iter().chain(open);
+pub fn side_by_side(prepare: fn(), cases: &[(&str, fn())]) {
     if let Ok(wanted) = env::var(CASE) {
         prepare();
-        return all().find(|(name, _)| *name == wanted).expect("it is one of the cases").1();
+        return cases.iter().find(|(name, _)| *name == wanted).expect("it is one of the cases").1();
     }
     if !can_unshare() {
         return;
     }
-    let mut results: Vec<_> = thread::scope(|scope| {
+    let results: Vec<_> = thread::scope(|scope| {
         let start = |&(name, _): &(_, _)| {
             let run = move || (name, run_again(&UNSHARE, Some(name)));
             thread::Builder::new().name(test_name()).spawn_scoped(scope, run).unwrap()
         };
-        Vec::from_iter(all().map(start)).into_iter().map(|case| case.join().unwrap()).collect()
+        Vec::from_iter(cases.iter().map(start)).into_iter().map(|case| case.join().unwrap()).collect()
     });
-    results.drain(cases.len()..).for_each(|(bug, result)| report_open(bug, result));
     let failures =
         results.into_iter().filter_map(|(name, result)| Some(format!("{name}: {}\n", result.err()?)));
     let failures = String::from_iter(failures);

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use lanebreak::Endpoint;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use lanebreak_grpc_testbed::{Note, Witness, eventually};
-use lanebreak_test_support::{in_own_process, may_fail};
+use lanebreak_test_support::{expect_failure, in_own_process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -40,7 +40,7 @@ async fn handlers_that_stop_reading_hold_up_no_other_call() {
 
 #[test]
 fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
-    may_fail("bug-calls-that-share-a-connection-stall-each-other", || {
+    in_own_process(|| {
         let limit = |files| Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
         block_on(async {
             let process = Process::start();
@@ -53,7 +53,9 @@ fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
             start_uploads_that_nobody_reads(&proxy).await;
             let mut client = TalkClient::new(channel_to(&proxy));
             let answer = timeout(Duration::from_secs(1), client.say(Note::new(0, 0, 50_000))).await;
-            answer.expect("another client's call was held up").unwrap();
+            expect_failure("bug-calls-that-share-a-connection-stall-each-other", "held up", || {
+                answer.expect("another client's call was held up").unwrap();
+            });
         });
     });
 }

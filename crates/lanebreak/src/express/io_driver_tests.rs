@@ -44,7 +44,7 @@ fn the_applications_hook_hears_every_panic_but_the_answer() {
 #[test]
 fn a_hook_that_is_set_while_a_runtime_is_asked_stays() {
     static HEARD: AtomicUsize = AtomicUsize::new(0);
-    lanebreak_test_support::may_fail("bug-a-panic-hook-is-lost-while-a-runtime-is-asked", || {
+    let race = || {
         for round in 1..=5_000 {
             let asking = thread::spawn(|| (0..100).for_each(|_| _ = unheard(|| ())));
             (0..round).for_each(|_| std::hint::spin_loop());
@@ -54,5 +54,12 @@ fn a_hook_that_is_set_while_a_runtime_is_asked_stays() {
             drop(panic::take_hook());
             assert!(HEARD.load(SeqCst) == round, "the hook was lost in round {round}");
         }
+    };
+    lanebreak_test_support::in_own_process(|| {
+        lanebreak_test_support::expect_failure(
+            "bug-a-panic-hook-is-lost-while-a-runtime-is-asked",
+            "was lost",
+            race,
+        );
     });
 }

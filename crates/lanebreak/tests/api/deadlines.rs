@@ -375,8 +375,9 @@ fn a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_st
 
 #[test]
 fn a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left() {
-    lanebreak_test_support::may_fail(
+    lanebreak_test_support::expect_failure(
         "bug-a-handler-was-told-of-more-time-than-it-had",
+        "too much",
         ask_a_held_requests_deadline,
     );
 }
@@ -390,9 +391,7 @@ fn ask_a_held_requests_deadline() {
     hold_a_request(relay, server.address(), HELD);
     let _call = client.call(alias, "report", payload(HELD_BYTES));
     let callers_deadline = Instant::now() + MAX_TIMEOUT;
-    let Ok(deadline) = told.recv_timeout(MAX_TIMEOUT) else {
-        return lanebreak_test_support::skip("the host stood still until the deadline");
-    };
+    let deadline = told.recv_timeout(MAX_TIMEOUT).expect("the handler runs");
     let extra = deadline.saturating_duration_since(callers_deadline);
     assert!(extra < Duration::from_millis(1), "it was told of {extra:?} too much");
 }

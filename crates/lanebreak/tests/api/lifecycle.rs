@@ -114,10 +114,14 @@ fn call_whose_answer_is_lost_for_a_while(drains: bool) -> Result<Bytes, Failure>
 
 #[test]
 fn a_drain_outlasts_an_answer_that_is_lost_for_a_while() {
-    lanebreak_test_support::may_fail("bug-a-drain-ends-before-a-lost-answer-is-asked-for", || {
-        assert_eq!(call_whose_answer_is_lost_for_a_while(false).err(), None, "CONTROL: with no drain");
-        assert_eq!(call_whose_answer_is_lost_for_a_while(true).err(), None);
-    });
+    assert_eq!(call_whose_answer_is_lost_for_a_while(false).err(), None, "CONTROL: with no drain");
+    lanebreak_test_support::expect_failure(
+        "bug-a-drain-ends-before-a-lost-answer-is-asked-for",
+        "Unknown",
+        || {
+            assert_eq!(call_whose_answer_is_lost_for_a_while(true).err(), None);
+        },
+    );
 }
 
 #[test]

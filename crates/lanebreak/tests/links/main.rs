@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 
 use hosts::*;
 use lanebreak::{Bytes, Endpoint, Handler, Lane};
-use lanebreak_test_support::may_fail;
 
 /// What TCP finishes within this fits.
 const FITS: Duration = Duration::from_millis(1_200);
@@ -93,24 +92,20 @@ fn senders_behind_a_full_link_do_not_hold_up_a_message_from_another() {
     if !has_hosts() {
         return;
     }
-    may_fail("bug-slow-senders-keep-a-fast-one-out", || {
-        let ([slow, hub], fast) = (pair(100, 1_500), Host::new());
-        hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
-        hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
-        fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
-        let _server =
-            hub.bind(builder().handle("put", Handler::inline(|_| Ok(Bytes::new()))), "0.0.0.0:7400");
-        let caller = |number| {
-            slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.1:{}", 7400 + 16 * number))
-        };
-        let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
-        let put = |client: &Endpoint, to: &str, bytes| client.call(to, "put", SHARD.slice(..bytes)).wait();
-        let (callers, once) = (&callers, || put(&client, "10.78.0.1:7400", 64 * MB));
-        let steadily = |caller: usize| move || _ = put(&callers[caller], "10.77.0.2:7400", 300_000);
-        let result = beside(16, steadily, once);
-        assert!(once().is_ok(), "CONTROL: it does not come even alone");
-        assert!(result.is_ok(), "{result:?}");
-    });
+    let ([slow, hub], fast) = (pair(100, 1_500), Host::new());
+    hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
+    hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
+    fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
+    let _server = hub.bind(builder().handle("put", Handler::inline(|_| Ok(Bytes::new()))), "0.0.0.0:7400");
+    let caller =
+        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.1:{}", 7400 + 16 * number));
+    let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
+    let put = |client: &Endpoint, to: &str, bytes| client.call(to, "put", SHARD.slice(..bytes)).wait();
+    let (callers, once) = (&callers, || put(&client, "10.78.0.1:7400", 64 * MB));
+    let steadily = |caller: usize| move || _ = put(&callers[caller], "10.77.0.2:7400", 300_000);
+    let result = beside(16, steadily, once);
+    assert!(once().is_ok(), "CONTROL: it does not come even alone");
+    assert!(result.is_ok(), "{result:?}");
 }
 
 #[test]

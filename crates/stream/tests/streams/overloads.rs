@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use lanebreak_test_support::may_fail;
+use lanebreak_test_support::expect_failure;
 
 use crate::*;
 
@@ -81,25 +81,36 @@ async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part
     assert!(client.call(item.clone()).await.unwrap() == item);
 }
 
-/// The thread has both ends of every stream, and cannot make all their calls in time.
+/// One thread has both ends of 16,000 streams that are opened within a second. It spends `extra` on each before it opens it.
+fn assert_no_stream_ends_in_a_burst(extra: Duration) {
+    const STREAMS: u32 = 16_000;
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
+        let until = tokio::time::Instant::now() + Duration::from_secs(5);
+        let streams = (0..STREAMS).map(|nth| {
+            let client = client.clone();
+            tokio::spawn(tokio::time::timeout_at(until, async move {
+                sleep(Duration::from_secs(1) * nth / STREAMS).await;
+                std::thread::sleep(extra);
+                client.call("").await.unwrap_err().outcome()
+            }))
+        });
+        let endings = join_all(streams).await;
+        let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
+        assert!(ended == 0, "{ended} of {STREAMS} streams ended");
+    })
+}
+
+#[test]
+fn streams_that_are_opened_in_a_burst_are_refused_or_live() {
+    assert_no_stream_ends_in_a_burst(Duration::ZERO);
+}
+
+/// The extra time stands in for a slow or busy core, so that the thread falls behind on any machine.
 #[test]
 fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live() {
-    may_fail("bug-streams-end-on-a-saturated-thread", || {
-        const STREAMS: u32 = 16_000;
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
-            let until = tokio::time::Instant::now() + Duration::from_secs(5);
-            let streams = (0..STREAMS).map(|nth| {
-                let client = client.clone();
-                tokio::spawn(tokio::time::timeout_at(until, async move {
-                    sleep(Duration::from_secs(1) * nth / STREAMS).await;
-                    client.call("").await.unwrap_err().outcome()
-                }))
-            });
-            let endings = join_all(streams).await;
-            let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
-            assert!(ended == 0, "{ended} of {STREAMS} streams ended");
-        })
+    expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
+        assert_no_stream_ends_in_a_burst(Duration::from_micros(150));
     });
 }
 

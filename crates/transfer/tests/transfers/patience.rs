@@ -6,7 +6,7 @@ use std::process::Command;
 use std::thread::sleep;
 
 use lanebreak::{Handler, Responder};
-use lanebreak_test_support::{side_by_side, skip};
+use lanebreak_test_support::{expect_failure, side_by_side, skip};
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
@@ -39,7 +39,7 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
         it_moves_over_a_slow_link,
         it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
     ];
-    run(&cases, &[]);
+    run(&cases);
 }
 
 /// Apart from the other cases, whose cores these would take.
@@ -50,15 +50,16 @@ fn a_transfer_tells_a_crowd_from_a_broken_path() {
         it_ends_if_only_its_own_grants_or_chunks_are_lost_at_a_crowded_server,
         it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece,
         it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
+        a_crowd_puts_half_of_a_slow_link_to_use,
     ];
-    run(&cases, &[("bug-a-crowd-of-transfers-wastes-a-slow-link", a_crowd_puts_half_of_a_slow_link_to_use)]);
+    run(&cases);
 }
 
-fn run(cases: &[(&str, fn())], open: &[(&str, fn())]) {
+fn run(cases: &[(&str, fn())]) {
     if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
         return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
     }
-    side_by_side(prepare_for_faults, cases, open);
+    side_by_side(prepare_for_faults, cases);
 }
 
 fn prepare_for_faults() {
@@ -297,7 +298,9 @@ fn a_crowd_puts_half_of_a_slow_link_to_use() {
     let server = builder().serve(store()).bind(own_address()).unwrap();
     limit_rate(server.address(), "8mbit");
     let (moved, fits) = (crowd(server.address()), LONG.as_secs() * MB as u64);
-    assert!(moved >= fits / 2, "{moved} bytes moved, where {fits} fit");
+    expect_failure("bug-a-crowd-of-transfers-wastes-a-slow-link", "bytes moved", || {
+        assert!(moved >= fits / 2, "{moved} bytes moved, where {fits} fit");
+    });
 }
 
 fn it_ends_if_its_own_path_to_a_crowded_server_is_broken() {
