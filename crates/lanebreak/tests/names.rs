@@ -268,7 +268,7 @@ fn a_good_name_does_not_wait_while_every_lookup_hangs() {
         eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
         lanebreak_test_support::expect_failure(
             "bug-a-new-name-waits-while-4096-lookups-hang",
-            "NotExecuted",
+            "took too long",
             || {
                 client.ping(name("good.test", &server), "").wait().unwrap();
             },

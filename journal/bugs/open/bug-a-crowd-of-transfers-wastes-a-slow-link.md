@@ -41,7 +41,7 @@ No such window helps a crowd of processes with one transfer each.
 
 ## Test
 
-A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs` may fail. It asks for half of the link, and needs root, `nft` and `tc`.
+A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs` is an expected failure. It asks for half of the link, and needs root, `nft` and `tc`.
 
     cargo test -p lanebreak-transfer --test transfers tells_a_crowd
 

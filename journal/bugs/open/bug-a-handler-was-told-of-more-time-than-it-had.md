@@ -34,7 +34,7 @@ These were not built:
 
 ## Test
 
-`crates/lanebreak/tests/api/deadlines.rs`: `a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left`. It depends on timing, so it only reports its result.
+`crates/lanebreak/tests/api/deadlines.rs`: `a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left`. It is an expected failure.
 
     cargo test -p lanebreak --test api as_if_it_were_left
 

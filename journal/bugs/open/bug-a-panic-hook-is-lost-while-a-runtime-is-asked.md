@@ -24,7 +24,7 @@ A program is safe if it sets its hook before its first call or handler on a runt
 
 ## Test
 
-`crates/lanebreak/src/express/io_driver_tests.rs`. It depends on timing, so it only reports its result.
+`crates/lanebreak/src/express/io_driver_tests.rs`. It is an expected failure, which runs the race until it is lost.
 
     cargo test -p lanebreak --lib a_hook_that_is_set
 

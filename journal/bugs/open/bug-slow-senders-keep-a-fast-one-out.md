@@ -40,7 +40,7 @@ A message that needs over a quarter of `memory_bytes` is no scout.
 ## Test
 
 `senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one` in `lab/sim/tests/sim/long_messages.rs` fails in all four cases without the scout.
-The first case is `senders_behind_a_full_link_do_not_hold_up_a_message_from_another` in `crates/lanebreak/tests/links/main.rs`, which needs root. It passed in 20 runs of 20, and stays marked as one that may fail, since busy cores are jitter too.
+The first case is `senders_behind_a_full_link_do_not_hold_up_a_message_from_another` in `crates/lanebreak/tests/links/main.rs`, which needs root. It is an ordinary test, which needs cores of its own: busy cores are jitter too.
 `senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss` is an expected failure. `a_message_that_cannot_fit_does_not_take_the_link_from_senders_with_jitter` fails with the first version.
 
     cargo test -p lanebreak-sim --test sim senders_behind

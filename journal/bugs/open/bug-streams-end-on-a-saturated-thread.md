@@ -48,11 +48,11 @@ In `crates/stream/src`, in `server/liveness_tests.rs`, `server/table_tests.rs` a
 - `an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients`
 - `a_stream_whose_open_was_answered_late_counts_from_the_last_ping_of_its_neighbours`
 
-What is left is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It depends on timing, and so only reports its result.
+What is left is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It is an expected failure: its thread spends 150 us more on each stream, so that it falls behind on any machine.
 
 ```text
 cargo test -p lanebreak-stream --lib -- share_their_pings a_ping_for_many an_open_that_is_late its_neighbours
-taskset -c 0 cargo test -p lanebreak-stream --test streams -- --nocapture opened_faster
+cargo test -p lanebreak-stream --test streams -- --nocapture opened_faster
 ```
 
 ## Cost

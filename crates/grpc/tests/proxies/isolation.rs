@@ -1,5 +1,7 @@
 //! No client of `proxy out` stalls or ends another's call.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -20,14 +22,23 @@ async fn assert_answers_another_client(proxy: &Endpoint) {
     soon(TalkClient::new(channel_to(proxy)).say(Note::default())).await.unwrap();
 }
 
+/// Returns once they have filled every window on their way.
 async fn start_uploads_that_nobody_reads(proxy: &Endpoint) {
+    let taken = Arc::new(AtomicUsize::new(0));
     for _ in 0..2 {
+        let taken = taken.clone();
         let rest = stream::iter(1..).map(|number| Note::new(0, number, 50_000));
+        let rest = rest.inspect(move |_| _ = taken.fetch_add(1, SeqCst));
         let upload = stream::iter([Note::new(0, 0, 1).delayed(1_000_000)]).chain(rest);
         let mut client = TalkClient::new(channel_to(proxy));
         tokio::spawn(async move { client.gather(upload).await });
     }
-    sleep(Duration::from_millis(500)).await;
+    eventually("the uploads stand still", async || {
+        let before = taken.load(SeqCst);
+        sleep(Duration::from_millis(500)).await;
+        before > 0 && taken.load(SeqCst) == before
+    })
+    .await;
 }
 
 #[tokio::test]

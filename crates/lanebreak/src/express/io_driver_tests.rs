@@ -41,13 +41,14 @@ fn the_applications_hook_hears_every_panic_but_the_answer() {
     });
 }
 
+/// The race is lost about once in a thousand rounds, so this many do not miss it.
 #[test]
 fn a_hook_that_is_set_while_a_runtime_is_asked_stays() {
     static HEARD: AtomicUsize = AtomicUsize::new(0);
     let race = || {
-        for round in 1..=5_000 {
+        for round in 1..=50_000 {
             let asking = thread::spawn(|| (0..100).for_each(|_| _ = unheard(|| ())));
-            (0..round).for_each(|_| std::hint::spin_loop());
+            (0..round % 5_000).for_each(|_| std::hint::spin_loop());
             panic::set_hook(Box::new(move |_| HEARD.store(round, SeqCst)));
             asking.join().unwrap();
             panic::catch_unwind(|| panic!("the application's")).unwrap_err();

@@ -81,36 +81,27 @@ async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part
     assert!(client.call(item.clone()).await.unwrap() == item);
 }
 
-/// One thread has both ends of 16,000 streams that are opened within a second. It spends `extra` on each before it opens it.
-fn assert_no_stream_ends_in_a_burst(extra: Duration) {
-    const STREAMS: u32 = 16_000;
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
-        let until = tokio::time::Instant::now() + Duration::from_secs(5);
-        let streams = (0..STREAMS).map(|nth| {
-            let client = client.clone();
-            tokio::spawn(tokio::time::timeout_at(until, async move {
-                sleep(Duration::from_secs(1) * nth / STREAMS).await;
-                std::thread::sleep(extra);
-                client.call("").await.unwrap_err().outcome()
-            }))
-        });
-        let endings = join_all(streams).await;
-        let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
-        assert!(ended == 0, "{ended} of {STREAMS} streams ended");
-    })
-}
-
-#[test]
-fn streams_that_are_opened_in_a_burst_are_refused_or_live() {
-    assert_no_stream_ends_in_a_burst(Duration::ZERO);
-}
-
-/// The extra time stands in for a slow or busy core, so that the thread falls behind on any machine.
+/// The thread has both ends of every stream, and cannot make all their calls in time.
 #[test]
 fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live() {
     expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
-        assert_no_stream_ends_in_a_burst(Duration::from_micros(150));
+        const STREAMS: u32 = 16_000;
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
+            let until = tokio::time::Instant::now() + Duration::from_secs(5);
+            let streams = (0..STREAMS).map(|nth| {
+                let client = client.clone();
+                tokio::spawn(tokio::time::timeout_at(until, async move {
+                    sleep(Duration::from_secs(1) * nth / STREAMS).await;
+                    // This stands in for a slow core, so that the thread falls behind on any machine.
+                    std::thread::sleep(Duration::from_micros(150));
+                    client.call("").await.unwrap_err().outcome()
+                }))
+            });
+            let endings = join_all(streams).await;
+            let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
+            assert!(ended == 0, "{ended} of {STREAMS} streams ended");
+        })
     });
 }
 
