@@ -1,19 +1,14 @@
 //! `lanebreak proxy in` and `lanebreak proxy out`: gRPC over Lanebreak for programs that know nothing of it.
 
-use std::ffi::OsStr;
 use std::net::SocketAddr;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitCode};
-use std::sync::Arc;
+use std::process::ExitCode;
 
 use anyhow::Context;
-use lanebreak_grpc::proxy::{Inlet, Upstream, stand_by};
+use lanebreak_grpc::proxy::{Inlet, Upstream};
 use lanebreak_grpc::{Channel, METHOD, Server};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::network::{facing, resolve};
@@ -25,9 +20,6 @@ pub enum Arguments {
     In(In),
     /// In front of a gRPC server: take calls over Lanebreak, and make them over HTTP/2
     Out(Out),
-    /// What `proxy out` starts, to cut its uploads if it dies
-    #[command(hide = true)]
-    Standby,
 }
 
 #[derive(clap::Args)]
@@ -53,9 +45,9 @@ pub struct Out {
     /// The TCP address of the gRPC server, without TLS
     #[arg(long, value_name = "HOST:PORT")]
     upstream: String,
-    /// Start no second process, as where a sandbox forbids it. If the proxy then dies, grpcio can take a cut upload for a whole one
+    /// The server tells a cut upload from a whole one by itself, as C++ can. Without this, gRPC's C core gets streamed requests only if it has Lanebreak's Python interceptor
     #[arg(long)]
-    no_standby: bool,
+    server_checks_uploads: bool,
     #[command(flatten)]
     service: ServiceArguments,
 }
@@ -63,21 +55,11 @@ pub struct Out {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         allow_all_descriptors();
-        let runtime = match self {
-            Self::Standby => Builder::new_current_thread().enable_all().build()?,
-            _ => Runtime::new()?,
-        };
+        let runtime = Runtime::new()?;
         let _in_runtime = runtime.enter();
         match self {
             Self::In(arguments) => arguments.run(&runtime)?,
             Self::Out(arguments) => arguments.run(&runtime)?,
-            Self::Standby => {
-                // Those for the proxy may go to all of its service, as may one to what is left when it has died.
-                for signal in [SIGHUP, SIGINT, SIGTERM] {
-                    signal_hook::flag::register(signal, Arc::default())?;
-                }
-                runtime.block_on(stand_by())?;
-            }
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -88,19 +70,6 @@ impl Arguments {
 fn allow_all_descriptors() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-}
-
-/// This program again, even if its file has been replaced. Before `proxy out` its line may have Python and a script.
-fn standby_command() -> Option<Command> {
-    let (line, arguments) = (std::fs::read("/proc/self/cmdline"), Vec::from_iter(std::env::args_os()));
-    let words = match &line {
-        Ok(line) => Vec::from_iter(line.split(|&byte| byte == 0).map(OsStr::from_bytes)),
-        Err(_) => Vec::from_iter(arguments.iter().map(OsStr::new)),
-    };
-    let (name, start) = words[..words.windows(2).position(|pair| pair == ["proxy", "out"])?].split_first()?;
-    let mut command = Command::new(if line.is_ok() { "/proc/self/exe".as_ref() } else { *name });
-    command.arg0(name).args(start).args(["proxy", "standby"]);
-    Some(command)
 }
 
 impl In {
@@ -122,16 +91,9 @@ impl In {
 impl Out {
     fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
         resolve(&self.upstream)?;
-        let mut upstream = Upstream::new(&self.upstream)?;
-        if !self.no_standby {
-            let advice = "cannot tell how this program was run, to start its standby; give --no-standby";
-            upstream = upstream.with_standby(standby_command().context(advice)?);
-        }
-        let server = Server::new(upstream.clone());
+        let server =
+            Server::new(Upstream::new(&self.upstream)?.server_checks_uploads(self.server_checks_uploads));
         let endpoint = self.service.builder()?.handle(METHOD, server.handler()).bind(&self.listen)?;
-        self.service.run_and_finish(&endpoint, endpoint.address(), || {
-            runtime.block_on(server.drain());
-            runtime.block_on(upstream.drain());
-        })
+        self.service.run_and_finish(&endpoint, endpoint.address(), || runtime.block_on(server.drain()))
     }
 }

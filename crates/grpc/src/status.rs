@@ -68,6 +68,11 @@ pub fn metadata_too_long() -> Status {
     labelled(Code::ResourceExhausted, NOT_EXECUTED, why)
 }
 
+/// The handler has not run, and the call would fare no better again until `advice` is taken, which is cut to be brief.
+pub fn misconfigured(advice: &str) -> Status {
+    labelled(Code::FailedPrecondition, NOT_EXECUTED, brief(advice.into()))
+}
+
 pub fn no_room_for_metadata() -> Status {
     not_executed("too many calls with long metadata are open; send less, or try again later")
 }

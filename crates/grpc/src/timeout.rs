@@ -25,7 +25,7 @@ pub fn shorten_to(deadline: Option<Instant>, headers: &mut HeaderMap) {
 }
 
 /// Rounded up. One that is too long to be written changes nothing.
-pub fn set(headers: &mut HeaderMap, timeout: Duration) {
+fn set(headers: &mut HeaderMap, timeout: Duration) {
     let counts = [(timeout.as_nanos().div_ceil(1_000_000), 'm'), (u128::from(timeout.as_secs()) + 1, 'S')];
     if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count <= MAX_COUNT) {
         headers.insert(KEY, format!("{count}{unit}").try_into().expect("digits and a letter are valid"));

@@ -9,19 +9,15 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
 
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
-pub const PRIORITY_FRAME: u8 = 2;
 pub const RST_STREAM: u8 = 3;
-pub const SETTINGS: u8 = 4;
-pub const PING: u8 = 6;
 pub const WINDOW_UPDATE: u8 = 8;
 pub const CONTINUATION: u8 = 9;
 
 pub const END_STREAM: u8 = 0x1;
-pub const ACK: u8 = 0x1;
 pub const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
-pub const PRIORITY_BYTES: usize = 5;
+const PRIORITY_BYTES: usize = 5;
 
 pub type StreamId = u32;
 

@@ -15,7 +15,7 @@ mod whole_messages;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use self::inlet::Inlet;
-pub use self::upstream::{Upstream, stand_by};
+pub use self::upstream::Upstream;
 
 /// What one HTTP/2 stream may have waiting in a proxy.
 const STREAM_WINDOW_BYTES: u32 = 512 << 10;

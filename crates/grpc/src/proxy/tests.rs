@@ -54,7 +54,7 @@ fn a_failure_in_a_long_message_that_finds_no_room_leaves_its_client_no_part_of_i
     });
 }
 
-/// An upload is cut before a message that cannot be held, and its prefix is held with it.
+/// A message's prefix is held with it.
 #[test]
 fn a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut() {
     let message = Bytes::from([&[0, 1, 0, 0, 0][..], &vec![0; 16 << 20]].concat());

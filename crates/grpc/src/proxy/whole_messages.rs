@@ -1,4 +1,4 @@
-//! A body on its way to a gRPC client or server, in which a failure becomes trailers.
+//! A body on its way to a gRPC client, in which a failure becomes trailers.
 //!
 //! Trailers in the middle of a message make the client's library report a parse error of its own, and hide
 //! what is known about the call. So a message is held back until all of it is here.
@@ -39,53 +39,18 @@ pub struct WholeMessages<B> {
     held_bytes: usize,
     charge: Charge,
     released: VecDeque<Frame<Bytes>>,
-    /// The last that was released was part of a message that found no room.
-    has_released_part: bool,
-    has_failed: bool,
 }
 
 impl<B> WholeMessages<B> {
     pub fn new(body: Option<B>, budget: &Budget) -> Self {
         let (boundaries, held, joined, held_bytes, released) = Default::default();
-        Self {
-            body,
-            boundaries,
-            held,
-            joined,
-            held_bytes,
-            charge: budget.open(),
-            released,
-            has_released_part: false,
-            has_failed: false,
-        }
-    }
-
-    /// Whether the data so far ends with the end of a message.
-    pub fn is_between_messages(&self) -> bool {
-        !self.has_released_part && !self.released.iter().any(Frame::is_data)
-    }
-
-    /// The data that comes next without a wait, if it ends with the end of a message.
-    pub fn rest_of_messages(&self) -> Option<impl Iterator<Item = &Bytes>> {
-        (!self.has_released_part).then(|| self.released.iter().filter_map(Frame::data_ref))
-    }
-
-    /// Whether the trailers stand for a failure.
-    pub fn has_failed(&self) -> bool {
-        self.has_failed
-    }
-
-    /// Gives its room back to other calls, once nothing more of it will be read.
-    pub fn discard(&mut self) {
-        (self.held, self.joined, self.held_bytes, self.released) = Default::default();
-        self.charge.clear();
+        Self { body, boundaries, held, joined, held_bytes, charge: budget.open(), released }
     }
 
     fn add_data(&mut self, mut data: Bytes) {
         if let Some(boundary) = self.boundaries.last_in(&data) {
             self.release();
             self.released.push_back(Frame::data(data.split_to(boundary)));
-            self.has_released_part = false;
         }
         self.held_bytes += data.len();
         if data.len() < JOINED_BYTES {
@@ -95,7 +60,6 @@ impl<B> WholeMessages<B> {
             self.held.push(data);
         }
         if !self.charge.raise_to(self.held_bytes) {
-            self.has_released_part = true;
             self.release();
         }
     }
@@ -137,7 +101,6 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
                 None => self.end(None),
                 Some(Err(status)) => {
                     (self.held, self.joined) = Default::default();
-                    self.has_failed = true;
                     self.end(Some(Frame::trailers(wire::trailers_of(&status))));
                 }
             }
@@ -151,21 +114,16 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
 }
 
 /// Follows gRPC's length-prefixed messages through bytes that are cut anywhere.
-#[derive(Clone, Debug, Default)]
-pub struct Boundaries {
+#[derive(Default)]
+struct Boundaries {
     prefix_seen: usize,
     /// The message's length as far as its prefix has been seen, and after that how much of it is to come.
     left: u32,
 }
 
 impl Boundaries {
-    /// Whether the bytes so far end with the end of a message.
-    pub fn is_at_one(&self) -> bool {
-        self.prefix_seen == 0
-    }
-
     /// Where the last message that ends in `data` does so.
-    pub fn last_in(&mut self, data: &[u8]) -> Option<usize> {
+    fn last_in(&mut self, data: &[u8]) -> Option<usize> {
         let (mut at, mut last) = (0, None);
         while at < data.len() {
             if self.prefix_seen < PREFIX_BYTES {

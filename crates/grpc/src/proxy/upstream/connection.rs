@@ -4,8 +4,8 @@
 //! connection that sends `PING`s so often. Each connection is probed for itself, since a server that is draining, or
 //! one of several behind a port, answers on some and not on others.
 //!
-//! When a server is given up its calls fail at once, but the connection stays until each has said so to the server. If the
-//! server wakes, a connection that had merely closed could look to it like the end of an upload.
+//! When a server is given up its calls fail at once. The connection stays for as long as one of them [waits](super::sending)
+//! for the server to wake.
 
 use std::future::poll_fn;
 use std::io;
@@ -23,10 +23,9 @@ use h2::{Reason, SendStream};
 use http::Request;
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit};
 use tokio::time::{sleep, timeout};
 
-use super::c_core::Encoding;
 use super::socket::{Socket, Tap};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::wire::MAX_HEAD_BYTES;
@@ -42,8 +41,8 @@ pub struct Connection {
     sender: SendRequest<Bytes>,
     pub probing: Arc<Probing>,
     pub tap: Arc<Tap>,
-    /// Shared by the connections that have been open together, and so are to the same run of the server.
-    pub encoding: Arc<Encoding>,
+    /// What the server at its other end said when it was [asked](super::interceptor).
+    pub has_interceptor: OnceCell<bool>,
 }
 
 #[derive(Debug, Default)]
@@ -123,7 +122,7 @@ impl Connection {
         .await?;
         let probing = Arc::<Probing>::default();
         tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
-        Ok(Self { sender, probing, tap, encoding: Arc::default() })
+        Ok(Self { sender, probing, tap, has_interceptor: OnceCell::new() })
     }
 
     pub fn start(&self, request: Request<()>) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {

@@ -4,13 +4,21 @@ use tokio::sync::Semaphore;
 use tokio::time::advance;
 
 use super::*;
-use crate::proxy::frame::{ACK, DATA, END_HEADERS, END_STREAM, HEADERS, Head, PING, SETTINGS};
-use crate::proxy::upstream::socket::data_frame;
+use crate::proxy::frame::{DATA, END_HEADERS, END_STREAM, HEADERS, Head};
 
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const ACK: u8 = 0x1;
 const STATUS_200: &[u8] = b"\x88";
 const EMPTY_MESSAGE: &[u8] = &[0; 5];
 /// With their frames they are 420 KB.
 const MESSAGES: usize = 30_000;
+
+fn data_frame(stream: u32, data: &[u8]) -> Vec<u8> {
+    let mut frame = Vec::new();
+    Head { length: data.len(), kind: DATA, flags: 0, stream }.put(data, &mut frame);
+    frame
+}
 
 /// A call whose response has begun, and the server's end of its connection.
 async fn answered_call() -> (Connection, TcpStream, SendStream<Bytes>, h2::RecvStream) {

@@ -1,57 +1,42 @@
 //! The sidecar beside a server: a `tower` service that passes each request on over HTTP/2.
 //!
-//! It says "not executed" only of a request that was never written, or that the server refused unread. It never
-//! resets a stream with `CANCEL`, which a tonic server shows to its handler as the clean end of the requests.
+//! It says "not executed" only of a request that was never written, or that the server refused unread.
 
-mod c_core;
 mod connection;
-mod cut;
-mod kept;
-mod peeked;
+mod interceptor;
 mod pool;
+mod requests;
+mod sending;
 mod socket;
-mod stage;
-mod standby;
-mod written;
 
-use std::future::poll_fn;
 use std::pin::Pin;
-use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use h2::{Reason, SendStream};
+use h2::Reason;
 use http::uri::{InvalidUri, Scheme};
 use http::{Request, Response, Uri};
-use http_body::{Body as _, Frame};
-use tokio::sync::watch;
+use http_body::Frame;
 use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
-use self::c_core::Reservation;
-use self::peeked::Peeked;
+use self::interceptor::Admission;
 use self::pool::{Lease, Pool};
-use self::socket::Tap;
-pub use self::standby::stand_by;
-use self::standby::{NoStandby, Standby};
+use self::requests::Requests;
+use self::sending::Sending;
 use super::data::{self, Received};
-use super::frame::StreamId;
-use super::whole_messages::{self, WholeMessages};
+use super::whole_messages;
 use crate::budget::Budget;
 use crate::status::{self, Attempts};
 use crate::{timeout, wire};
 
 /// h2 keeps the buffer in which it wrote a head, so a connection that has carried a longer one is not used again.
 const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
-/// Long enough to ride out a pause of the server's.
-const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 
 /// A gRPC server that speaks plain HTTP/2, as a service for a [`Server`](crate::Server).
 ///
@@ -61,37 +46,22 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 pub struct Upstream {
     pool: Arc<Pool>,
     long_messages: Budget,
-    /// Each upload that may have to be cut has a receiver.
-    uploads: watch::Sender<()>,
-    standby: Option<Arc<Standby>>,
+    server_checks_uploads: bool,
 }
 
 impl Upstream {
-    /// The server at `HOST:PORT`. Give one on gRPC's C core [a standby](Self::with_standby), or it can take an upload for whole
-    /// that was cut by the death of this process, or by the shutdown of its runtime within a message.
+    /// The server at `HOST:PORT`. One on gRPC's C core is given streamed requests only if it has the interceptor of
+    /// Python's `lanebreak.grpc`, without which grpcio takes a cut upload for a whole one.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
-        Ok(Self {
-            pool,
-            long_messages: whole_messages::budget(),
-            uploads: watch::Sender::new(()),
-            standby: None,
-        })
+        Ok(Self { pool, long_messages: whole_messages::budget(), server_checks_uploads: false })
     }
 
-    /// Has a second process tell a server on gRPC's C core that its uploads were cut short, if this one dies or is paused
-    /// past their deadlines. `command` must run [`stand_by`], and is started for the first such upload.
-    /// Where it cannot be, or a sandbox forbids what it needs, such uploads are refused as not executed.
-    /// It must leave its standard input and output to `stand_by`: uploads wait until that has written to the output.
+    /// Whether the server's handlers tell a cut upload from a whole one by themselves, as those in C++ can with
+    /// `IsCancelled`. It is then given streamed requests without the interceptor.
     #[must_use]
-    pub fn with_standby(self, command: Command) -> Self {
-        Self { standby: Some(Arc::new(Standby::new(command))), ..self }
-    }
-
-    /// Waits, for two seconds at most, until the server has been told of each upload that was cut. It comes after
-    /// [`Server::drain`](crate::Server::drain), since the exit of this process could look like the end of an upload.
-    pub async fn drain(&self) {
-        let _ = tokio::time::timeout(DRAIN_WITHIN, self.uploads.closed()).await;
+    pub fn server_checks_uploads(self, server_checks_uploads: bool) -> Self {
+        Self { server_checks_uploads, ..self }
     }
 
     async fn forward(self, request: Request<Body>) -> Result<Response<Body>, Status> {
@@ -102,71 +72,51 @@ impl Upstream {
         attempts.count_begun();
         let not_reached = |why: BoxError| {
             attempts.count_refused();
-            if why.is::<NoStandby>() {
-                return status::not_executed(why);
-            }
-            status::not_executed(format_args!(
-                "the gRPC server at {} cannot be reached: {why}",
-                self.pool.address
-            ))
+            let address = &self.pool.address;
+            why.downcast::<Status>().map_or_else(
+                |why| {
+                    status::not_executed(format_args!(
+                        "the gRPC server at {address} cannot be reached: {why}"
+                    ))
+                },
+                |refusal| *refusal,
+            )
         };
 
-        let mut body = Peeked::new(body);
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
-            let lease = self.pool.lend().await?;
-            let is_c_core = c_core::is_server_of(lease.connection());
-            let whole = is_c_core.then(|| body.take_whole()).flatten();
-            let reservation = if is_c_core && whole.is_none() {
-                if let Some(standby) = &self.standby {
-                    standby.start().await?;
-                }
-                c_core::prepare(&mut head, deadline, lease.connection()).await?;
-                let reserve = |standby| Reservation::new(standby, &self.pool, lease.connection());
-                self.standby.clone().map(reserve).transpose()?
+            let (mut lease, mut requests) =
+                (self.pool.lend().await?, Requests::new(body, &self.long_messages));
+            let admission = if self.server_checks_uploads {
+                Admission::Checked
             } else {
-                timeout::shorten_to(deadline, &mut head.headers);
-                None
+                // A call that is refused has not used its connection.
+                let admitted = interceptor::admit(lease.connection(), &head.uri, &mut requests).await;
+                admitted.inspect_err(|why| lease.is_reusable = why.is::<Status>())?
             };
-            let (response, requests) = lease.connection().start(Request::from_parts(head, ()))?;
-            if let Some(reservation) = reservation {
-                reservation.hand_over(requests.stream_id().as_u32(), deadline);
-            }
-            Ok::<_, BoxError>(((response, requests), lease, is_c_core, whole))
+            timeout::shorten_to(deadline, &mut head.headers);
+            let (response, stream) = lease.connection().start(Request::from_parts(head, ()))?;
+            Ok::<_, BoxError>((
+                response,
+                Sending::start(requests, stream, lease.connection(), admission),
+                lease,
+            ))
         };
-        let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
-        let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
-        let (id, is_answered) = (requests.stream_id().as_u32(), Arc::<AtomicBool>::default());
-        let future = if let Some(whole) = whole {
-            let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
-            let sending =
-                c_core::send_whole(whole, requests, wanted, is_answered.clone(), tap, probing.clone());
-            sending.map(|()| drop(upload)).boxed()
-        } else if is_c_core {
-            let body = WholeMessages::new(Some(body), &self.long_messages);
-            let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
-            tap.follow_upload(id);
-            let sending =
-                c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
-            sending.map(|()| drop(upload)).boxed()
-        } else {
-            send_or_reset(body, requests, wanted).boxed()
-        };
-        let tap = Some(lease.connection().tap.clone());
-        tokio::spawn(Sending { future, tap, is_answered: is_answered.clone() }.run());
+        let (response, sending, lease) = starting.await.map_err(not_reached)?;
+        let probing = lease.connection().probing.clone();
         match probing.or_give_up(response).await {
             Ok(response) => Ok(response.map(|stream| {
                 let (received, filler) = data::receive(stream);
                 if !received.is_complete() {
                     tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
                 }
-                Body::new(Responses { id, received, lease, is_long, is_answered, _keeping: keeping })
+                Body::new(Responses { received, lease, is_long, sending })
             })),
             // Only a reset speaks of this stream. The same code in a `GOAWAY` does not.
             Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
                 Err(not_reached(error.into()))
             }
-            Err(error) => Err(broke_off(&lease, id, error)),
+            Err(error) => Err(broke_off(&lease, error)),
         }
     }
 
@@ -193,62 +143,11 @@ impl tower::Service<Request<Body>> for Upstream {
     }
 }
 
-/// The task that holds a request's stream. If its runtime shuts down, h2 could still send `CANCEL` from another thread. So the
-/// connection first falls silent, as at the death of this process. A standby cuts the upload, or else the socket as it is dropped.
-struct Sending {
-    future: BoxFuture<'static, ()>,
-    /// Until `future` has ended.
-    tap: Option<Arc<Tap>>,
-    is_answered: Arc<AtomicBool>,
-}
-
-impl Sending {
-    async fn run(mut self) {
-        (&mut self.future).await;
-        self.tap = None;
-    }
-}
-
-impl Drop for Sending {
-    fn drop(&mut self) {
-        // The connection of a call that was answered may have gone to another.
-        if let Some(tap) = self.tap.take_if(|_| !self.is_answered.load(Relaxed)) {
-            tap.abandon();
-        }
-    }
-}
-
-/// Holds `stream` for as long as its response is wanted, since h2 sends `CANCEL` for a stream that nobody holds.
-async fn send_or_reset(body: Peeked, mut stream: SendStream<Bytes>, wanted: watch::Sender<()>) {
-    tokio::select! {
-        Err(_) = send(body, &mut stream) => {}
-        () = wanted.closed() => {}
-    }
-    // This sends nothing if both directions have ended.
-    stream.send_reset(Reason::INTERNAL_ERROR);
-}
-
-/// Fails only if `body` does. If the server stops reading, its response says why.
-async fn send(mut body: Peeked, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
-    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
-        if let Ok(data) = frame?.into_data()
-            && data::send(data, stream).await.is_none()
-        {
-            return Ok(());
-        }
-    }
-    let _ = stream.send_data(Bytes::new(), true);
-    Ok(())
-}
-
 struct Responses {
-    id: StreamId,
     received: Received,
     lease: Lease,
     is_long: bool,
-    /// Whether the server had ended the call when this was dropped.
-    is_answered: Arc<AtomicBool>,
-    _keeping: watch::Receiver<()>,
+    sending: Sending,
 }
 
 impl http_body::Body for Responses {
@@ -259,9 +158,7 @@ impl http_body::Body for Responses {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        Pin::new(&mut self.received)
-            .poll_frame(context)
-            .map_err(|error| broke_off(&self.lease, self.id, error))
+        Pin::new(&mut self.received).poll_frame(context).map_err(|error| broke_off(&self.lease, error))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -270,24 +167,16 @@ impl http_body::Body for Responses {
 }
 
 /// A connection whose call was cut short is closed. Servers take many resets on one connection for an attack.
-/// So is one that the standby may still close.
 impl Drop for Responses {
     fn drop(&mut self) {
         if self.received.is_complete() {
-            self.is_answered.store(true, Relaxed);
-            let tap = &self.lease.connection().tap;
-            tap.take_back(self.id);
-            self.lease.is_reusable = !self.is_long && !tap.is_handed_over();
+            self.sending.mark_answered();
+            self.lease.is_reusable = !self.is_long;
         }
     }
 }
 
-fn broke_off(lease: &Lease, stream: StreamId, error: h2::Error) -> Status {
-    if lease.connection().tap.had_no_copy(stream) {
-        return status::unanswered(
-            "no room to copy a message for the proxy's standby; send shorter ones, or give --no-standby",
-        );
-    }
+fn broke_off(lease: &Lease, error: h2::Error) -> Status {
     if lease.connection().probing.is_given_up() {
         return status::unanswered("the gRPC server behind the proxy has stopped answering");
     }

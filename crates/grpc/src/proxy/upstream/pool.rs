@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use http::uri::Authority;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 
 use super::connection::Connection;
@@ -33,8 +33,6 @@ const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Pool {
     pub address: Authority,
     descriptors: Arc<Semaphore>,
-    /// Those beyond what connections can use.
-    spare_descriptors: Arc<Semaphore>,
     handshakes: Arc<Semaphore>,
     handshake_timed_out: Notify,
     connections: Mutex<Connections>,
@@ -71,13 +69,8 @@ impl Connections {
         due.map(|at| *at = Instant::now() + OFFER_INTERVAL).is_some()
     }
 
-    fn add(&mut self, mut connection: Connection) -> Arc<Connection> {
+    fn add(&mut self, connection: Connection) -> Arc<Connection> {
         self.next_offer = None;
-        let live =
-            (0..self.all.len()).find_map(|_| self.next_in_turn().filter(|other| other.has_room_beside(0)));
-        if let Some(live) = live {
-            connection.encoding = live.encoding.clone();
-        }
         // Looking at two for each that is added keeps the closed ones from piling up.
         drop((self.next_in_turn(), self.next_in_turn()));
         let connection = Arc::new(connection);
@@ -89,22 +82,14 @@ impl Connections {
 impl Pool {
     pub fn new(address: Authority) -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let usable = limit.saturating_sub(SPARED_DESCRIPTORS).clamp(1, u32::MAX.into());
-        let descriptors = usable.min(MAX_CONNECTIONS);
+        let descriptors = limit.saturating_sub(SPARED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS);
         Self {
             address,
             descriptors: Arc::new(Semaphore::new(descriptors as usize)),
-            spare_descriptors: Arc::new(Semaphore::new((usable - descriptors) as usize)),
             handshakes: Arc::new(Semaphore::new(MAX_HANDSHAKES)),
             handshake_timed_out: Notify::new(),
             connections: Mutex::default(),
         }
-    }
-
-    /// For anything but a connection.
-    pub fn take_descriptors(&self, count: u32) -> Option<OwnedSemaphorePermit> {
-        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(count).ok();
-        take(&self.spare_descriptors).or_else(|| take(&self.descriptors))
     }
 
     pub async fn lend(self: &Arc<Self>) -> io::Result<Lease> {

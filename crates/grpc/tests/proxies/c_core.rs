@@ -1,0 +1,279 @@
+//! The frames that `proxy out` sends to a stand-in for gRPC's C core, with and without the interceptor.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use http::Request;
+use http_body::Frame;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tonic::body::Body;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+use crate::raw::{DATA, END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS, frame};
+use crate::support::{Frames, Process, listener, message, plain, post, soon, verdict};
+
+const ACK: u8 = 1;
+const WINDOW_UPDATE: u8 = 8;
+const STATUS_200: &[u8] = b"\x88";
+const INTERCEPTOR: &[u8] = b"uploads are checked";
+
+/// The server's end of a connection. It answers the proxy's `SETTINGS` only while it reads.
+struct Core(TcpStream);
+
+#[derive(Debug, PartialEq)]
+enum Ending {
+    EndStream,
+    Reset(h2::Reason),
+    Closed,
+}
+
+const RESET: Ending = Ending::Reset(h2::Reason::INTERNAL_ERROR);
+
+impl Core {
+    async fn accept(listener: &TcpListener) -> Self {
+        const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
+        let (mut socket, _) = soon(listener.accept()).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        socket.write_all(&frame(SETTINGS, 0, 0, C_CORES_SETTING)).await.unwrap();
+        Self(socket)
+    }
+
+    /// The kind, flags, stream and payload of the next frame that is on a stream.
+    async fn next(&mut self) -> Option<(u8, u8, u32, Vec<u8>)> {
+        loop {
+            let mut head = [0; 9];
+            soon(self.0.read_exact(&mut head)).await.ok()?;
+            let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            self.0.read_exact(&mut payload).await.ok()?;
+            match (head[3], head[4], u32::from_be_bytes(*head.last_chunk()?)) {
+                (SETTINGS, 0, 0) => _ = self.0.write_all(&frame(SETTINGS, ACK, 0, &[])).await,
+                (_, _, 0) => {}
+                (kind, flags, stream) => return Some((kind, flags, stream, payload)),
+            }
+        }
+    }
+
+    /// The data that is left of a request, and how the request ended.
+    async fn read_request(&mut self) -> (Vec<u8>, Ending) {
+        let mut data = Vec::new();
+        while let Some((kind, flags, stream, payload)) = self.next().await {
+            if kind == RST_STREAM {
+                return (data, Ending::Reset(u32::from_be_bytes(payload.try_into().unwrap()).into()));
+            }
+            if kind == DATA && !payload.is_empty() {
+                let length = (payload.len() as u32).to_be_bytes();
+                let _ = self
+                    .0
+                    .write_all(&[0, stream].map(|id| frame(WINDOW_UPDATE, 0, id, &length)).concat())
+                    .await;
+                data.extend(payload);
+            }
+            if flags & END_STREAM != 0 {
+                return (data, Ending::EndStream);
+            }
+        }
+        (data, Ending::Closed)
+    }
+
+    async fn answer(&mut self, stream: u32, response: &[u8], code: Code) {
+        let code = (code as i32).to_string();
+        let trailers = [b"\0\x0bgrpc-status", &[code.len() as u8][..], code.as_bytes()].concat();
+        let frames = [
+            frame(HEADERS, END_HEADERS, stream, STATUS_200),
+            frame(DATA, 0, stream, &if response.is_empty() { Bytes::new() } else { message(response) }),
+            frame(HEADERS, END_HEADERS | END_STREAM, stream, &trailers),
+        ];
+        self.0.write_all(&frames.concat()).await.unwrap();
+    }
+
+    async fn answer_probe(&mut self, stream: u32, response: &[u8], code: Code) {
+        assert_eq!(self.read_request().await, (message(b"").into(), Ending::EndStream));
+        self.answer(stream, response, code).await;
+    }
+
+    /// Reads what the proxy has written, answers nothing, and returns whether the connection has closed.
+    fn is_closed(&self) -> bool {
+        loop {
+            match self.0.try_read(&mut [0; 1 << 10]) {
+                Ok(1..) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                _ => return true,
+            }
+        }
+    }
+}
+
+/// A request with `data`, which has already arrived, and then `rest`.
+fn upload(data: &[u8], rest: impl Stream<Item = Result<Bytes, Status>> + Send + 'static) -> Request<Body> {
+    let pieces = stream::iter([Ok(Bytes::copy_from_slice(data))]).chain(rest);
+    post("/upload").map(|()| Body::new(Frames::of(pieces.map(|piece| piece.map(Frame::data)))))
+}
+
+fn unary() -> Request<Body> {
+    upload(&message(b"one"), stream::empty())
+}
+
+fn two_messages() -> Bytes {
+    [message(b"one"), message(b"two")].concat().into()
+}
+
+#[tokio::test]
+async fn the_server_gets_end_stream_only_if_the_client_sent_it_wherever_the_upload_stops() {
+    let (listener, address) = listener().await;
+    for (length, way) in
+        (0..=two_messages().len()).flat_map(|n| ["ends", "fails", "is dropped"].map(|way| (n, way)))
+    {
+        let (data, (stop, stopped)) = (two_messages().slice(..length), oneshot::channel());
+        let rest = stopped.into_stream().filter_map(async |ending| ending.unwrap());
+        let call = tokio::spawn(plain(address).oneshot(upload(&data, rest)));
+        let mut core = Core::accept(&listener).await;
+        core.answer_probe(1, INTERCEPTOR, Code::Ok).await;
+        assert_eq!(core.next().await.unwrap().0, HEADERS);
+        match way {
+            "ends" => stop.send(None).unwrap(),
+            "fails" => stop.send(Some(Err(Status::cancelled("")))).unwrap(),
+            _ => call.abort(),
+        }
+        let (got, ending) = core.read_request().await;
+        if way == "ends" {
+            assert_eq!((got, ending), (data.into(), Ending::EndStream));
+        } else {
+            assert!(
+                data.starts_with(&got) && ending == RESET,
+                "it {way} after {length}: {got:?}, {ending:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_shutdown_of_the_proxys_runtime_sends_no_end_stream_and_no_false_byte() {
+    let (listener, address) = listener().await;
+    // The long one outruns the server's window, so the shutdown comes within it.
+    for data in [two_messages(), message(&[7; 1_000_000])] {
+        let proxy = Process::start();
+        let call = proxy.runtime.spawn(plain(address).oneshot(upload(&data, stream::pending())));
+        let mut core = Core::accept(&listener).await;
+        core.answer_probe(1, INTERCEPTOR, Code::Ok).await;
+        assert_eq!(core.next().await.unwrap().0, HEADERS);
+        drop(proxy);
+        let _ = call.await;
+        let (got, ending) = core.read_request().await;
+        assert!(data.starts_with(&got) && [Ending::Closed, RESET].contains(&ending), "{ending:?}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_interceptors_own_answer_lets_requests_stream() {
+    let (listener, address) = listener().await;
+    for (response, code) in [(&b""[..], Code::Unimplemented), (b"", Code::Ok), (b"an echo", Code::Ok)] {
+        let call = tokio::spawn(plain(address).oneshot(upload(&two_messages(), stream::empty())));
+        let mut core = Core::accept(&listener).await;
+        core.answer_probe(1, response, code).await;
+        let refusal = soon(call).await.unwrap().unwrap_err();
+        assert_eq!(verdict(&refusal), (Code::FailedPrecondition, "not-executed"));
+        assert!(refusal.message().contains("lanebreak.grpc.Interceptor()"), "{refusal}");
+        assert!(refusal.message().ends_with("--server-checks-uploads"), "{refusal}");
+        while let Some((kind, ..)) = core.next().await {
+            assert_ne!(kind, HEADERS, "the call was started");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_was_too_busy_for_the_probe_is_asked_again() {
+    let (listener, address) = listener().await;
+    let upstream = plain(address);
+    let call = || tokio::spawn(upstream.clone().oneshot(upload(&two_messages(), stream::empty())));
+    let (first, mut core) = (call(), Core::accept(&listener).await);
+    core.answer_probe(1, b"", Code::ResourceExhausted).await;
+    assert_eq!(verdict(&soon(first).await.unwrap().unwrap_err()), (Code::Unavailable, "not-executed"));
+
+    let _second = call();
+    core.answer_probe(3, INTERCEPTOR, Code::Ok).await;
+    assert_eq!(core.read_request().await, (two_messages().into(), Ending::EndStream));
+}
+
+#[tokio::test]
+async fn without_the_interceptor_nothing_of_a_request_is_sent_before_its_end_has_come() {
+    let (listener, address) = listener().await;
+    for (is_finished, data) in [true, false].map(|is_finished| (is_finished, message(&[7; 300_000]))) {
+        let (stop, stopped) = oneshot::channel();
+        let rest = stopped.into_stream().filter_map(async |ending| ending.unwrap());
+        let _call = tokio::spawn(plain(address).oneshot(upload(&data, rest)));
+        let mut core = Core::accept(&listener).await;
+        core.answer_probe(1, b"", Code::Unimplemented).await;
+        assert!(timeout(Duration::from_millis(300), core.next()).await.is_err(), "the call was started");
+        stop.send((!is_finished).then(|| Err(Status::cancelled("")))).unwrap();
+        let expected = if is_finished { (data.into(), Ending::EndStream) } else { (vec![], Ending::Closed) };
+        assert!(core.read_request().await == expected);
+    }
+}
+
+#[tokio::test]
+async fn a_unary_call_does_not_wait_for_a_probe_that_is_never_answered() {
+    let ((listener, address), (stop, stopped)) = (listener().await, oneshot::channel::<()>());
+    let rest = stopped.into_stream().filter_map(async |_| None);
+    let _call = tokio::spawn(plain(address).oneshot(upload(&message(b"one"), rest)));
+    let mut core = Core::accept(&listener).await;
+    core.read_request().await;
+    drop(stop);
+    let mut requests = vec![core.read_request().await, core.read_request().await];
+    requests.retain(|(_, ending)| *ending == Ending::EndStream);
+    assert_eq!(requests, [(message(b"one").into(), Ending::EndStream)]);
+}
+
+/// grpcio's asyncio server takes a head and a reset for a whole upload of no messages.
+#[tokio::test]
+async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_its_reset() {
+    let (listener, address) = listener().await;
+    for data in [message(b""), message(&[7; 1_000_000])] {
+        // The first call leaves a connection, on which the second starts at its first poll.
+        let upstream = plain(address);
+        let (first, mut core) =
+            (tokio::spawn(upstream.clone().oneshot(unary())), Core::accept(&listener).await);
+        core.read_request().await;
+        core.0.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200)).await.unwrap();
+        drop(soon(first).await.unwrap().unwrap());
+
+        assert!(upstream.oneshot(upload(&data, stream::empty())).now_or_never().is_none());
+        assert!(core.read_request().await == (data.into(), Ending::EndStream));
+        assert_eq!(core.read_request().await, (vec![], RESET));
+    }
+}
+
+/// The server has read all of the request, and answers no more `SETTINGS`.
+async fn cancel_a_unary_call() -> Core {
+    let (listener, address) = listener().await;
+    let (call, mut core) = (tokio::spawn(plain(address).oneshot(unary())), Core::accept(&listener).await);
+    core.read_request().await;
+    call.abort();
+    core
+}
+
+/// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.
+#[tokio::test]
+async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things() {
+    let mut core = cancel_a_unary_call().await;
+    for _ in 0..10 {
+        let _ = core.0.write_all(&frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1])).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(!core.is_closed());
+}
+
+/// If it woke to a closed connection, the core would fail a read that was waiting.
+#[tokio::test]
+async fn a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen() {
+    let core = cancel_a_unary_call().await;
+    tokio::time::pause();
+    sleep(Duration::from_secs(3_600)).await;
+    assert!(!core.is_closed());
+}
