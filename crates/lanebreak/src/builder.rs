@@ -1,6 +1,6 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -56,6 +56,8 @@ pub(crate) type Hook<T> = Arc<dyn Fn(T) + Send + Sync>;
 #[derive(Clone)]
 pub(crate) struct Settings {
     pub config: Config,
+    /// The IP address that the application gave. A caller that gave 0.0.0.0 has its sockets on `[::]`.
+    pub given_ip: IpAddr,
     pub dscp: [u8; Priority::COUNT],
     pub express_polling: Polling,
     pub bulk_polling: Polling,
@@ -90,6 +92,7 @@ impl Builder {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let settings = Settings {
             config: Config::default(),
+            given_ip: Ipv4Addr::UNSPECIFIED.into(),
             dscp: std::array::from_fn(|level| (level as u8) << 3),
             express_polling: Polling::default(),
             bulk_polling: Polling::default(),
@@ -233,10 +236,14 @@ impl Builder {
     ///
     /// To get round a failed path it also sends from the 14 ports after those, as far as they are free. Port 0 picks
     /// 16 free ports, which overlap no other endpoint's.
+    ///
+    /// `0.0.0.0:0`, any address and any port, is what a caller wants. It reaches both IPv4 and IPv6 peers.
     pub fn bind(mut self, address: impl ToSocketAddrs) -> Result<Endpoint, BindError> {
         let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
         let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;
         self.check()?;
+        self.settings.given_ip = address.ip();
+        let address = dual_stack_if_any(address);
         let link = crate::link::assumed_at(address.ip());
         let reported_gbps = link.bits_per_second.map(|bits| bits as f64 / 1e9);
         let config = &mut self.settings.config;
@@ -275,4 +282,11 @@ impl Builder {
         };
         Err(BindError::Setting(complaint))
     }
+}
+
+/// A caller does not know its peers' IP version when it binds, so it takes both if the kernel has both.
+fn dual_stack_if_any(address: SocketAddr) -> SocketAddr {
+    let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
+    let is_any = address == (Ipv4Addr::UNSPECIFIED, 0).into();
+    if is_any && UdpSocket::bind(dual_stack).is_ok() { dual_stack } else { address }
 }

@@ -74,7 +74,9 @@ impl Endpoint {
 
     /// The address that peers call.
     pub fn address(&self) -> SocketAddr {
-        self.inner.lanes.address
+        let mut address = self.inner.lanes.address;
+        address.set_ip(self.inner.lanes.settings.given_ip);
+        address
     }
 
     /// The link's rate, if it was given or the interface reports one.

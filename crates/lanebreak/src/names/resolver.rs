@@ -20,7 +20,8 @@ impl Miss {
     }
 }
 
-/// The addresses of a name that this endpoint can reach, IPv4 first: at least one, and each once.
+/// The addresses of a name that this endpoint can reach: at least one, and each once. Those that have a route come
+/// first, and among them those of IPv4.
 pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss> {
     let found = text.to_socket_addrs().map_err(|error| Miss {
         failure: unresolved(text, &format!("{error}; give HOST:PORT")),
@@ -29,7 +30,12 @@ pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss
     let mut seen = HashSet::new();
     let (mut addresses, others): (Vec<_>, Vec<_>) =
         found.filter(|&address| seen.insert(address)).partition(|&address| lanes.can_reach(address));
-    addresses.sort_by_key(SocketAddr::is_ipv6);
+    let lacks_route = |&address: &SocketAddr| lanebreak_udp::route_mtu(address, None).is_err();
+    addresses.sort_by_cached_key(|address| (lacks_route(address), address.is_ipv6()));
+    // Many servers listen on IPv4 alone, though their name has both. Moving on to IPv6 would cost their callers a call.
+    if lanes.settings.given_ip.is_ipv4() && addresses.first().is_some_and(SocketAddr::is_ipv4) {
+        addresses.retain(SocketAddr::is_ipv4);
+    }
     let failure = match (addresses.is_empty(), others.first()) {
         (false, _) => return Ok(addresses),
         (true, Some(&other)) => out_of_reach(text, other, lanes.address),
@@ -41,7 +47,7 @@ pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss
 /// For a `peer` at an address that an endpoint bound to `ours` cannot call.
 pub(crate) fn out_of_reach(peer: &str, theirs: SocketAddr, ours: SocketAddr) -> Failure {
     let advice = match (theirs.is_ipv6(), ours.is_ipv6()) {
-        (true, false) => "bind [::] to call IPv6 peers",
+        (true, false) => "bind 0.0.0.0:0 or [::] to call IPv6 peers, on a host that has IPv6",
         (false, true) => "bind [::] or an IPv4 address to call IPv4 peers",
         _ => "give HOST:PORT",
     };

@@ -6,7 +6,7 @@ use crate::*;
 
 const LENGTHS: [usize; 8] = [0, 1, 100, 2_048, 8_192, 8_193, 300_000, 5_000_000];
 
-fn echoes_every_length(client: &Endpoint, server: impl lanebreak::ToPeer) {
+pub fn echoes_every_length(client: &Endpoint, server: impl lanebreak::ToPeer) {
     for length in LENGTHS {
         assert!(client.call(&server, "echo", payload(length)).wait().unwrap() == payload(length), "{length}");
     }

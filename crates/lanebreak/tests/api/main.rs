@@ -6,6 +6,7 @@ mod addresses;
 mod callbacks;
 mod calls;
 mod deadlines;
+mod dual_stack;
 mod failover;
 mod giving_way;
 mod handlers;
