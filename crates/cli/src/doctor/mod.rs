@@ -2,6 +2,7 @@
 //!
 //! Each check opens an endpoint of its own with one setting changed, and sees what gets through.
 
+mod ecn;
 mod hosts;
 mod path;
 mod priorities;
@@ -65,6 +66,8 @@ impl Patient<'_> {
         let seen = self.inspect(|builder| builder, 500_000)??;
         self.say("DSCP out", priorities::marks_out(self, settings.ours.dscp)?);
         self.say("DSCP back", priorities::marks_back(&seen));
+        self.say("ECN out", ecn::judge(&seen.theirs));
+        self.say("ECN back", ecn::judge(&seen.ours));
         if !gentle {
             self.say("priority", priorities::effect(self, settings.ours.dscp)?);
         }

@@ -37,6 +37,8 @@ pub struct View {
 pub struct SocketView {
     /// One bit for each DSCP that they had.
     pub dscps: u64,
+    /// One bit for each value of the ECN field that they had.
+    pub ecns: u64,
     /// One bit for each [`Path`](crate::internal::Path) whose port they came from.
     pub paths: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
@@ -108,6 +110,7 @@ impl View {
         let words = |seen: SocketView| {
             [
                 seen.dscps,
+                seen.ecns,
                 seen.paths,
                 seen.largest_batch,
                 seen.sends_batches.into(),
@@ -130,6 +133,7 @@ impl View {
         let mut socket_view = || {
             Some(SocketView {
                 dscps: word()?,
+                ecns: word()?,
                 paths: word()?,
                 largest_batch: word()?,
                 sends_batches: word()? != 0,

@@ -90,6 +90,7 @@ impl SocketView {
             self.kernel_drops = socket.kernel_drops();
         }
         self.dscps |= 1 << batch.dscp;
+        self.ecns |= 1 << batch.ecn as u8;
         self.largest_batch = self.largest_batch.max(batch.bytes.len().div_ceil(batch.segment_bytes) as u64);
         self.sends_batches = socket.max_segments() > 1;
     }

@@ -1,0 +1,24 @@
+"""What `lanebreak doctor` says of hops that tamper with ECN."""
+
+import subprocess
+
+import pytest
+from network import Network
+from trial import LANEBREAK
+
+
+@pytest.mark.parametrize(
+    ("rules", "out", "back"),
+    [
+        ([], "ok", "ok"),
+        (["iifname to1 ip ecn set not-ect"], "poor", "ok"),
+        (["iifname to2 ip ecn != not-ect ip ecn set ce"], "ok", "unclear"),
+    ],
+    ids=["sound", "cleared", "always-marked"],
+)
+def test_the_doctor_judges_ecn_each_way(network: Network, rules: list[str], out: str, back: str) -> None:
+    network.router.nft("forward", *rules)
+    network.server.spawn(*LANEBREAK, "serve", ".", stderr=subprocess.STDOUT)
+    doctor = network.caller.command(*LANEBREAK, "doctor", "10.2.0.2:7400", "--gentle")
+    said = subprocess.check_output(doctor, text=True)
+    assert f"ECN out   {out}" in said and f"ECN back  {back}" in said, said
