@@ -1,4 +1,4 @@
-//! The whole `lanebreak` command: the subcommands that measure and test, and then the operators'.
+//! The whole `lanebreak` command: the operators' subcommands, and then those that measure and test.
 
 mod bench;
 mod check;
@@ -23,6 +23,8 @@ use lanebreak_workload::FileError;
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Operate(lanebreak_cli::Command),
     /// Run a scenario on real processes and a software rack, check the promises, and report
     Lab(run::Arguments),
     /// Run a scenario in virtual time, check the promises, and report
@@ -47,8 +49,6 @@ enum Command {
     Figures(figures::Arguments),
     #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
     Child(child::Arguments),
-    #[command(flatten)]
-    Operate(lanebreak_cli::Command),
 }
 
 fn main() -> ExitCode {
