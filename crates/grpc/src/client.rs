@@ -27,8 +27,7 @@ impl Channel {
     /// A channel to `peer`, given as an address or `"HOST:PORT"`, on an endpoint of its own with the keys that
     /// `LANEBREAK_KEY_FILE` names. Channels to many servers should share an endpoint: see [`new`](Self::new).
     pub fn to(peer: impl ToPeer) -> Result<Self, BindError> {
-        let dual_stack = Endpoint::builder().bind("[::]:0");
-        Ok(Self::new(&dual_stack.or_else(|_| Endpoint::builder().bind("0.0.0.0:0"))?, peer))
+        Ok(Self::new(&Endpoint::builder().bind("0.0.0.0:0")?, peer))
     }
 
     /// A channel to `peer` on your endpoint.

@@ -215,10 +215,10 @@ class _Call:
 
 class _AsyncRequests(AsyncIterator[Any]):
     def __init__(self, call: _Call, requests: AsyncIterator[Any], context: Any) -> None:
-        self._call, self._requests, self._context = call, aiter(requests), context
+        self._call, self._requests, self._context = call, requests, context
 
     async def __anext__(self) -> Any:
-        request = await self._call.read(lambda: anext(self._requests, EOF), self._context)
+        request = await self._call.read(lambda: anext(aiter(self._requests), EOF), self._context)
         if request is EOF:
             raise StopAsyncIteration
         return request

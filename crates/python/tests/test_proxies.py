@@ -283,11 +283,11 @@ def test_an_upload_whose_deadline_passes_in_a_pause_of_the_proxy_does_not_look_c
 
 def test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete() -> None:
     async def test(rig: Rig) -> None:
-        calls = [rig.upload(timeout=0.7) for _ in range(10)]
+        calls = [rig.upload(timeout=4) for _ in range(10)]
         for call in calls:
             await call.write(MESSAGE)
             await rig.server.seen()
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(calls[0].time_remaining() - 0.5)
         rig.server.process.send_signal(SIGSTOP)
         await asyncio.sleep(calls[-1].time_remaining() + 1.4)
         rig.server.process.send_signal(SIGCONT)

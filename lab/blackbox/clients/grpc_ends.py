@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+from lanebreak.grpc import Interceptor
 from common import HOSTS, IDS, address, digest, note, obey, payload, pick_peer
 
 OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.enable_retries", 0), ("grpc.enable_http_proxy", 0)]
@@ -21,15 +22,14 @@ def serve(requests, context):
     id = int(dict(context.invocation_metadata())["id"])
     note("run", id=id)
     behaviour, expected, responses = plan(id)
-    received = list(requests)
-    if received != expected:
-        time.sleep(
-            0.1
-        )  # With or without proxies, grpcio ends a reset stream's iterator before it marks the call.
-    if context.is_active():
-        note("read", id=id, digest=digest(*received))
-    else:
+    received = []
+    try:
+        for request in requests:
+            received.append(request)
+    except grpc.RpcError:
         note("cut_short", id=id, is_prefix=received == expected[: len(received)])
+        raise
+    note("read", id=id, digest=digest(*received))
     if behaviour == "fail":
         context.abort(grpc.StatusCode.FAILED_PRECONDITION, "as planned")
     note("reply", id=id, digest=digest(*responses))
@@ -67,7 +67,7 @@ def call(rng):
 
 
 if sys.argv[1:] == ["serve"]:
-    server = grpc.server(ThreadPoolExecutor(64), options=OPTIONS)
+    server = grpc.server(ThreadPoolExecutor(64), interceptors=[Interceptor()], options=OPTIONS)
     methods = {"Talk": grpc.stream_stream_rpc_method_handler(serve)}
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Audit", methods)])
     for host in range(HOSTS):

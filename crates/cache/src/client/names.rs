@@ -1,7 +1,7 @@
 //! The servers' names. Keys are placed by name, so each name must lead every client to the same server.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use crate::SetupError;
 
@@ -35,13 +35,9 @@ pub(super) fn check_is_one_host(addresses: &[SocketAddr]) -> Result<(), String> 
     })
 }
 
-/// Where to bind so as to reach all of `servers`.
+/// Where to bind so as to reach all of `servers`. Loopback has no link's rate to keep to, and the wildcard reaches IPv6 too.
 pub(super) fn local_address(servers: &[Option<SocketAddr>]) -> SocketAddr {
-    if servers.iter().flatten().any(SocketAddr::is_ipv6) {
-        (Ipv6Addr::UNSPECIFIED, 0).into()
-    } else if servers.iter().all(|server| server.is_some_and(|server| server.ip().is_loopback())) {
-        (Ipv4Addr::LOCALHOST, 0).into()
-    } else {
-        (Ipv4Addr::UNSPECIFIED, 0).into()
-    }
+    let is_local =
+        |server: &Option<SocketAddr>| server.is_some_and(|it| it.is_ipv4() && it.ip().is_loopback());
+    (if servers.iter().all(is_local) { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }, 0).into()
 }

@@ -115,15 +115,20 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
 
 /// Follows gRPC's length-prefixed messages through bytes that are cut anywhere.
 #[derive(Default)]
-struct Boundaries {
+pub struct Boundaries {
     prefix_seen: usize,
     /// The message's length as far as its prefix has been seen, and after that how much of it is to come.
     left: u32,
 }
 
 impl Boundaries {
+    /// Whether the bytes so far end with the end of a message.
+    pub fn is_at_one(&self) -> bool {
+        self.prefix_seen == 0
+    }
+
     /// Where the last message that ends in `data` does so.
-    fn last_in(&mut self, data: &[u8]) -> Option<usize> {
+    pub fn last_in(&mut self, data: &[u8]) -> Option<usize> {
         let (mut at, mut last) = (0, None);
         while at < data.len() {
             if self.prefix_seen < PREFIX_BYTES {

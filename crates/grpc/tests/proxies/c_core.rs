@@ -142,7 +142,7 @@ async fn the_server_gets_end_stream_only_if_the_client_sent_it_wherever_the_uplo
             _ => call.abort(),
         }
         let (got, ending) = core.read_request().await;
-        if way == "ends" {
+        if way == "ends" && length % message(b"one").len() == 0 {
             assert_eq!((got, ending), (data.into(), Ending::EndStream));
         } else {
             assert!(

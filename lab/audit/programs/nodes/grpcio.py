@@ -1,4 +1,4 @@
-"""A stock grpcio server and client, which know nothing of Lanebreak. Messages are plain bytes."""
+"""A stock grpcio client, and a server with only Lanebreak's interceptor added. Messages are plain bytes."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ import time
 from functools import partial
 
 import grpc
+from lanebreak.grpc import AsyncInterceptor
 from record import check, now
 
 from nodes import is_over, listening, repeat_on_threads
@@ -43,7 +44,7 @@ async def respond(requests, context):
 async def server(seed, address):
     """On the wire every kind of call is the same, so one handler serves all four."""
     handlers = dict.fromkeys(KINDS, grpc.stream_stream_rpc_method_handler(respond))
-    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler("audit", handlers)])
+    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler("audit", handlers)], interceptors=[AsyncInterceptor()])
     server.add_insecure_port(address)
     await server.start()
     listening()

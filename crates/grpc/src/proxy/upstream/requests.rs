@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::budget::{Budget, Charge};
-use crate::proxy::whole_messages::PREFIX_BYTES;
+use crate::proxy::whole_messages::{Boundaries, PREFIX_BYTES};
 
 pub struct Requests {
     /// What has been read ahead of `rest`. It is copied, so that short pieces pin no buffers.
@@ -20,6 +20,7 @@ pub struct Requests {
     taken: usize,
     charge: Charge,
     rest: Body,
+    boundaries: Boundaries,
     /// How `rest` has ended.
     end: Option<Result<(), Status>>,
 }
@@ -34,7 +35,14 @@ pub enum NotHeld {
 
 impl Requests {
     pub fn new(body: Body, budget: &Budget) -> Self {
-        Self { held: Vec::new(), taken: 0, charge: budget.open(), rest: body, end: None }
+        Self {
+            held: Vec::new(),
+            taken: 0,
+            charge: budget.open(),
+            rest: body,
+            boundaries: Boundaries::default(),
+            end: None,
+        }
     }
 
     /// Waits for at most one message and then the end, which is all that a unary call has. Dropping this loses nothing.
@@ -90,12 +98,19 @@ impl Requests {
     /// gRPC gives requests no trailers, so any are left out.
     async fn read(&mut self) -> Bytes {
         let frame = poll_fn(|context| Pin::new(&mut self.rest).poll_frame(context)).await;
-        self.end = match &frame {
-            Some(Ok(_)) => self.rest.is_end_stream().then_some(Ok(())),
-            Some(Err(status)) => Some(Err(status.clone())),
-            None => Some(Ok(())),
+        let has_ended = frame.is_none() || self.rest.is_end_stream();
+        let data = match frame.transpose() {
+            Ok(frame) => frame.and_then(|frame| frame.into_data().ok()).unwrap_or_default(),
+            Err(status) => {
+                self.end = Some(Err(status));
+                return Bytes::new();
+            }
         };
-        frame.and_then(|frame| frame.ok()?.into_data().ok()).unwrap_or_default()
+        self.boundaries.last_in(&data);
+        // gRPC's C core would drop the part of a message, and show its handler a clean end.
+        let broken = || Status::internal("the client ended its requests in the middle of a message");
+        self.end = has_ended.then(|| self.boundaries.is_at_one().then_some(()).ok_or_else(broken));
+        data
     }
 }
 

@@ -15,13 +15,13 @@ fn arrived(data: &'static [u8], has_ended: bool, budget: &Budget) -> (Sender, Re
     (sender, Requests::new(Body::new(Incoming::request(items)), budget))
 }
 
-async fn read_to_end(requests: &mut Requests) -> Vec<u8> {
+async fn read_to_end(requests: &mut Requests) -> Option<Vec<u8>> {
     let mut data = Vec::new();
     loop {
-        let (piece, is_last) = requests.next().await.unwrap();
+        let (piece, is_last) = requests.next().await.ok()?;
         data.extend(piece);
         if is_last {
-            return data;
+            return Some(data);
         }
     }
 }
@@ -31,7 +31,8 @@ async fn requests_are_streamed_from_the_first_byte_of_a_second_message_and_holdi
     for length in 0..=MESSAGES.len() {
         let (_sender, mut requests) = arrived(&MESSAGES[..length], true, &Budget::new(100, 0));
         assert_eq!(matches!(requests.hold().await, Err(NotHeld::Streamed)), length > FIRST_BYTES);
-        assert_eq!(read_to_end(&mut requests).await, MESSAGES[..length]);
+        let is_whole = [0, FIRST_BYTES, MESSAGES.len()].contains(&length);
+        assert_eq!(read_to_end(&mut requests).await.as_deref(), is_whole.then_some(&MESSAGES[..length]));
     }
 }
 
@@ -52,7 +53,7 @@ async fn a_message_that_finds_no_room_is_not_held_but_can_still_be_streamed() {
     assert!(first.hold().now_or_never().is_none());
     let (_sender, mut second) = arrived(&MESSAGES[..FIRST_BYTES], true, &budget);
     assert!(matches!(second.hold().await, Err(NotHeld::NoRoom)));
-    assert_eq!(read_to_end(&mut second).await, MESSAGES[..FIRST_BYTES]);
+    assert_eq!(read_to_end(&mut second).await.unwrap(), MESSAGES[..FIRST_BYTES]);
 
     first.next().await.unwrap();
     let (_sender, mut third) = arrived(&MESSAGES[..FIRST_BYTES], true, &budget);

@@ -1,7 +1,8 @@
 //! The task that sends a call's requests, and holds its stream for as long as the response is wanted.
 //!
-//! What must stay true: `END_STREAM` is sent only if the client ended its requests. Any other ending is a reset, and never
-//! with `CANCEL`, which a tonic server shows to its handler as the clean end. h2 sends that for a stream that nobody holds.
+//! What must stay true: `END_STREAM` is sent only if the client ended its requests, after a whole message. Any other
+//! ending is a reset, and never with `CANCEL`, which a tonic server shows to its handler as the clean end. h2 sends that for a
+//! stream that nobody holds.
 
 use std::future::pending;
 use std::sync::Arc;
