@@ -16,4 +16,4 @@ Both ends' logs were joined, and checked for a handler that ran twice, a false o
 
 Four runs had 345 faults and 143,000 streams, of which 58,000 succeeded. One check failed, once: [a stream was called *executed* though its handler never began](../bugs/fixed/bug-a-stream-whose-handler-never-began-was-called-executed.md).
 
-Uploads to grpcio had [a stress of their own](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md#fix). Python's streams were only read in part, and no other language's gRPC was tried.
+Uploads to grpcio had [a stress of their own](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md#fix). Python's streams were only read in part, and no other language's gRPC was tried.

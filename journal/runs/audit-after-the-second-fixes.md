@@ -43,7 +43,7 @@ That was found by reading, and then shown with `cp` on tmpfs, from a server unde
 | after 0.9 s | 9.6 s | |
 | after 0.9, 3.4 and 7.4 s | 51 s | 3.6 s, in each of three runs |
 
-**In `proxies` an upload that was cut after 1 of 38 messages looked complete** (P79 and P86). Its grpcio server was paused until 2.7 s past the deadline, which is [an open bug](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
+**In `proxies` an upload that was cut after 1 of 38 messages looked complete** (P79 and P86). Its grpcio server was paused until 2.7 s past the deadline, which is [an open bug](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
 
 ## The black box
 

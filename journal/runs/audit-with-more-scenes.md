@@ -9,7 +9,7 @@ The audit did not judge 58 of [the promises](../../docs/promise-list.md), and mo
 - [A quick restart failed a transfer](../bugs/fixed/bug-a-quick-restart-was-taken-for-silence.md) (P63). That came with a fix.
 - [A stream that timed out blamed a restart](../bugs/fixed/bug-a-stream-that-timed-out-blamed-a-restart.md), against the guide's table of errors.
 
-Until 60bccd9 they also met [the known cut upload](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) whenever `proxy out` was killed, and never after.
+Until 60bccd9 they also met [the known cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) whenever `proxy out` was killed, and never after.
 
     lab/audit/programs/run --seed 15
 

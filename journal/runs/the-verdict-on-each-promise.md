@@ -132,15 +132,15 @@ No promise on the list is broken by [a lost panic hook](../bugs/open/bug-a-panic
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
 | P77 | At most once | Held | Audit: `grpc.once`. Programs: `exchange.once`, `exchange.outcome` |
-| P78 | Messages whole and in order | **Broken**: [a cut upload](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.order`. Programs: `exchange.order`. The bug's 16 false bytes |
-| P79 | A cut never looks complete | **Broken**: [a cut upload](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.complete`. Programs: `exchange.complete`, `exchange.upload` |
+| P78 | Messages whole and in order | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.order`. Programs: `exchange.order`. The bug's 16 false bytes |
+| P79 | A cut never looks complete | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.complete`. Programs: `exchange.complete`, `exchange.upload` |
 | P80 | It ends at its deadline | Held | Audit: `grpc.timeout`. Programs: `exchange.timeout` |
-| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
+| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
 | P82 | Silence ends it in 2 s | Held | Audit: `grpc.silence`. Programs: `exchange.silence`, `exchange.dropped` |
-| P83 | Four kinds, with metadata | **Broken**: [an upload's deadline](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.cancel`. Programs: `check.metadata`. Only behind `proxy out`, where the handler is told of 1.2 s too much |
-| P84 | A reader holds back its writer | **Broken**: [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md), [an upload's very long message](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |
+| P83 | Four kinds, with metadata | **Broken**: [an upload's deadline](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.cancel`. Programs: `check.metadata`. Only behind `proxy out`, where the handler is told of 1.2 s too much |
+| P84 | A reader holds back its writer | **Broken**: [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |
 | P85 | Statuses are as in the guide | **Broken**: [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) | Audit: `grpc.once`. Programs: `exchange.reason` |
-| P86 | All that through the proxies | **Broken**: [a cut upload](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md), [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.*`, `process.drains`. Test: `grpc_go_passes_its_interop_cases_through_the_proxies` |
+| P86 | All that through the proxies | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md), [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.*`, `process.drains`. Test: `grpc_go_passes_its_interop_cases_through_the_proxies` |
 
 ## Python
 

@@ -29,7 +29,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [Hosts whose file system shares no locks can still meet in one draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race. One, a lock on the folder, **may be worth finishing**. 9P mounts that pass for local are mended in part, and none was tried |
 | [A server that may not look at its folder's path misses some changes of it](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
-| [grpcio's asyncio server takes a cut upload for a whole one](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
+| [grpcio's asyncio server takes a cut upload for a whole one](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
 | [Engines share KV across a change of weights that leaves no trace](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
@@ -151,8 +151,8 @@ Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-
 | A server must be restarted after its folder is renamed or mounted over. One that may not look at its path needs `/proc`, and after `chroot` an `inotify` instance | [entry](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md) |
 | A push whose order among its rivals cannot be known fails | [entry](../bugs/fixed/bug-an-earlier-push-inherited-a-later-ones-object.md) |
 | A transfer that gets nothing through ends after ten minutes or an hour, even if load is the cause | [entry](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) |
-| `proxy out` refuses uploads to gRPC's C core in a sandbox that forbids its standby, and cuts one before a message of over 16 MiB that finds no room. One of over 1,040 MiB always fails. `--no-standby` lets both pass | [entry](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
-| The handler of such an upload is told of 1.2 s more than it has | [entry](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
+| `proxy out` refuses uploads to gRPC's C core in a sandbox that forbids its standby, and cuts one before a message of over 16 MiB that finds no room. One of over 1,040 MiB always fails. `--no-standby` lets both pass | [entry](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
+| The handler of such an upload is told of 1.2 s more than it has | [entry](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
 | A gRPC server that ignores `proxy out` for 1.4 s loses its open calls | [entry](../bugs/fixed/bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) |
 | Weights that cannot be identified share no KV without a `weights_tag`. That includes all that the plugin did not see, as under SGLang with Ray, or a `VLLM_PLUGINS` that leaves it out | [entry](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | With a quarter of packets lost amid jitter, most short calls can be shed | [entry](../bugs/open/bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) |

@@ -28,7 +28,9 @@ _PROBE_METHOD = "/lanebreak.Proxy/CheckInterceptor"
 _PROBE_ANSWER = b"uploads are checked"
 
 _CUT = "the upload was cut short"
-_NOT_FIRST = "lanebreak.grpc's interceptor cannot see this call as grpcio made it; put it first in `interceptors`"
+_NOT_FIRST = (
+    "lanebreak.grpc's interceptor cannot see this call as grpcio made it; put it first in `interceptors`"
+)
 
 
 class Interceptor(grpc.ServerInterceptor):
@@ -187,7 +189,11 @@ class _Call:
 
     async def is_whole(self, context: Any) -> bool:
         """Whether the end of the requests, which has just been read, was the client's."""
-        has_ended = await context.read() is EOF
+        try:
+            has_ended = await context.read() is EOF
+        except grpc.aio.BaseError:
+            # The server has stopped, or the handler has ended the call.
+            return False
         # The call's task has its turn first, if the cancellation came together with that read.
         await asyncio.sleep(0)
         return has_ended and not (self._is_cancelled or self._task.done())

@@ -109,7 +109,11 @@ async def async_read_with_timeouts(requests: object, context: Any) -> bytes:
 
 
 # Each has whether it streams its responses.
-SYNC_HANDLERS: dict[Callable[..., Any], bool] = {iterate: False, generate: True, read_on_after_an_error: False}
+SYNC_HANDLERS: dict[Callable[..., Any], bool] = {
+    iterate: False,
+    generate: True,
+    read_on_after_an_error: False,
+}
 ASYNC_HANDLERS: dict[Callable[..., Any], bool] = {
     async_iterate: False,
     async_generate: True,
@@ -162,7 +166,9 @@ async def serve(style: str, address: str, interceptors: list[str], option: list[
     kinds: dict[str, Any] = {"guard": guard, "denial": Denial, "wrapping": Wrapping}
     options = [(f"grpc.{name}", int(value)) for name, value in (each.split("=") for each in option)]
     make: Any = {"threads": grpc.server, "asyncio": grpc.aio.server}[style]
-    server = make(ThreadPoolExecutor(64), interceptors=[kinds[name]() for name in interceptors], options=options)
+    server = make(
+        ThreadPoolExecutor(64), interceptors=[kinds[name]() for name in interceptors], options=options
+    )
     add_handlers(server, style)
     server.add_insecure_port(address)
     if started := server.start():
@@ -176,7 +182,12 @@ class Process:
     """This server, for a test. It is killed when `stack` closes."""
 
     def __init__(
-        self, stack: contextlib.ExitStack, style: str, address: str, interceptors: str = "guard", options: str = ""
+        self,
+        stack: contextlib.ExitStack,
+        style: str,
+        address: str,
+        interceptors: str = "guard",
+        options: str = "",
     ) -> None:
         command = [sys.executable, __file__, style, address, interceptors, options]
         self.process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))

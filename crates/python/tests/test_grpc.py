@@ -4,13 +4,16 @@ import asyncio
 import socket
 import struct
 from collections.abc import AsyncIterator, Iterator
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from typing import Any
 
 import grpc
 import pytest
 from conftest import own_address
 from grpc_server import HANDLERS, UNREADABLE, Process
+from support import eventually
+
+from lanebreak.grpc import AsyncInterceptor
 
 KINDS = [(style, handler.__name__) for style, handlers in HANDLERS.items() for handler in handlers]
 TOO_LONG = b"m" * ((4 << 20) + 1)
@@ -64,7 +67,12 @@ def cuts(address: str, method: str) -> Iterator[tuple[socket.socket, bytes]]:
     head |= {"content-type": "application/grpc", "te": "trailers"}
     block = b"".join(b"\0%c%s%c%s" % (len(k), k.encode(), len(v), v.encode()) for k, v in head.items())
     message = b"\0\0\0\0\x03mmm"
-    start = frame(SETTINGS, 0, 0) + frame(SETTINGS, 1, 0) + frame(HEADERS, 4, 1, block) + frame(DATA, 0, 1, message)
+    start = (
+        frame(SETTINGS, 0, 0)
+        + frame(SETTINGS, 1, 0)
+        + frame(HEADERS, 4, 1, block)
+        + frame(DATA, 0, 1, message)
+    )
     closings = [frame(DATA, 0, 1, message)[:length] for length in range(9 + len(message) + 1)]
     resets = [
         frame(DATA, 0, 1, message[:length]) + frame(RST_STREAM, 0, 1, struct.pack(">I", code))
@@ -89,7 +97,9 @@ async def endings_of_cuts(style: str, method: str, interceptors: str) -> set[str
 
 
 @pytest.mark.parametrize(("style", "method"), KINDS)
-def test_a_cancellation_arrives_before_a_second_read_ends_wherever_an_upload_is_cut(style: str, method: str) -> None:
+def test_a_cancellation_arrives_before_a_second_read_ends_wherever_an_upload_is_cut(
+    style: str, method: str
+) -> None:
     """The interceptors rest on this order, which grpcio does not document."""
     assert asyncio.run(endings_of_cuts(style, method, "guard")) == {"cut"}
 
@@ -142,5 +152,41 @@ def test_unary_calls_and_unknown_methods_are_left_alone(style: str) -> None:
         async with served(style) as (_, channel, _):
             assert await channel.unary_unary("/Generic/length")(b"abc") == b"3"
             assert await channel.unary_unary("/No/such")(b"").code() == grpc.StatusCode.UNIMPLEMENTED
+
+    asyncio.run(run())
+
+
+def test_an_asyncio_handler_keeps_its_statuses_timeouts_and_cleanup_and_a_stop_cuts_its_upload() -> None:
+    endings: list[str] = []
+
+    async def echo(requests: AsyncIterator[bytes], context: Any) -> AsyncIterator[bytes]:
+        # This cancels the handler's own task, which must not count as a cut.
+        with suppress(asyncio.TimeoutError):
+            async with asyncio.timeout(0):
+                await asyncio.Event().wait()
+        try:
+            async for request in requests:
+                yield request
+        except asyncio.CancelledError:
+            await asyncio.sleep(0)
+            endings.append("cut")
+            raise
+        await context.abort(grpc.StatusCode.NOT_FOUND)
+
+    async def run() -> None:
+        handler = grpc.method_handlers_generic_handler(
+            "T", {"echo": grpc.stream_stream_rpc_method_handler(echo)}
+        )
+        server = grpc.aio.server(handlers=[handler], interceptors=[AsyncInterceptor()])
+        server.add_insecure_port(address := own_address())
+        await server.start()
+        async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            upload: Any = channel.stream_stream("/T/echo")
+            finished, unfinished = upload([b"m"]), upload()
+            await unfinished.write(b"m")
+            assert [await finished.read(), await unfinished.read()] == [b"m", b"m"]
+            assert await finished.code() == grpc.StatusCode.NOT_FOUND
+            await server.stop(None)
+            await asyncio.to_thread(eventually, lambda: endings == ["cut"])
 
     asyncio.run(run())

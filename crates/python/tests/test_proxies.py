@@ -85,7 +85,10 @@ async def proxies(style: str = "asyncio", limits: str = "", flags: str = "") -> 
 
 
 def run(
-    test: Callable[[Rig], Awaitable[None]], interceptors: str = "guard", options: str = NO_LIMIT, **of_rig: str
+    test: Callable[[Rig], Awaitable[None]],
+    interceptors: str = "guard",
+    options: str = NO_LIMIT,
+    **of_rig: str,
 ) -> None:
     async def main() -> None:
         async with proxies(**of_rig) as rig:
@@ -115,7 +118,9 @@ def test_an_upload_that_is_cut_does_not_look_complete(way: str, style: str) -> N
         "per_message_decompression=0",
     ],
 )
-def test_whatever_the_servers_compression_an_upload_ends_as_it_did_and_with_no_false_message(options: str) -> None:
+def test_whatever_the_servers_compression_an_upload_ends_as_it_did_and_with_no_false_message(
+    options: str,
+) -> None:
     async def test(rig: Rig) -> None:
         await (await rig.begin_upload()).done_writing()
         assert await rig.server.seen() == "complete"
@@ -199,7 +204,9 @@ def test_of_two_servers_that_share_a_port_only_the_one_with_the_interceptor_is_g
         rig.start_server()
         # Each is open for long enough to need a connection of its own.
         calls = [rig.upload() for _ in range(40)]
-        await asyncio.wait([asyncio.ensure_future(call.code()) for call in calls], return_when="FIRST_COMPLETED")
+        await asyncio.wait(
+            [asyncio.ensure_future(call.code()) for call in calls], return_when="FIRST_COMPLETED"
+        )
         await asyncio.sleep(0.5)
         for call in calls:
             await call.done_writing()
@@ -315,7 +322,9 @@ def test_an_upload_that_is_cut_in_a_message_to_a_paused_server_does_not_look_com
 
 
 @pytest.mark.parametrize("way", ["cancel", "kill out"])
-def test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete(way: str) -> None:
+def test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete(
+    way: str,
+) -> None:
     async def test(rig: Rig) -> None:
         calls = [await rig.begin_upload(metadata=[("waits", "")]) for _ in range(10)]
         writing = asyncio.gather(*(call.write(LONG_MESSAGE) for call in calls), return_exceptions=True)

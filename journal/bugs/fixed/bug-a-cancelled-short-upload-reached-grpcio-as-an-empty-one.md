@@ -8,7 +8,7 @@ Uploads of one message, sent in one frame, were cancelled or timed out within 4 
 
 ## Cause
 
-`proxy out` does not [cut](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) a request that has all arrived, since the server gets all of it. But a task sent it after its head, and a reset discards what is not yet written.
+`proxy out` does not [cut](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) a request that has all arrived, since the server gets all of it. But a task sent it after its head, and a reset discards what is not yet written.
 
 ## Fix
 

@@ -4,7 +4,7 @@ Found as: an independent review
 
 ## How it showed
 
-Of 7,460 uploads whose `proxy out` was killed on busy cores, grpcio's asyncio server took two for whole, although the standby lived to [cut](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) them.
+Of 7,460 uploads whose `proxy out` was killed on busy cores, grpcio's asyncio server took two for whole, although the standby lived to [cut](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) them.
 In longer series it was 9 of 64,000. A cancellation or a deadline could do the same.
 
 ## Cause
@@ -25,7 +25,7 @@ And a `PING` follows the reset. With it none of 27,100 looked complete at idle p
 
 An upload that was finished and then cancelled had the second race too, and its handler lost the messages that it had yet to read: 31 of 25,100 at idle priority. A ping now follows that reset as well, and none of 25,000 did.
 
-Only the first cut on a connection has a ping, since the core may close a connection for a few. That matters only where calls share one, for want of descriptors, and is part of [the open bug](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
+Only the first cut on a connection has a ping, since the core may close a connection for a few. That matters only where calls share one, for want of descriptors, and is part of [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
 `SETTINGS` would not be counted so, but h2 ends a connection for an answer that it did not expect.
 
 Like the cut itself, both rest on what the core does not document. The first holds with grpcio 1.62 and 1.86. The second did not show with 1.62.

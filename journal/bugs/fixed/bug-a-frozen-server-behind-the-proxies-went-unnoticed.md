@@ -30,4 +30,4 @@ Three probes a second for each open call.
 
 An independent review held idle streams for 8 s or more to servers of grpc-go, grpcio and Java, and none objected to the probes. A handler that slept or held Python's
 lock for 3 s lost no call on grpcio 1.86, nor on the asyncio server of 1.62. On the threaded server of 1.62, holding the lock lost the open calls: that is the cost above.
-Giving a server up made [a cut upload look complete](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), which is mended.
+Giving a server up made [a cut upload look complete](bug-grpcio-took-a-cut-upload-for-a-whole-one.md), which is mended.

@@ -29,4 +29,4 @@ None known.
 ## Review
 
 An independent review paused `proxy out` for 0.8 s of a 3 s deadline, and a grpcio server was told of 2.23 s. An upload to gRPC's C core is
-[told of more](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), on purpose.
+[told of more](bug-grpcio-took-a-cut-upload-for-a-whole-one.md), on purpose.

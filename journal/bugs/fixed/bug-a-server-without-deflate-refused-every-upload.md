@@ -5,7 +5,7 @@ Found as: an independent review
 ## How it showed
 
 Each upload failed with `UNIMPLEMENTED`, "Compression algorithm 'deflate' is disabled". And once such a server had answered a unary call, its successor's uploads
-were no longer [cut safely](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), even with `deflate` on.
+were no longer [cut safely](bug-grpcio-took-a-cut-upload-for-a-whole-one.md), even with `deflate` on.
 
 ## Cause
 

@@ -16,14 +16,14 @@ The reset could also discard an end that h2 had yet to write.
 
 ## Fix
 
-The reset follows the end, so it finds no read waiting, and is sent as early as before. The connection then stays until the server has been heard from, as after [a cut](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md)
+The reset follows the end, so it finds no read waiting, and is sent as early as before. The connection then stays until the server has been heard from, as after [a cut](bug-grpcio-took-a-cut-upload-for-a-whole-one.md)
 (`reset_after_end` in `crates/grpc/src/proxy/upstream/c_core.rs`). The standby keeps the upload until then too. A server that has been given up is still probed, since it may wake just before a call listens for it.
 
 Of 160 finished uploads that were cancelled or given up in a pause, 43 lost their tail, and now none did. With the proxy killed in the pause, 19 of 80 did, and now none.
 Handlers that slept between their reads were cancelled, before and after.
 
 With eight pauses of the server, the audit had 9 complaints. In two runs it now had 4, which were not read, and 3. Those three were at a deadline, in a pause that outlasted the server's own timer,
-which is part of [the open bug](../open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md). The scene as it is passed.
+which is part of [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md). The scene as it is passed.
 
 ## Test
 

@@ -6,8 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
-from lanebreak.grpc import Interceptor
 from common import HOSTS, IDS, address, digest, note, obey, payload, pick_peer
+
+from lanebreak.grpc import Interceptor
 
 OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.enable_retries", 0), ("grpc.enable_http_proxy", 0)]
 

@@ -9,9 +9,9 @@ import time
 from functools import partial
 
 import grpc
-from lanebreak.grpc import AsyncInterceptor
 from record import check, now
 
+from lanebreak.grpc import AsyncInterceptor
 from nodes import is_over, listening, repeat_on_threads
 from nodes.plans import FAILURE_CODE, REST_SECONDS, Ask, Run, draw
 
@@ -44,7 +44,9 @@ async def respond(requests, context):
 async def server(seed, address):
     """On the wire every kind of call is the same, so one handler serves all four."""
     handlers = dict.fromkeys(KINDS, grpc.stream_stream_rpc_method_handler(respond))
-    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler("audit", handlers)], interceptors=[AsyncInterceptor()])
+    server = grpc.aio.server(
+        handlers=[grpc.method_handlers_generic_handler("audit", handlers)], interceptors=[AsyncInterceptor()]
+    )
     server.add_insecure_port(address)
     await server.start()
     listening()

@@ -2,15 +2,6 @@
 
 Found as: an independent review
 
-Kind: Wrong answers
-
-Users see: Behind `proxy out`, a grpcio server can take a cut upload for a whole one: if the proxy and its standby both die, if the proxy dies within a message of up to 16 MiB of which `ulimit -f` or a full `/dev/shm` allows no copy, with `--no-standby` (or an `Upstream` that was given none) if the proxy dies, its runtime shuts down within a message, on a shared connection or while the server is behind, or the cut is within a message too long to be held, if a slow handler begins to read just as a long message is cut or just as any cut but the first comes on a shared connection, if the server is paused until 1.2 s past the deadline, or in grpcio 1.49. An upload's handler is told of 1.2 s too much, and a healthy upload fails if a message of over 16 MiB finds no room in the 1 GiB that calls share. With decompression off, a handler of raw bytes can get 16 false bytes before it is cancelled.
-
-It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
-or of its standby, a sandbox, a server without compression, and a message of over 16 MiB of which no copy can be kept. What is left is under "What was tried". In each of those cases an attempt has failed,
-or no fix is possible outside grpcio.
-The rare case on busy cores [has been explained and mended](../fixed/bug-a-cut-fell-between-two-of-grpcios-reads.md).
-
 ## How it showed
 
 A handler's `async for` over its requests ended without an error when the call was cut, so the code after the loop ran. It does the same without the proxies.
@@ -21,6 +12,16 @@ grpcio's asyncio server takes any read that fails for the end of the requests (`
 it reports a cancellation (`grpc_chttp2_maybe_complete_recv_trailing_metadata` begins with that), so the handler wakes first. The threaded server has the same order, as a race.
 
 ## Fix
+
+The server's interceptor, `lanebreak.grpc`, reads once more after the end, and `proxy out` streams no requests to a C core that lacks it.
+[The decision](../../decisions/grpcio-is-cured-in-its-server.md) has the design, its numbers, and what is left for a server without the interceptor.
+`crates/python/tests/test_grpc.py` and `test_proxies.py` test it, and every expected failure that is listed below became [an ordinary test](../../runs/tests-changed-grpc.md).
+
+    scripts/test-python -k 'test_grpc or test_proxies'
+
+The rest of this entry is about the first fix, which narrowed the bug and could not close it. Its code and tests are in commit 694d3396.
+
+## The first fix
 
 A whole message in the same write as the reset makes the core report the cancellation first. If it is marked as compressed and cannot be decompressed, the handler
 gets nothing and is cancelled. `proxy out` ends a cut upload so, if it had not all arrived when it was passed on, and only to a server that shows by its settings that it has
@@ -72,8 +73,8 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
   also where the client had compressed the message itself, and healthy uploads passed. But with a server that has no compression 2 of 2 still looked complete. With `grpc.per_message_decompression` off, a healthy upload's handler got a false message.
   And a healthy message of exactly the server's limit became 696 bytes too long: the call failed, and its handler saw a clean end. That is two new wrong answers, so it was undone.
   A wait for room was not built: calls that each hold part of a message would wait for each other for ever, and if room were taken by a message's prefix, five bytes could stop every long message.
-  Nor was a copy on disk, which [only moves the bound](bug-a-failure-in-a-long-message-was-internal.md). A full disk, or `ulimit -f`, would need this cut all the same.
-- Only the first cut on a connection has [the ping](../fixed/bug-a-cut-fell-between-two-of-grpcios-reads.md) that keeps a busy handler's read from overtaking the reset. So where calls share a connection, a later cut can look complete: without the ping, 1 in 100,000 did.
+  Nor was a copy on disk, which [only moves the bound](../open/bug-a-failure-in-a-long-message-was-internal.md). A full disk, or `ulimit -f`, would need this cut all the same.
+- Only the first cut on a connection has [the ping](bug-a-cut-fell-between-two-of-grpcios-reads.md) that keeps a busy handler's read from overtaking the reset. So where calls share a connection, a later cut can look complete: without the ping, 1 in 100,000 did.
   The core closes a connection for a few pings, and with it the healthy calls. h2 ends one for the answer to a `SETTINGS` that it did not send.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
   but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
@@ -119,7 +120,7 @@ The first upload waits for the standby to start: about 0.01 s, or 0.1 s under Py
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 With no standby, a connection whose upload a shutdown cuts can stay in `TIME_WAIT`, and a handler that would get any other cut's 16 bytes gets this one's too, where it saw a clean end.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
-See also [the question that the server is asked](../fixed/bug-a-server-without-deflate-refused-every-upload.md).
+See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
 
 ## Review
 
@@ -157,7 +158,7 @@ It mended three things, each with a test that failed before:
 The changed tests are as strict. That of the death of both processes now stops the proxy first, or it would start another standby. That of a death in a message now lets the finished message pass, but not a false one.
 
 A sixth read the fifth's changes, and found no fault. It added the refusal in sandboxes and the start without `/proc`, whose tests in `test_proxies.py` failed before. The test that a write which cannot be spliced is not staged
-became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, whose cause [was found later](../fixed/bug-a-cut-fell-between-two-of-grpcios-reads.md). Before the change none of 1,920 did, and earlier 1 of 3,300.
+became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, whose cause [was found later](bug-a-cut-fell-between-two-of-grpcios-reads.md). Before the change none of 1,920 did, and earlier 1 of 3,300.
 
 A seventh attacked the refusal, and changed no behaviour. Bursts of 200 first uploads all passed, and a killed proxy's upload was cut: as root and not, without `/proc`, and under Python's command with and without it.
 All of 4,146 uploads passed while the standby was killed 21 times. With a standby that took 4 s to start, uploads waited and passed, or met their deadlines with no handler begun. With one more descriptor free at each try,
@@ -178,7 +179,7 @@ An eleventh saw both of those tests fail without their fixes. It sent 5,931 uplo
 No cancelled or refused upload looked complete, no handler got a false message, and every healthy upload with none over 16 MiB passed. After 12 of 300 MiB, of which 7 were refused, one of 1,000 MiB passed.
 By reading it found that the 16 MiB counted a message's prefix, so one within four bytes of that length could still be refused, by where its pieces were cut. `a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut` failed before.
 
-A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](../fixed/bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death. The last write came of that.
+A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death. The last write came of that.
 
 A thirteenth dropped the runtime of such an `Upstream` amid 1,200 uploads to a stand-in for the core, with messages of 0 bytes to 1 MB. No byte was false, no cut lay within a message, and no upload was ended as if whole.
 A third got no cut, as is open: most stood within a message, and the others that it looked at had a server that was behind.
