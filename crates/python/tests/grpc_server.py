@@ -134,7 +134,9 @@ def deserialize(request: bytes) -> bytes:
 
 def add_handlers(server: Any, style: str) -> None:
     kinds = {False: grpc.stream_unary_rpc_method_handler, True: grpc.stream_stream_rpc_method_handler}
-    methods = {each.__name__: kinds[streams](each, deserialize) for each, streams in HANDLERS[style].items()}
+    methods: dict[str, Any] = {
+        each.__name__: kinds[streams](each, deserialize) for each, streams in HANDLERS[style].items()
+    }
     methods["length"] = grpc.unary_unary_rpc_method_handler(lambda request, _: b"%d" % len(request))
     methods["time_left"] = grpc.stream_unary_rpc_method_handler(lambda _, it: b"%f" % it.time_remaining())
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Generic", methods)])

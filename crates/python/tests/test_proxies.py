@@ -58,7 +58,7 @@ class Rig:
         return call
 
     async def verdict(self, *messages: bytes) -> tuple[grpc.StatusCode, str | None]:
-        """The status and outcome of an upload. A blocking client reports it even if it comes in the middle of a write."""
+        """The status and outcome of an upload. A blocking client reports them even in the middle of a write."""
 
         def call() -> tuple[grpc.StatusCode, str | None]:
             with grpc.insecure_channel(self.inlet, [("grpc.enable_http_proxy", 0)]) as channel:
