@@ -47,6 +47,10 @@ Hand-made HTTP/2 then cut uploads to every kind of handler, sixteen at a time on
 That run found one more way. A client that sends `END_STREAM` in the middle of a message is not cancelled: the core drops the part, and the handler sees a clean end, with or without the interceptor.
 The client did end its stream, so the planned invariant allowed it. `proxy out` now resets such a request.
 
+**The order does not hold in grpcio 1.49.** The review had seen no failure there in its cuts, but one run of `test_grpc.py` did. A real client then sent messages over the limit, to a handler that only reads and to one that also writes.
+Of those uploads 1.49.1 took 1 of 2,628 and 18 of 2,440 for whole. 1.62.3, 1.76.0 and 1.86.1 took none of 5,068, 5,460 and 7,596. The module therefore refuses to load under a version before 1.62.
+The first guess was that a blocked write delays the cancellation. It does not: with responses stalled by either window, none of 16,491 cuts looked whole in those four versions.
+
 The cost was within the noise. Over 6,000 messages of 100 bytes, in three runs, the asyncio server took 278 to 335 µs of processor time a message without the interceptor and 283 to 307 with it, and the threaded one 272 to 290 and 257 to 293.
 Uploads of 1 MB messages through test builds of the proxies moved 300 to 350 MB/s with the standby, and 328 to 370 now.
 

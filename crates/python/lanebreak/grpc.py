@@ -20,6 +20,12 @@ from grpc.aio import EOF
 
 __all__ = ["AsyncInterceptor", "Interceptor"]
 
+# In 1.49 the second read can end first, after a message that is too long. 1.62 is the oldest in which it did not.
+if [int(number) for number in grpc.__version__.split(".")[:2]] < [1, 62]:
+    raise ImportError(
+        f"lanebreak.grpc needs grpcio 1.62 or later, and this is {grpc.__version__}; upgrade it"
+    )
+
 _T = TypeVar("_T")
 _Behavior = Callable[..., Any]
 

@@ -1,6 +1,8 @@
 """The interceptors of `lanebreak.grpc`, in real grpcio servers with no proxy before them."""
 
 import asyncio
+import inspect
+import runpy
 import socket
 import struct
 from collections.abc import AsyncIterator, Iterator
@@ -102,6 +104,12 @@ def test_a_cancellation_arrives_before_a_second_read_ends_wherever_an_upload_is_
 ) -> None:
     """The interceptors rest on this order, which grpcio does not document."""
     assert asyncio.run(endings_of_cuts(style, method, "guard")) == {"cut"}
+
+
+def test_a_grpcio_that_is_too_old_to_keep_that_order_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(grpc, "__version__", "1.49.1")
+    with pytest.raises(ImportError, match="1.62 or later"):
+        runpy.run_path(inspect.getfile(AsyncInterceptor))
 
 
 def test_grpcio_alone_takes_such_a_cut_for_the_end() -> None:
