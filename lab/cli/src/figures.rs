@@ -6,22 +6,22 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use lanebreak_figures::{EXPERIMENTS, Entrant, Experiment, Results, Series};
+use lanebreak_figures::{EXPERIMENTS, Entrant, Experiment, Results, Series, VERDICTS_HEADING};
 use lanebreak_runner::Machine;
 
-use super::scenario::make_out_dir;
+use super::scenario::{make_out_dir, parse_scale};
 use super::transport::TransportName;
 
 #[derive(clap::Args)]
 #[command(after_help = list_experiments())]
 pub struct Arguments {
-    /// Experiments from the list below, or scenarios as `lab` takes them [default: the whole list]
+    /// Experiments from the list below, or scenarios as `lab` takes them. `control` is all those with a star, and `pullers-*` all whose names begin so [default: those down to `relapse`]
     #[arg(value_name = "NAME")]
     names: Vec<String>,
     /// How many times to run each transport
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
-    /// What to run [default: lanebreak and the experiment's rivals, or lanebreak alone with --against]
+    /// What to run [default: lanebreak and the experiment's rivals; with --against, only the rival that it must be compared with]
     #[arg(long, value_name = "T,..", value_delimiter = ',')]
     transports: Vec<TransportName>,
     /// Another build of this program, whose Lanebreak also runs, as "old"
@@ -33,9 +33,12 @@ pub struct Arguments {
     /// The seed of the first run. Each later run has the next
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
-    /// Run only the first round of a scenario that has several
+    /// Run only the first round of a scenario that has several, or two waves of five
     #[arg(long)]
     quick: bool,
+    /// Multiplies the links and the load [default: what this machine's cores can carry]
+    #[arg(long, value_name = "FACTOR", value_parser = parse_scale)]
+    scale: Option<f64>,
     /// Where to write the tables, the charts and each run's reports [default: a new folder under runs/]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -61,26 +64,27 @@ impl Arguments {
             out: make_out_dir(self.out.as_deref(), "figures")?,
             runs: self.runs,
             seed: self.seed,
-            scale: Machine::claim()?.scale(),
+            scale: self.scale.map_or_else(|| Machine::claim().map(|machine| machine.scale()), Ok)?,
             quick: self.quick,
             resume: self.resume,
             flags: self.flags.clone(),
         };
-        let named = Vec::from_iter(self.names.iter().map(|name| Experiment::named(name)));
-        let (mut tables, mut is_complete) = (String::new(), true);
+        let named = Vec::from_iter(self.names.iter().flat_map(|name| Experiment::matching(name)));
+        let (mut tables, mut verdicts, mut is_complete) = (String::new(), String::new(), true);
         for mut experiment in if named.is_empty() { EXPERIMENTS.to_vec() } else { named } {
             experiment.rack = self.rack.as_deref().unwrap_or(experiment.rack);
             let results = series.run(experiment, &self.entrants(&experiment)?, |line| eprintln!("{line}"))?;
             is_complete &= results.rounds() == self.runs as usize;
             if results.rounds() > 0 {
                 tables += &results.to_string();
-                write(&series.out.join("figures.md"), &tables)?;
+                verdicts += &results.verdicts();
+                write(&series.out.join("figures.md"), &together(&tables, &verdicts))?;
                 self.publish(&experiment, &results, &series.out)?;
             }
         }
         let advice = if is_complete { "" } else { ". Time ran out: --resume makes the rest of the runs" };
         eprintln!("Wrote {}{advice}", series.out.display());
-        print!("{tables}");
+        print!("{}", together(&tables, &verdicts));
         Ok(ExitCode::SUCCESS)
     }
 
@@ -89,8 +93,9 @@ impl Arguments {
         let mut transports = Vec::from_iter(self.transports.iter().map(ToString::to_string));
         if transports.is_empty() {
             transports.push(lanebreak.clone());
-            transports
-                .extend(experiment.rivals.iter().filter(|_| self.against.is_none()).map(ToString::to_string));
+            let rivals =
+                if self.against.is_some() { usize::from(experiment.has_musts()) } else { usize::MAX };
+            transports.extend(experiment.rivals.iter().take(rivals).map(ToString::to_string));
         }
         let own =
             |transport: String| Entrant { name: transport.clone(), program: program.clone(), transport };
@@ -117,11 +122,16 @@ impl Arguments {
     }
 }
 
+fn together(tables: &str, verdicts: &str) -> String {
+    [tables, if verdicts.is_empty() { "" } else { VERDICTS_HEADING }, verdicts].concat()
+}
+
 fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn list_experiments() -> String {
-    let lines = EXPERIMENTS.iter().map(|it| format!("\n  {:15} {}", it.name, it.about));
+    let lines = Experiment::all()
+        .map(|it| format!("\n  {:18} {} {}", it.name, if it.has_musts() { '*' } else { ' ' }, it.about));
     format!("Experiments, which need iproute2, and root or `unshare -Ur`:{}", String::from_iter(lines))
 }

@@ -1,10 +1,13 @@
 //! The fixed set of experiments. A name, a seed and a scale always give the same workload.
 
+use lanebreak_workload::recovery::{self, Case};
 use lanebreak_workload::{
     Action, Fault, FileError, Host, Load, MS, Phase, Row, SECOND, Target, Topology, Workload,
 };
 
+use crate::control::CONTROL;
 use crate::measures::Measure::{self, *};
+use crate::musts::Must;
 
 /// One figure of Lanebreak's over a figure of a rival's, or over another of its own.
 #[derive(Clone, Copy, Debug)]
@@ -28,19 +31,39 @@ pub struct Experiment<'a> {
     pub(crate) flags: &'static [&'static str],
     pub(crate) columns: &'static [Measure],
     pub(crate) ratios: &'static [Ratio],
-    /// The scenario that it starts from, and what it does to that at a given scale.
-    scenario: &'a str,
-    alter: fn(&mut Workload, f64),
+    /// What Lanebreak has to achieve in it.
+    pub(crate) musts: &'static [Must],
+    pub(crate) source: Source<'a>,
+    /// What it does to the workload that it starts from.
+    pub(crate) alter: fn(&mut Workload, Size),
 }
 
-const DSCP: &str = "tcp-dscp";
+/// The workload that an experiment starts from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Source<'a> {
+    Scenario(&'a str),
+    /// One of `lanebreak recovery`'s.
+    Case(&'a str),
+}
+
+/// Which of an experiment's workloads is meant.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Size {
+    pub seed: u64,
+    /// Shrinks the links and the load, for a small machine.
+    pub scale: f64,
+    /// Whether it is to be brief.
+    pub quick: bool,
+}
+
+pub(crate) const DSCP: &str = "tcp-dscp";
 const CAREFUL: &str = "tcp-careful";
 
-const fn over(measure: Measure, rival: &'static str) -> Ratio {
+pub(crate) const fn over(measure: Measure, rival: &'static str) -> Ratio {
     Ratio { measure, rival: Some(rival), base: measure }
 }
 
-const STEPS: Experiment = Experiment {
+pub(crate) const STEPS: Experiment = Experiment {
     name: "default",
     about: "steps of 36 calls to 12 servers, while the caller pulls 50 x 16 MB from them",
     rack: "kernel",
@@ -57,26 +80,32 @@ const STEPS: Experiment = Experiment {
         over(StepCpu, DSCP),
         over(Gbps, DSCP),
     ],
-    scenario: "steps-few",
+    musts: &[],
+    source: Source::Scenario("steps-few"),
     alter: |_, _| {},
 };
 
-const SHARDS: Experiment = Experiment {
+pub(crate) const SHARDS: Experiment = Experiment {
     name: "cold",
     about: "five pulls of 50 x 16 MB from 12 servers, with no session open and no memory touched beforehand",
     rivals: &[DSCP],
-    columns: &[Failed, Gbps, LongP50, LongMax, Steal],
+    columns: &[Failed, Gbps, Dropped, LongP50, LongMax, Steal],
     ratios: &[over(Gbps, DSCP), over(LongMax, DSCP)],
     alter: only_shards,
     ..STEPS
 };
 
-const NEIGHBOUR: Experiment = Experiment {
+pub(crate) const NEIGHBOUR: Experiment = Experiment {
     name: "neighbour",
     about: "`cold`, beside four CUBIC streams from four more hosts",
-    columns: &[Failed, Gbps, NeighbourGbps, LongMax, Steal],
-    alter: |workload, scale| {
-        only_shards(workload, scale);
+    columns: &[Failed, Gbps, NeighbourGbps, Dropped, LongMax, Steal],
+    musts: &[
+        Must::NO_FAILURE,
+        Must::at_least(Gbps, 0.5).of_the_link(),
+        Must::at_least(NeighbourGbps, 0.15).of_the_link(),
+    ],
+    alter: |workload, size| {
+        only_shards(workload, size);
         workload.topology.hosts_per_rack += 4;
         throughout(workload, Action::Neighbour, Target::One(CALLER.0), 4.0);
     },
@@ -85,12 +114,16 @@ const NEIGHBOUR: Experiment = Experiment {
 
 const LONG_CALLS: Experiment = Experiment { ratios: &[over(LongP50, DSCP), over(LongMax, DSCP)], ..SHARDS };
 
-/// Every experiment, in the order in which the documents have them.
+const MAIN_JOB: &[Must] =
+    &[Must::NO_FAILURE, Must::at_most(FloodP99, 0.5).of_tcps(), Must::at_least(Gbps, 0.9).of_tcps()];
+
+/// The experiments of the documents, in the order in which they have them.
 pub const EXPERIMENTS: &[Experiment] = &[
-    STEPS,
+    Experiment { musts: MAIN_JOB, ..STEPS },
     Experiment {
         name: "fifo",
         about: "`default`, with no priority queues",
+        musts: MAIN_JOB,
         flags: &["--no-priorities"],
         ..STEPS
     },
@@ -110,8 +143,8 @@ pub const EXPERIMENTS: &[Experiment] = &[
     Experiment {
         name: "small-sockets",
         about: "`cold`, with sockets of at most 212,992 bytes",
-        alter: |workload, scale| {
-            only_shards(workload, scale);
+        alter: |workload, size| {
+            only_shards(workload, size);
             workload.topology.socket_buffer_bytes = 212_992;
         },
         ..SHARDS
@@ -119,8 +152,9 @@ pub const EXPERIMENTS: &[Experiment] = &[
     Experiment {
         name: "busy-shards",
         about: "`cold`, with a busy thread on every core of every host",
-        alter: |workload, scale| {
-            only_shards(workload, scale);
+        musts: &[Must::NO_FAILURE, Must::at_least(Gbps, 0.9).of_tcps()],
+        alter: |workload, size| {
+            only_shards(workload, size);
             busy(workload);
         },
         ..SHARDS
@@ -129,8 +163,8 @@ pub const EXPERIMENTS: &[Experiment] = &[
         name: "jitter",
         about: "five calls of 4 MB, one at a time, with 0 to 20 ms of jitter",
         rack: "process",
-        alter: |workload, scale| {
-            long_calls(workload, 4e6 * scale);
+        alter: |workload, size| {
+            long_calls(workload, 4e6, size);
             throughout(workload, Action::Jitter, Target::One(CALLER.0), 20_000.0);
         },
         ..LONG_CALLS
@@ -138,8 +172,8 @@ pub const EXPERIMENTS: &[Experiment] = &[
     Experiment {
         name: "busy-call",
         about: "five calls of 64 MB, one at a time, with a busy thread on every core of both hosts",
-        alter: |workload, scale| {
-            long_calls(workload, 64e6 * scale);
+        alter: |workload, size| {
+            long_calls(workload, 64e6, size);
             busy(workload);
         },
         ..LONG_CALLS
@@ -159,7 +193,8 @@ pub const EXPERIMENTS: &[Experiment] = &[
         flags: &["--warm"],
         columns: &[Failed, BackIn, PacketsACall, LateP99, Steal],
         ratios: &[over(PacketsACall, DSCP)],
-        scenario: "relapse",
+        musts: &[Must::at_most(BackIn, 1.0)],
+        source: Source::Scenario("relapse"),
         alter: |_, _| {},
     },
 ];
@@ -172,10 +207,31 @@ impl<'a> Experiment<'a> {
             about: "the scenario as it is",
             rack: "process",
             rivals: &["tcp", DSCP, CAREFUL, "grpc", "quic"],
-            scenario: name,
+            musts: &[],
+            source: Source::Scenario(name),
             ..STEPS
         };
-        EXPERIMENTS.iter().find(|experiment| experiment.name == name).copied().unwrap_or(scenario)
+        Self::all().find(|experiment| experiment.name == name).unwrap_or(scenario)
+    }
+
+    /// The experiments that `pattern` stands for: `control` for all that have musts, `PREFIX*`, or else one name.
+    pub fn matching(pattern: &'a str) -> Vec<Self> {
+        let is_meant = |it: &Self| match pattern.strip_suffix('*') {
+            Some(prefix) => it.name.starts_with(prefix),
+            None => pattern == "control" && it.has_musts(),
+        };
+        let group = Vec::from_iter(Self::all().filter(is_meant));
+        if group.is_empty() { vec![Self::named(pattern)] } else { group }
+    }
+
+    /// Every experiment that has a name.
+    pub fn all() -> impl Iterator<Item = Self> {
+        EXPERIMENTS.iter().chain(CONTROL).copied()
+    }
+
+    /// Whether it says what Lanebreak must achieve, and so is a row of the table of congestion control.
+    pub fn has_musts(&self) -> bool {
+        !self.musts.is_empty()
     }
 
     /// Its name, or the last part of that if it is a folder's.
@@ -183,34 +239,47 @@ impl<'a> Experiment<'a> {
         self.name.rsplit('/').find(|part| !part.trim_matches('.').is_empty()).unwrap_or("trace")
     }
 
-    /// `scale` shrinks the links and the load, for a small machine.
-    pub(crate) fn workload(&self, seed: u64, scale: f64) -> Result<Workload, FileError> {
-        let mut workload = Workload { folder: None, ..Workload::load(self.scenario, seed, scale)? };
-        (self.alter)(&mut workload, scale);
-        Ok(workload)
+    /// The workload, and the case of recovery that it is, if it is one.
+    pub(crate) fn workload(&self, size: Size) -> Result<(Workload, Option<Case>), FileError> {
+        let (mut workload, case) = match self.source {
+            Source::Scenario(name) => {
+                (Workload { folder: None, ..Workload::load(name, size.seed, size.scale)? }, None)
+            }
+            Source::Case(name) => {
+                let case = recovery::build(name, size.seed, size.scale);
+                (case.workload.clone(), Some(case))
+            }
+        };
+        (self.alter)(&mut workload, size);
+        if size.quick {
+            workload.keep_first_round();
+        }
+        Ok((workload, case))
     }
 }
 
-const CALLER: Host = Host(0);
+pub(crate) const CALLER: Host = Host(0);
 /// What asks for a long message, or answers it.
-const TOKEN_BYTES: u32 = 100;
+pub(crate) const TOKEN_BYTES: u32 = 100;
 
-/// Five instants, so far apart that every call from one has ended by the next. The first lets faults take hold.
-fn far_apart() -> impl Iterator<Item = u64> {
-    (0..5).map(|nth| 500 * MS + nth * 2 * SECOND)
+/// Five instants, or two in a quick run, so far apart that every call from one has ended by the next. The first lets faults take hold.
+pub(crate) fn far_apart(size: Size) -> impl Iterator<Item = u64> {
+    (0..if size.quick { 2 } else { 5 }).map(|nth| 500 * MS + nth * 2 * SECOND)
 }
 
-fn only_shards(workload: &mut Workload, scale: f64) {
+fn only_shards(workload: &mut Workload, size: Size) {
     let servers = (1..workload.topology.hosts()).map(Host).cycle().take(50);
     let wave = |at_ns| {
-        servers.clone().map(move |dst| Row::new(at_ns, CALLER, dst, TOKEN_BYTES, (16e6 * scale) as u32))
+        servers.clone().map(move |dst| Row::new(at_ns, CALLER, dst, TOKEN_BYTES, (16e6 * size.scale) as u32))
     };
-    (workload.trace, workload.phases) = (far_apart().flat_map(wave).collect(), vec![]);
+    (workload.trace, workload.phases) = (far_apart(size).flat_map(wave).collect(), vec![]);
 }
 
-fn long_calls(workload: &mut Workload, bytes: f64) {
+fn long_calls(workload: &mut Workload, bytes: f64, size: Size) {
     *workload = Workload {
-        trace: far_apart().map(|at_ns| Row::new(at_ns, CALLER, Host(1), TOKEN_BYTES, bytes as u32)).collect(),
+        trace: far_apart(size)
+            .map(|at_ns| Row::new(at_ns, CALLER, Host(1), TOKEN_BYTES, (bytes * size.scale) as u32))
+            .collect(),
         ..Workload::new(Topology { hosts_per_rack: 2, ..workload.topology.clone() })
     };
 }
@@ -240,7 +309,7 @@ fn busy(workload: &mut Workload) {
 }
 
 /// Adds a fault that outlasts every call, by so much that the lab does not wait for its end.
-fn throughout(workload: &mut Workload, action: Action, target: Target, value: f64) {
+pub(crate) fn throughout(workload: &mut Workload, action: Action, target: Target, value: f64) {
     let duration_ns = workload.span_ns() + 60 * SECOND;
     workload.faults.insert(0, Fault { at_ns: 0, action, target, duration_ns, value });
 }

@@ -2,7 +2,7 @@ use super::*;
 
 #[test]
 fn every_ratio_is_over_a_rival_that_runs() {
-    for experiment in EXPERIMENTS {
+    for experiment in Experiment::all() {
         let mut rivals = experiment.ratios.iter().filter_map(|ratio| ratio.rival);
         assert!(rivals.all(|rival| experiment.rivals.contains(&rival)), "{}", experiment.name);
     }
@@ -10,8 +10,8 @@ fn every_ratio_is_over_a_rival_that_runs() {
 
 #[test]
 fn pushed_shards_leave_the_caller_and_a_flood_lasts_as_long_as_they_must_fill_its_link() {
-    let mut workload = Experiment::named("push").workload(1, 1.0).unwrap();
-    workload.keep_first_round();
+    let (workload, _) =
+        Experiment::named("push").workload(Size { seed: 1, scale: 1.0, quick: true }).unwrap();
     let shards = Vec::from_iter(workload.trace.iter().filter(|row| !row.is_short()));
     assert_eq!(shards.len(), 100);
     assert!(shards.iter().all(|row| row.src == CALLER && row.request_bytes == 16_000_000));

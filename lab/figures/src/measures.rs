@@ -31,6 +31,10 @@ pub(crate) enum Measure {
     LongP50,
     LongMax,
     BackIn,
+    /// The share of an overloaded link that went to steps which succeeded.
+    WholeSteps,
+    /// The packets that ports dropped, as a share of those and of the full packets that the messages fill.
+    Dropped,
     PacketsACall,
     Failed,
     /// The share of all cores' time that the hypervisor took.
@@ -59,6 +63,8 @@ impl Measure {
             Self::LongP50 => ("median call", "ms"),
             Self::LongMax => ("slowest call", "ms"),
             Self::BackIn => ("back in", "s"),
+            Self::WholeSteps => ("to whole steps", "%"),
+            Self::Dropped => ("dropped", "%"),
             Self::PacketsACall => ("packets a call", ""),
             Self::Failed => ("failed", ""),
             Self::Steal => ("steal", "%"),
@@ -86,7 +92,14 @@ impl Measures {
             quantile(long_calls().filter_map(|(_, call)| latency_ns(call)), share).map(|ns| ns / MS as f64)
         };
         let count = history.calls.len() as f64;
+        let bytes: u64 =
+            workload.trace.iter().map(|row| u64::from(row.request_bytes + row.response_bytes)).sum();
+        let drops = counters.switch_drops as f64;
         let all = [
+            (
+                Measure::Dropped,
+                Some(100.0 * drops / (drops + (bytes / workload.topology.mtu) as f64).max(1.0)),
+            ),
             (Measure::LoneP50, p50(&short.lone)),
             (Measure::QuietP50, p50(&short.quiet)),
             (Measure::QuietP99, p99(&short.quiet)),
@@ -114,6 +127,10 @@ impl Measures {
             (Measure::LinkGbps, Some(workload.topology.link_gbps)),
         ];
         all.into_iter().filter_map(|(measure, value)| Some((measure, value?))).collect()
+    }
+
+    pub fn set(&mut self, measure: Measure, value: f64) {
+        self.0.insert(format!("{measure:?}"), value);
     }
 
     pub fn get(&self, measure: Measure) -> Option<f64> {

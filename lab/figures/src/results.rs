@@ -10,8 +10,8 @@ use crate::experiments::{Experiment, Ratio};
 use crate::measures::{Measure, Measures};
 
 /// What the tables call this build's Lanebreak, and another build's.
-const NEW: &str = "lanebreak";
-const OLD: &str = "old";
+pub(crate) const NEW: &str = "lanebreak";
+pub(crate) const OLD: &str = "old";
 
 /// The runs of one experiment. It prints as Markdown.
 #[derive(Debug)]
@@ -72,13 +72,13 @@ impl Results<'_> {
     }
 
     /// Runs of a round that some entrant has yet to make are left out.
-    fn values(&self, entrant: &str, measure: Measure) -> Vec<f64> {
+    pub(crate) fn values(&self, entrant: &str, measure: Measure) -> Vec<f64> {
         let runs =
             self.runs.iter().filter(|(name, _)| name == entrant).flat_map(|(_, runs)| &runs[..self.rounds()]);
         runs.filter_map(|run| run.get(measure)).collect()
     }
 
-    fn total(&self, entrant: &str, measure: Measure) -> f64 {
+    pub(crate) fn total(&self, entrant: &str, measure: Measure) -> f64 {
         self.values(entrant, measure).iter().sum()
     }
 
@@ -191,7 +191,7 @@ impl fmt::Display for Table {
     }
 }
 
-fn median(values: &[f64]) -> Option<f64> {
+pub(crate) fn median(values: &[f64]) -> Option<f64> {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);
     Some(sorted.get(sorted.len() / 2)?.midpoint(sorted[(sorted.len() - 1) / 2]))
@@ -202,7 +202,7 @@ fn with_range(middle: f64, values: &[f64]) -> String {
     if values.len() > 1 { format!("{} ({least} to {most})", number(middle)) } else { number(middle) }
 }
 
-fn number(value: f64) -> String {
+pub(crate) fn number(value: f64) -> String {
     match value {
         _ if value.is_nan() => "no base".into(),
         f64::INFINITY => "never".into(),

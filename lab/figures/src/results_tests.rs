@@ -50,3 +50,16 @@ fn a_document_keeps_all_but_what_lies_between_the_markers() {
     assert_eq!(results.put_into(&around("stale\n")), Some(around(&results.to_string())));
     assert_eq!(results.put_into("<!-- figures fifo -->\n<!-- end -->\n"), None);
 }
+
+#[test]
+fn a_must_is_missed_by_a_failure_in_any_run_or_by_a_median_beyond_its_share_of_tcps() {
+    let verdicts = results(&[
+        (NEW, &[(1.0, 400.0), (1.0, 500.0), (1.0, f64::INFINITY)]),
+        (OLD, &[(1.0, 400.0), (1.0, 501.0), (1.0, 600.0)]),
+        ("tcp-dscp", &[(1.0, 1000.0); 3]),
+    ])
+    .verdicts();
+    assert!(verdicts.contains("| default | failed <= 0 | 7 MISS | 0 | 0 |"), "{verdicts}");
+    assert!(verdicts.contains("| flood P99, us <= 0.5 TCP's | 500 | 501 MISS | 1000 |"), "{verdicts}");
+    assert!(results(&[(NEW, &[(1.0, 400.0)])]).verdicts().contains("| 400? |"), "TCP did not run");
+}

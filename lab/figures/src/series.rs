@@ -10,9 +10,10 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use lanebreak_workload::recovery::Case;
 use lanebreak_workload::{History, Workload, check};
 
-use crate::experiments::Experiment;
+use crate::experiments::{Experiment, Size};
 use crate::measures::{Measure, Measures};
 use crate::results::Results;
 
@@ -42,7 +43,7 @@ pub struct Series {
     pub seed: u64,
     /// Shrinks the links and the load, for a small machine.
     pub scale: f64,
-    /// Whether to run only the first round of a scenario that has several.
+    /// Whether to run only the first round of a scenario that has several, or two waves of five.
     pub quick: bool,
     /// Whether to keep the runs in `out` that were asked the same.
     pub resume: bool,
@@ -71,14 +72,12 @@ impl Series {
         let mut runs = Vec::from_iter(entrants.iter().map(|entrant| (entrant.name.clone(), Vec::new())));
         let mut has_steps = false;
         'rounds: for (round, seed) in (1..=self.runs).zip(self.seed..) {
-            let mut workload = experiment.workload(seed, self.scale)?;
-            if self.quick {
-                workload.keep_first_round();
-            }
+            let (workload, case) =
+                experiment.workload(Size { seed, scale: self.scale, quick: self.quick })?;
             has_steps = workload.trace.iter().any(|row| row.step.is_some());
             for (entrant, (_, runs)) in entrants.iter().zip(&mut runs) {
                 let dir = folder.join(format!("{}-{round}", entrant.name));
-                let run = Run { workload: &workload, entrant, flags: &flags, seed, dir };
+                let run = Run { workload: &workload, case: case.as_ref(), entrant, flags: &flags, seed, dir };
                 runs.push(match self.resume.then(|| run.earlier()).flatten() {
                     Some(measures) => measures,
                     None if !self.has_time_for(&workload) => break 'rounds,
@@ -102,6 +101,7 @@ impl Series {
 /// One run of one entrant.
 struct Run<'a> {
     workload: &'a Workload,
+    case: Option<&'a Case>,
     entrant: &'a Entrant,
     flags: &'a [&'a str],
     seed: u64,
@@ -136,8 +136,12 @@ impl Run<'_> {
         let steal_percent = Ticks::read()?.steal_percent_since(&before);
         ensure!(report_file.exists(), "{lab:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
 
-        let measures =
-            Measures::of(self.workload, &History::read(dir, self.workload)?, &check(dir)?, steal_percent);
+        let history = History::read(dir, self.workload)?;
+        let mut measures = Measures::of(self.workload, &history, &check(dir)?, steal_percent);
+        if let Some([back_in_s, whole_percent]) = self.case.and_then(|case| case.overload_figures(&history)) {
+            measures.set(Measure::BackIn, back_in_s);
+            measures.set(Measure::WholeSteps, whole_percent);
+        }
         fs::write(measures_file, format!("{}{measures}", self.heading()))?;
         if measures.get(Measure::Broken) == Some(0.0) {
             ["trace.csv", "calls.csv", "executions.csv"]

@@ -4,8 +4,12 @@ use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
+use std::time::Duration;
 
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::personality::{self, Persona};
+use nix::time::clock_getcpuclockid;
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
 /// A child that is killed and reaped when this is dropped.
@@ -36,6 +40,12 @@ impl Process {
         self.child.try_wait().ok().flatten()
     }
 
+    /// The processor time of all its threads so far, unless it has ended.
+    pub fn cpu_ns(&self) -> Option<u64> {
+        let clock = clock_getcpuclockid(nix::unistd::Pid::from_raw(self.child.id() as i32)).ok()?;
+        Some(Duration::from(clock.now().ok()?).as_nanos() as u64)
+    }
+
     /// The most memory that the process has had resident; 0 once it has ended.
     pub fn peak_rss_bytes(&self) -> u64 {
         peak_rss_bytes(self.child.id()).unwrap_or(0)
@@ -63,6 +73,14 @@ pub fn die_with_parent(lab: u32) -> io::Result<()> {
         return Err(io::Error::other("the lab that started this process has ended"));
     }
     Ok(())
+}
+
+/// Gives this process an empty `/dev/shm` of its own, as a container has. Must come before any thread.
+pub fn make_shared_memory_private() -> io::Result<()> {
+    unshare(CloneFlags::CLONE_NEWNS)?;
+    // Otherwise the mount would show in the machine's own namespace too.
+    mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    Ok(mount("tmpfs", "/dev/shm", "tmpfs", MountFlags::empty(), None)?)
 }
 
 /// Turns address randomisation off for the processes that this thread starts, where that is allowed.

@@ -160,6 +160,9 @@ impl<'a> Region<'a> {
                 Action::Reorder => network.set_fault(host, PortFault::Reorder, value),
                 Action::Corrupt => network.set_fault(host, PortFault::Corrupt, value),
                 Action::Busy => self.machines[host.index() - self.first_host].set_busy(value),
+                Action::Quota => {
+                    self.machines[host.index() - self.first_host].set_quota(value, agenda.now_ns())
+                }
                 Action::Jitter => network.set_jitter(host, (value * US as f64) as u64),
                 Action::PathLoss => network.set_path_loss(number, value),
                 Action::Neighbour => network.set_neighbours(host, value as usize, agenda),

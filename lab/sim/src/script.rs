@@ -87,7 +87,8 @@ impl<'a> Script<'a> {
             memory_bytes: Config::default().memory_bytes,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
         };
-        let busy = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
+        let busy =
+            workload.faults.iter().filter(|fault| matches!(fault.action, Action::Busy | Action::Quota));
         let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));
         let host = |number| {
             let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));

@@ -34,6 +34,11 @@ impl Namespace {
         })
     }
 
+    /// Another hold on the same namespace.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
     /// Calls `build` for each number below `count`, several at a time, since most of the work is waiting for iproute2.
     pub fn build_each<T: Send>(
         count: usize,

@@ -13,6 +13,7 @@ mod history;
 mod input;
 mod payloads;
 pub mod promises;
+mod quota;
 pub mod recovery;
 mod report;
 pub mod scenarios;
@@ -26,6 +27,7 @@ pub use history::{
 };
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;
+pub use quota::Quota;
 pub use report::{Comparison, Facts, Report, Standing, check, conclude};
 pub use survey::{Finding, Survey, Yardstick};
 

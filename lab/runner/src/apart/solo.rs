@@ -108,6 +108,8 @@ impl Solo {
             transport: self.transport.clone(),
             warm: self.warm && clock.now_ns() == 0,
             fail_fast: self.fail_fast,
+            link_rate_known: false,
+            private_memory: false,
             network: Network::Real(self.addresses.clone()),
             secret: self.secret,
             tuned: (self.hosts == Hosts::Tuned).then(|| Tuned {

@@ -67,6 +67,10 @@ impl HostPlan {
     /// Is this host until the lab kills the process. Returns only if it cannot start.
     pub fn run<T: Transport>(self) -> anyhow::Result<Infallible> {
         self.network.enter(Host(self.host))?;
+        if self.private_memory {
+            crate::process::make_shared_memory_private()
+                .context("`private_memory` needs root, or `unshare -Ur`")?;
+        }
         self.play::<T>(Ledger::open(&File::from(io::stdin().as_fd().try_clone_to_owned()?))?)
     }
 

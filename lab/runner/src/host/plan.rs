@@ -21,6 +21,10 @@ pub struct HostPlan {
     pub warm: bool,
     /// Whether calls end at once if their peer is suspect.
     pub fail_fast: bool,
+    /// Whether a plain host is told its link's rate, which a veth does not report as a NIC would.
+    pub link_rate_known: bool,
+    /// Whether the process has a `/dev/shm` of its own.
+    pub private_memory: bool,
     /// The network.
     pub network: Network,
     /// The run's secret, from which each transport makes its keys.

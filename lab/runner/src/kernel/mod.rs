@@ -1,6 +1,6 @@
 //! A rack that the kernel runs: network namespaces joined by veth, IP forwarding, and HTB at every port.
 //!
-//! Each host, each rack's switch and each spine is a namespace without a name, so all of it goes when the lab's
+//! Each machine, each rack's switch and each spine is a namespace without a name, so all of it goes when the lab's
 //! process and its hosts have ended, however they end. None of the lab's code touches a packet.
 //!
 //! - `wiring` has the commands for iproute2 that make the links, and `shaping` those that make the queues.
@@ -66,6 +66,7 @@ impl KernelPlan {
 /// The namespaces of a run. Dropping this frees them, once no host is left inside.
 pub struct KernelRack {
     wiring: Wiring,
+    /// By host. The hosts of one machine have the same.
     hosts: Vec<Namespace>,
     /// Each rack's switch, and then a spine for each path if there are several racks.
     routers: Vec<Namespace>,
@@ -98,7 +99,7 @@ impl KernelRack {
     pub fn build(workload: &Workload, fabric: Fabric) -> io::Result<Self> {
         let drops = |action| matches!(action, Action::Isolate | Action::Loss | Action::PathLoss);
         let has_sinks = workload.faults.iter().any(|fault| drops(fault.action));
-        let wiring = Wiring { fabric, has_sinks };
+        let wiring = Wiring { fabric, topology: workload.topology.clone(), has_sinks };
         let (hosts, routers) =
             connect(&wiring).map_err(|error| io::Error::new(error.kind(), format!("{NEEDS}.\n{error}")))?;
         let monitor = Some(Monitor::start(workload, &fabric, &routers)?);
@@ -125,7 +126,7 @@ impl KernelRack {
         let mut by_rack = BTreeMap::<usize, String>::new();
         for &(host, percent) in percents {
             *by_rack.entry(self.wiring.fabric.rack_of(host)).or_default() +=
-                &shaping::divert(&wiring::port_to_host(host), sink, percent);
+                &shaping::divert(&wiring::port_to_host(self.wiring.machine_of(host).start), sink, percent);
         }
         by_rack.iter().try_for_each(|(&rack, commands)| self.routers[rack].run("tc", commands))
     }
@@ -153,17 +154,23 @@ impl KernelRack {
 
 /// The namespaces of the hosts, and those of the routers.
 fn connect(wiring: &Wiring) -> io::Result<(Vec<Namespace>, Vec<Namespace>)> {
-    let hosts = Namespace::build_each(wiring.fabric.hosts(), |_| Namespace::new())?;
+    let firsts = Vec::from_iter(wiring.machines_in(0..wiring.fabric.hosts()));
+    let machines = Namespace::build_each(firsts.len(), |_| Namespace::new())?;
+    let of_hosts = firsts
+        .iter()
+        .zip(&machines)
+        .flat_map(|(&first, machine)| wiring.machine_of(first).map(|_| machine.try_clone()));
+    let hosts = of_hosts.collect::<io::Result<Vec<_>>>()?;
     let routers = Namespace::build_each(wiring.routers(), |_| new_router(wiring))?;
     let [host_paths, router_paths] =
         [&hosts, &routers].map(|all| Vec::from_iter(all.iter().map(Namespace::path)));
     Namespace::build_each(wiring.fabric.racks, |rack| {
         routers[rack].run("ip", &wiring.cables(rack, &host_paths, &router_paths))
     })?;
-    let namespaces = Vec::from_iter(hosts.iter().chain(&routers));
+    let namespaces = Vec::from_iter(machines.iter().chain(&routers));
     Namespace::build_each(namespaces.len(), |number| {
-        let setup = match number.checked_sub(hosts.len()) {
-            None => wiring.host(number),
+        let setup = match number.checked_sub(machines.len()) {
+            None => wiring.machine(firsts[number]),
             Some(router) => wiring.router(router),
         };
         namespaces[number].run("ip", &setup.ip).and_then(|()| namespaces[number].run("tc", &setup.tc))

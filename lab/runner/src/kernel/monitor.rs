@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanebreak_switch::model::Fabric;
 use lanebreak_switch::{Namespace, PortId};
-use lanebreak_workload::{PortSamples, QueueSample, Workload};
+use lanebreak_workload::{Host, PortSamples, QueueSample, Workload};
 
 use super::classes::Classes;
 use super::wiring::port_to_host;
@@ -35,7 +35,7 @@ impl Monitor {
         let (running, ended) = mpsc::channel();
         let thread = thread::Builder::new().name("port monitor".into()).spawn(move || {
             let (always, others) = hosts.split_at(ALWAYS_WATCHED.min(hosts.len()));
-            let (mut others, mut samples) = (others.iter().cycle(), vec![Vec::new(); hosts.len()]);
+            let (mut others, mut samples) = (others.iter().cycle(), vec![Vec::new(); fabric.hosts()]);
             while ended.recv_timeout(SAMPLE_EVERY) == Err(RecvTimeoutError::Timeout) {
                 for &host in always.iter().chain(others.next()) {
                     let queues = racks[fabric.rack_of(host)].read(&port_to_host(host))?;
@@ -67,14 +67,16 @@ impl Monitor {
     }
 }
 
-/// The hosts, by the bytes that the trace sends to each.
-fn busiest_first(workload: &Workload) -> Vec<usize> {
-    let mut bytes = vec![0; workload.topology.hosts() as usize];
-    for row in &workload.trace {
-        bytes[row.dst.index()] += u64::from(row.request_bytes);
-        bytes[row.src.index()] += u64::from(row.response_bytes);
+/// The first host of each machine, by the bytes that the trace sends to the machine.
+fn busiest_first(Workload { topology, trace, .. }: &Workload) -> Vec<usize> {
+    let port_of = |host| topology.machine_of(host).start as usize;
+    let mut bytes = vec![0; topology.hosts() as usize];
+    for row in trace {
+        bytes[port_of(row.dst)] += u64::from(row.request_bytes);
+        bytes[port_of(row.src)] += u64::from(row.response_bytes);
     }
-    let mut hosts = Vec::from_iter(0..bytes.len());
-    hosts.sort_by_key(|&host| Reverse(bytes[host]));
-    hosts
+    let mut ports = Vec::from_iter((0..topology.hosts()).map(Host).map(port_of));
+    ports.dedup();
+    ports.sort_by_key(|&port| Reverse(bytes[port]));
+    ports
 }

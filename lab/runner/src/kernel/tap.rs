@@ -45,11 +45,10 @@ impl Taps {
             .trace
             .iter()
             .flat_map(|row| [(row.dst, row.request_bytes), (row.src, row.response_bytes)]);
-        let receivers = messages.filter(|&(_, bytes)| bytes > Row::SHORT_BYTES).map(|(host, _)| host.index());
+        let receivers = messages.filter(|&(_, bytes)| bytes > Row::SHORT_BYTES);
+        let receivers = receivers.map(|(host, _)| workload.topology.machine_of(host).start as usize);
         let receivers = Vec::from_iter(BTreeSet::from_iter(receivers));
-        let mut taps = Namespace::build_each(receivers.len(), |nth| {
-            hosts[receivers[nth]].within(|| Tap::open(receivers[nth]))
-        })?;
+        let mut taps = Namespace::build_each(receivers.len(), |nth| hosts[receivers[nth]].within(Tap::open))?;
         let (running, ended) = mpsc::channel();
         let thread = thread::Builder::new().name("taps".into()).spawn(move || {
             let (mut sampler, mut deliveries, mut is_running) =
@@ -83,19 +82,19 @@ struct Frame {
     _until_the_source: [AtomicU32; 17],
     /// The kernel puts a datagram socket's IP header at byte 80.
     source_ip: AtomicU32,
-    _rest: [AtomicU32; 8],
+    destination_ip: AtomicU32,
+    _rest: [AtomicU32; 7],
 }
 
 struct Tap {
-    host: usize,
     ring: MmapRaw,
     next: usize,
     _socket: Socket,
 }
 
 impl Tap {
-    /// In the host's namespace.
-    fn open(host: usize) -> io::Result<Self> {
+    /// In the machine's namespace.
+    fn open() -> io::Result<Self> {
         let socket = Socket::new(Domain::PACKET, Type::DGRAM, None)?;
         let (mut filter, ring_bytes) = (bulk_filter(), FRAMES * size_of::<Frame>());
         let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
@@ -120,7 +119,7 @@ impl Tap {
         check(unsafe {
             libc::bind(socket.as_raw_fd(), (&raw const device).cast(), size_of_val(&device) as u32)
         })?;
-        Ok(Self { host, ring, next: 0, _socket: socket })
+        Ok(Self { ring, next: 0, _socket: socket })
     }
 
     fn drain(&mut self) -> impl Iterator<Item = Delivery> {
@@ -134,12 +133,13 @@ impl Tap {
                 .filter(|frame| frame.status.load(Acquire) & libc::TP_STATUS_USER != 0)?;
             let wall_ns =
                 u64::from(frame.seconds.load(Relaxed)) * SECOND + u64::from(frame.nanoseconds.load(Relaxed));
-            let source = wiring::host_at(Ipv4Addr::from(frame.source_ip.load(Relaxed).to_ne_bytes()).into());
+            let [source, destination] = [&frame.source_ip, &frame.destination_ip]
+                .map(|ip| wiring::host_at(Ipv4Addr::from(ip.load(Relaxed).to_ne_bytes()).into()));
             frame.status.store(libc::TP_STATUS_KERNEL, Release);
             self.next = (self.next + 1) % FRAMES;
-            Some(source.map(|source| Delivery {
+            Some(source.zip(destination).map(|(source, destination)| Delivery {
                 source,
-                destination: self.host,
+                destination,
                 at_ns: wall_ns.wrapping_sub(ahead_ns),
             }))
         })

@@ -54,7 +54,7 @@ struct Ports {
 }
 
 impl Ports {
-    fn read(wiring: &Wiring, hosts: &[Namespace], routers: &[Namespace]) -> io::Result<Self> {
+    fn read(wiring: &Wiring, hosts: &[&Namespace], routers: &[Namespace]) -> io::Result<Self> {
         let mut ports = Self::default();
         hosts.iter().try_for_each(|host| ports.nics.add(&mut Classes::open(host)?, NIC))?;
         for (router, namespace) in routers.iter().enumerate() {
@@ -64,8 +64,7 @@ impl Ports {
                 continue;
             }
             wiring
-                .fabric
-                .hosts_in(router)
+                .machines_in(wiring.fabric.hosts_in(router))
                 .try_for_each(|host| ports.to_hosts.add(classes, &port_to_host(host)))?;
             if wiring.has_sinks {
                 ports.isolated.add(classes, Sink::Isolated.device())?;
@@ -91,6 +90,7 @@ pub fn add(
     routers: &[Namespace],
     counters: &mut Counters,
 ) -> io::Result<()> {
+    let hosts = &Vec::from_iter(wiring.machines_in(0..hosts.len()).map(|first| &hosts[first]));
     let began = Instant::now();
     let mut ports = Ports::read(wiring, hosts, routers)?;
     while ports.switches.queued_bytes > 0 && began.elapsed() < DRAIN_LIMIT {

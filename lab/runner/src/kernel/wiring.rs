@@ -8,13 +8,15 @@
 //! nothing ever waits for ARP.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
 use std::path::PathBuf;
 
 use lanebreak_switch::model::{Fabric, PortConfig};
+use lanebreak_workload::{Host, Topology};
 
 use super::shaping::{self, Sink};
 
-/// A host's one device.
+/// A machine's one device. It has an address for each of the machine's hosts.
 pub const NIC: &str = "eth0";
 
 const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);
@@ -30,7 +32,7 @@ pub fn host_at(ip: IpAddr) -> Option<usize> {
     ip.to_bits().checked_sub(FIRST_HOST.to_bits()).map(|host| host as usize)
 }
 
-/// The device of a rack's switch that faces `host`.
+/// The device of a rack's switch that faces the machine whose first host is `host`.
 pub fn port_to_host(host: usize) -> String {
     format!("host{host}")
 }
@@ -50,6 +52,7 @@ pub struct Setup {
 /// The shape of the network.
 pub struct Wiring {
     pub fabric: Fabric,
+    pub topology: Topology,
     /// Whether faults will drop packets. A run without them needs less of the kernel.
     pub has_sinks: bool,
 }
@@ -58,6 +61,17 @@ impl Wiring {
     /// Routers are numbered as their racks are, and the spines come after them: one for each path.
     pub fn routers(&self) -> usize {
         self.fabric.racks + self.spines()
+    }
+
+    /// The hosts that share a namespace and a link with `host`.
+    pub fn machine_of(&self, host: usize) -> Range<usize> {
+        let hosts = self.topology.machine_of(Host(host as u32));
+        hosts.start as usize..hosts.end as usize
+    }
+
+    /// The first host of each machine among `hosts`.
+    pub fn machines_in(&self, hosts: Range<usize>) -> impl Iterator<Item = usize> {
+        hosts.filter(|&host| self.machine_of(host).start == host)
     }
 
     /// Under `/proc/sys/net/ipv4`. The hash among paths is of addresses, protocol and ports, as a switch's is. The
@@ -74,7 +88,9 @@ impl Wiring {
         let cable = |near: &str, far: &str, namespace: &PathBuf| {
             format!("link add {near} {ends} type veth peer name {far} {ends} netns {}\n", namespace.display())
         };
-        let to_hosts = self.fabric.hosts_in(rack).map(|host| cable(&port_to_host(host), NIC, &hosts[host]));
+        let to_hosts = self
+            .machines_in(self.fabric.hosts_in(rack))
+            .map(|host| cable(&port_to_host(host), NIC, &hosts[host]));
         let to_spines = self
             .uplinks(rack)
             .zip(&routers[self.fabric.racks..])
@@ -82,9 +98,11 @@ impl Wiring {
         to_hosts.chain(to_spines).collect()
     }
 
-    pub fn host(&self, host: usize) -> Setup {
+    pub fn machine(&self, first_host: usize) -> Setup {
         let mut setup = Setup::new();
-        setup.ip += &format!("address add {}/32 dev {NIC}\n", host_ip(host));
+        for host in self.machine_of(first_host) {
+            setup.ip += &format!("address add {}/32 dev {NIC}\n", host_ip(host));
+        }
         self.add_port(&mut setup, NIC, self.fabric.host_link());
         setup.add_route("default", [NIC.to_owned()]);
         setup
@@ -105,7 +123,7 @@ impl Wiring {
             return setup;
         }
         for host in self.fabric.hosts_in(router) {
-            setup.add_route(&host_ip(host).to_string(), [port_to_host(host)]);
+            setup.add_route(&host_ip(host).to_string(), [port_to_host(self.machine_of(host).start)]);
         }
         if self.fabric.racks > 1 {
             setup.add_route("default", self.uplinks(router));
@@ -121,7 +139,9 @@ impl Wiring {
         if let Some(path) = router.checked_sub(self.fabric.racks) {
             return (0..self.fabric.racks).map(|rack| (uplink(rack, path), self.fabric.uplink())).collect();
         }
-        let to_hosts = self.fabric.hosts_in(router).map(|host| (port_to_host(host), self.fabric.downlink()));
+        let to_hosts = self
+            .machines_in(self.fabric.hosts_in(router))
+            .map(|host| (port_to_host(host), self.fabric.downlink()));
         to_hosts.chain(self.uplinks(router).map(|name| (name, self.fabric.uplink()))).collect()
     }
 

@@ -55,6 +55,8 @@ impl Cluster {
                 transport: options.transport.clone(),
                 warm: options.warm,
                 fail_fast: options.fail_fast,
+                link_rate_known: workload.topology.link_rate_known,
+                private_memory: workload.topology.private_memory,
                 network: network.clone(),
                 secret,
                 pool: placement.host_pool(host).clone(),

@@ -120,6 +120,9 @@ impl<'a> Faults<'a> {
         let values = Vec::from_iter(self.targets(fault).map(largest));
         match action {
             Action::Busy => cluster.busy.set(&values),
+            Action::Quota => {
+                values.iter().for_each(|&(host, percent)| cluster.hosts[host].set_quota(percent))
+            }
             Action::Neighbour => cluster.neighbours.set(&values),
             Action::PathLoss => cluster.rack.set_path_loss(&values)?,
             _ => cluster.rack.set_ports(action, &values)?,

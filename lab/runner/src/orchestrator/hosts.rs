@@ -8,9 +8,11 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::bail;
+use lanebreak_workload::Quota;
 use rustix::process::Signal;
 
 use crate::child::{Child, Part, Surroundings};
+use crate::clock::monotonic_ns;
 use crate::host::HostPlan;
 use crate::ledger::{Page, Stage};
 use crate::process::Process;
@@ -23,12 +25,24 @@ pub struct HostProcess {
     /// The one before it, from its kill until its successor is admitted.
     killed: Option<Process>,
     paused: bool,
+    quota: Option<Quota>,
+    /// Whether it is stopped because it has used up its quota.
+    throttled: bool,
     peak_rss_bytes: u64,
 }
 
 impl HostProcess {
     pub fn new(plan: HostPlan, page: &'static Page) -> Self {
-        Self { page, plan, process: None, killed: None, paused: false, peak_rss_bytes: 0 }
+        Self {
+            page,
+            plan,
+            process: None,
+            killed: None,
+            paused: false,
+            quota: None,
+            throttled: false,
+            peak_rss_bytes: 0,
+        }
     }
 
     /// The cores on which the host's work is done.
@@ -82,8 +96,29 @@ impl HostProcess {
     pub fn set_paused(&mut self, paused: bool) {
         self.paused = paused;
         if !self.is_down() {
-            self.signal(if paused { Signal::STOP } else { Signal::CONT });
+            self.signal(if paused || self.throttled { Signal::STOP } else { Signal::CONT });
         }
+    }
+
+    /// Limits the host to `percent` of one core. 0 ends the limit.
+    pub fn set_quota(&mut self, percent: f64) {
+        self.quota = Quota::new(percent, monotonic_ns(), self.cpu_ns());
+        self.enforce_quota();
+    }
+
+    /// Stops or resumes the host as its quota says. Returns whether it has one, and so needs this again soon.
+    pub fn enforce_quota(&mut self) -> bool {
+        let cpu_ns = if self.quota.is_some() { self.cpu_ns() } else { 0 };
+        let throttled =
+            self.quota.as_mut().and_then(|quota| quota.stops_until(monotonic_ns(), cpu_ns)).is_some();
+        if std::mem::replace(&mut self.throttled, throttled) != throttled {
+            self.set_paused(self.paused);
+        }
+        self.quota.is_some()
+    }
+
+    fn cpu_ns(&self) -> u64 {
+        self.process.as_ref().and_then(Process::cpu_ns).unwrap_or(0)
     }
 
     /// Sends the signal to the newest incarnation.

@@ -46,7 +46,8 @@ impl Neighbours {
                 address.set_port(address.port() + 1);
                 let listener = namespaces[host.index()].within(|| TcpListener::bind(address))?;
                 let streams = neighbours.0.entry(host.index()).or_default();
-                let others = senders.iter().filter(|&&sender| sender != host).cycle();
+                let machine = workload.topology.machine_of(host);
+                let others = senders.iter().filter(|sender| !machine.contains(&sender.0)).cycle();
                 for sender in others.take(fault.value as usize).skip(streams.len()) {
                     let sending = namespaces[sender.index()].within(|| connect_with_cubic(address))?;
                     streams.push(Stream::start(sending, listener.accept()?.0)?);

@@ -26,6 +26,9 @@ impl RackKind {
     /// Fails, as bad input, if the workload asks for what this kind of rack cannot do.
     pub(super) fn check(self, workload: &Workload) -> Result<(), FileError> {
         match self {
+            Self::Process if workload.topology.endpoints_per_machine.iter().any(|&count| count > 1) => {
+                Err(workload.refuse_key("endpoints_per_machine", "`lab --rack kernel` and `sim`"))
+            }
             Self::Process => Ok(()),
             Self::Kernel => KernelRack::check(workload),
         }

@@ -21,6 +21,8 @@ use crate::placement::KeepAwake;
 /// How often the lab looks at its processes, and at the short requests that they have copied out.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const COMPARE_EVERY: Duration = Duration::from_millis(1);
+/// How often it looks at a host that has a CPU quota. Linux does at each of its ticks.
+const QUOTA_EVERY: Duration = Duration::from_millis(1);
 /// How often it looks at a process whose restart is due.
 const REVIVE_EVERY: Duration = Duration::from_micros(100);
 /// The longest that starting, warming or stopping may take.
@@ -101,9 +103,16 @@ impl Session<'_> {
                 }
                 next_look = Instant::now() + LOOK_EVERY;
             }
+            let quotas =
+                self.cluster.hosts.iter_mut().filter_map(|host| host.enforce_quota().then_some(QUOTA_EVERY));
+            let longest_sleep = quotas.fold(LOOK_EVERY, Duration::min);
             if !self.cluster.spawn_one_host().context("cannot start a host again")? {
                 let until_fault = faults.next_ns().map_or(LOOK_EVERY, |next_ns| clock.until(next_ns));
-                thread::sleep(if until_fault.is_zero() { REVIVE_EVERY } else { until_fault.min(LOOK_EVERY) });
+                thread::sleep(if until_fault.is_zero() {
+                    REVIVE_EVERY
+                } else {
+                    until_fault.min(longest_sleep)
+                });
             }
         }
     }
@@ -119,7 +128,10 @@ impl Session<'_> {
 
     fn stop(&mut self) -> anyhow::Result<()> {
         self.bar.set_message("stopping");
-        self.cluster.hosts.iter_mut().for_each(|host| host.set_paused(false));
+        for host in &mut self.cluster.hosts {
+            host.set_quota(0.0);
+            host.set_paused(false);
+        }
         // Leaves time for a request that is still on its way to be executed, and recorded.
         thread::sleep(LOOK_EVERY);
         self.cluster.ledger.notices.stage.raise(Stage::Stop);

@@ -37,6 +37,9 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         if let Some(fabric) = plan.network.fabric().filter(|fabric| fabric.mtu < ETHERNET_MTU) {
             builder = builder.mtu(fabric.mtu as usize);
         }
+        if let Some(fabric) = plan.network.fabric().filter(|_| plan.link_rate_known || plan.tuned.is_some()) {
+            builder = builder.link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+        }
         if let Some(tuned) = &plan.tuned {
             builder = tune(builder, plan, tuned.clone());
         }
@@ -87,7 +90,7 @@ fn addressed(Request { row, address, backup, body, .. }: Request) -> (Hedged<Soc
 
 fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {
     if let Some(fabric) = plan.network.fabric() {
-        builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+        builder = builder.mtu(fabric.mtu as usize);
     }
     let pool = plan.pool.clone();
     builder

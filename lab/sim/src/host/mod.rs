@@ -15,7 +15,7 @@ mod socket;
 mod thread;
 
 use lanebreak_proto::{self as proto, MAX_BATCH_BYTES, Sends, Time};
-use lanebreak_workload::{Counters, Host, SECOND};
+use lanebreak_workload::{Counters, Host, Quota, SECOND};
 
 pub(crate) use self::application::Task;
 use self::costs::WAKE_UP_NS;
@@ -180,6 +180,12 @@ impl Machine {
     /// Other threads want `percent` of each core.
     pub fn set_busy(&mut self, percent: f64) {
         self.processor.as_mut().expect("a host that is ever busy is plain").busy_share = percent / 100.0;
+    }
+
+    /// Limits the host to `percent` of one core. 0 ends the limit.
+    pub fn set_quota(&mut self, percent: f64, now_ns: u64) {
+        let processor = self.processor.as_mut().expect("a host that ever has a quota is plain");
+        processor.quota = Quota::new(percent, now_ns, processor.spent_ns);
     }
 
     /// Has the application do something at `at_ns`, unless the host is dead.

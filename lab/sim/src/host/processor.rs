@@ -8,6 +8,7 @@
 //!   credited to its lag.
 
 use fastrand::Rng;
+use lanebreak_workload::Quota;
 
 use super::costs::{TICK_NS, WAKE_UP_NS, WAKING_NS, WARM_WAKING_NS};
 
@@ -15,6 +16,7 @@ pub(super) struct Processor {
     cores: Vec<Core>,
     /// How much of each core other threads want, from 0 to 1.
     pub busy_share: f64,
+    pub quota: Option<Quota>,
     /// By the host's own threads.
     pub spent_ns: u64,
     /// Hosts do not tick together.
@@ -60,6 +62,7 @@ impl Processor {
         Self {
             cores: vec![Core::default(); cores],
             busy_share: 0.0,
+            quota: None,
             spent_ns: 0,
             tick_phase_ns: rng.u64(..TICK_NS),
             rng,
@@ -68,6 +71,10 @@ impl Processor {
 
     /// The thread has work. Returns when to ask again, unless it may run now.
     pub fn delay(&mut self, thread: &mut Schedule, now_ns: u64) -> Option<u64> {
+        if let Some(until_ns) = self.quota.as_mut().and_then(|quota| quota.stops_until(now_ns, self.spent_ns))
+        {
+            thread.ready_ns = thread.ready_ns.max(until_ns);
+        }
         if now_ns >= thread.ready_ns {
             let was_asleep = thread.is_asleep(now_ns);
             if let Some((since_ns, polls_until_ns)) = thread.resting_ns.take() {

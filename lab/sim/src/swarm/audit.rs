@@ -114,7 +114,7 @@ fn is_easy(row: &Row, universe: &Universe) -> bool {
             Action::Loss | Action::Corrupt | Action::PathLoss => harmed_percent += fault.value,
             // Its streams keep the port's buffer full, and the port then drops packets of any priority.
             Action::Neighbour => silent_ns += fault.duration_ns,
-            Action::Duplicate | Action::Reorder | Action::Busy | Action::Jitter => {}
+            Action::Duplicate | Action::Reorder | Action::Busy | Action::Quota | Action::Jitter => {}
         }
     }
     row.service_ns < EASY_NS && silent_ns < EASY_NS && harmed_percent <= EASY_PERCENT

@@ -35,6 +35,8 @@ pub enum Action {
     KillSwitch,
     /// Other threads want `value` percent of each of the host's cores.
     Busy,
+    /// The host may use `value` percent of one core, as under a container's limit: see [`Quota`](crate::Quota).
+    Quota,
     /// The host's port adds from 0 to `value` microseconds to its delay, and keeps order.
     Jitter,
     /// `value` endless CUBIC streams from other hosts fill the host's port, at DSCP 0.
@@ -45,7 +47,7 @@ pub enum Action {
 
 impl Action {
     /// Every action.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Kill,
         Self::Pause,
         Self::Isolate,
@@ -55,6 +57,7 @@ impl Action {
         Self::Corrupt,
         Self::KillSwitch,
         Self::Busy,
+        Self::Quota,
         Self::Jitter,
         Self::Neighbour,
         Self::PathLoss,
@@ -72,6 +75,7 @@ impl Action {
             Self::Corrupt => "corrupt",
             Self::KillSwitch => "kill_switch",
             Self::Busy => "busy",
+            Self::Quota => "quota",
             Self::Jitter => "jitter",
             Self::Neighbour => "neighbour",
             Self::PathLoss => "path_loss",
@@ -185,8 +189,11 @@ fn parse_value(field: Field, action: Action, topology: &Topology) -> Result<f64,
     };
     match action {
         _ if action.is_outage() => Ok(0.0),
+        Action::Quota => up_to(6_400.0, "a percentage of one core, from 0 to 6400"),
         Action::Jitter => up_to(1e6, "microseconds from 0 to 1000000"),
-        Action::Neighbour if topology.hosts() == 1 => Err("a neighbour's streams need a second host".into()),
+        Action::Neighbour if topology.machine_of(Host(0)).end == topology.hosts() => {
+            Err("a neighbour's streams need a second host, on another machine".into())
+        }
         Action::Neighbour => field.between(0, MAX_STREAMS).map(f64::from),
         Action::PathLoss if topology.racks == 1 => Err("an uplink needs a second rack".into()),
         _ => up_to(100.0, "a percentage from 0 to 100"),

@@ -2,6 +2,8 @@
 
 mod cases;
 
+use std::fmt;
+
 use self::cases::Figure;
 pub use self::cases::{Case, build, names};
 use crate::promises::Status;
@@ -36,9 +38,10 @@ pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> R
     let history = run(&case.workload)?;
     let (calls, counters) = (timed(&case.workload, &history), &history.counters);
     let figure = match case.figure {
-        Figure::Back { over_ns } => back(&calls, over_ns),
+        Figure::Back { over_ns } => back(&calls, over_ns).to_string(),
         Figure::Overload { capacity_per_s, crosses } => {
-            format!("{}, {}", back(&calls, 7 * SECOND), whole_steps(&calls, capacity_per_s, crosses))
+            let (percent, others) = whole_steps(&calls, capacity_per_s, crosses);
+            format!("{}, {percent:.0}% to whole steps, {others} others fail", back(&calls, 7 * SECOND))
         }
         Figure::Healthy { from_ns, is_healthy } => {
             let healthy = Vec::from_iter(calls.iter().copied().filter(|(row, _)| is_healthy(row)));
@@ -85,25 +88,44 @@ fn percentile_us((calls, percent): (&[Timed], usize)) -> u64 {
     times_ns.get(times_ns.len().saturating_sub(1) * percent / 100).map_or(0, |ns| (ns / 1_000).min(9_999_999))
 }
 
+/// When service was back after a trouble.
+struct Return {
+    usual_us: u64,
+    /// The slots until it was, and the bad ones that came later.
+    slots: Option<(usize, usize)>,
+}
+
 /// Service is back when five slots in a row have a P99 within twice the usual. That is the P99 of the second before
 /// the trouble or, if the start is the trouble, of the last second.
-fn back(calls: &[Timed], over_ns: u64) -> String {
+fn back(calls: &[Timed], over_ns: u64) -> Return {
     let slots = calls.last().map_or(0, |(row, _)| row.start_ns / SLOT_NS + 1);
     let p99_us = |slot, count| percentile_us((between(calls, slot * SLOT_NS, (slot + count) * SLOT_NS), 99));
     let usual_us = p99_us(if over_ns == 0 { slots - 10 } else { 10 }, 10);
     let is_calm = Vec::from_iter((over_ns / SLOT_NS..slots).map(|slot| p99_us(slot, 1) <= 2 * usual_us));
-    match is_calm.windows(5).position(|five| !five.contains(&false)) {
-        _ if usual_us > HEALTHY_P99_US => format!("usual P99 {usual_us} us, never healthy"),
-        None => format!("usual P99 {usual_us} us, never back"),
-        Some(first) => {
-            let later = is_calm[first..].iter().filter(|&&is_calm| !is_calm).count();
-            format!("usual P99 {usual_us} us, back in {:.1} s, {later} bad slots later", first as f64 / 10.0)
+    let first =
+        is_calm.windows(5).position(|five| !five.contains(&false)).filter(|_| usual_us <= HEALTHY_P99_US);
+    Return {
+        usual_us,
+        slots: first.map(|first| (first, is_calm[first..].iter().filter(|&&is_calm| !is_calm).count())),
+    }
+}
+
+impl fmt::Display for Return {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "usual P99 {} us, ", self.usual_us)?;
+        match self.slots {
+            Some((first, later)) => {
+                write!(out, "back in {:.1} s, {later} bad slots later", first as f64 / 10.0)
+            }
+            None if self.usual_us > HEALTHY_P99_US => write!(out, "never healthy"),
+            None => write!(out, "never back"),
         }
     }
 }
 
-/// What became of the steps during an overload from 2 to 7 s.
-fn whole_steps(calls: &[Timed], capacity_per_s: f64, crosses: fn(&Row) -> bool) -> String {
+/// What became of the steps during an overload from 2 to 7 s: the percentage of the bottleneck that went to those which
+/// succeeded, and how many failed that do not cross it.
+fn whole_steps(calls: &[Timed], capacity_per_s: f64, crosses: fn(&Row) -> bool) -> (f64, usize) {
     let (mut carried, mut others_failed) = (0, 0);
     for step in calls.chunk_by(|a, b| a.0.step == b.0.step) {
         let ended_ns = step.iter().map(|(row, ns)| row.start_ns.saturating_add(*ns)).max().unwrap_or(NEVER);
@@ -111,7 +133,19 @@ fn whole_steps(calls: &[Timed], capacity_per_s: f64, crosses: fn(&Row) -> bool) 
         carried += if (2 * SECOND..7 * SECOND).contains(&ended_ns) { crossing } else { 0 };
         others_failed += usize::from(crossing == 0 && ended_ns == NEVER);
     }
-    format!("{:.0}% to whole steps, {others_failed} others fail", 20.0 * carried as f64 / capacity_per_s)
+    (20.0 * carried as f64 / capacity_per_s, others_failed)
+}
+
+impl Case {
+    /// For an overload: the seconds until service was back after it, which are infinite if it never was, and the
+    /// percentage of the bottleneck that went to whole steps during it.
+    pub fn overload_figures(&self, history: &History) -> Option<[f64; 2]> {
+        let Figure::Overload { capacity_per_s, crosses } = self.figure else { return None };
+        let calls = timed(&self.workload, history);
+        let back_in_s =
+            back(&calls, 7 * SECOND).slots.map_or(f64::INFINITY, |(first, _)| first as f64 / 10.0);
+        Some([back_in_s, whole_steps(&calls, capacity_per_s, crosses).0])
+    }
 }
 
 #[cfg(test)]
