@@ -12,7 +12,7 @@ KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0])
-PARAMETERS = pack(">6H", 1472, 8192, 1397, 2048, 8192, 65535)
+PARAMETERS = pack(">6H", 1472, 8192, 1395, 2048, 8192, 65535)
 
 
 def expand(key, info, length):
@@ -40,11 +40,11 @@ def checksum(iv, header, body):
 
 
 def frame(kind, fields=b""):
-    return pack(">BQ", kind, SEQ) + fields
+    return pack(">BHQ", kind, 8 + len(fields), SEQ) + fields
 
 
 def piece(flags, length, offset, data):
-    return pack(">BIHH", flags, length, offset, len(data)) + data
+    return pack(">BIH", flags, length, offset) + data
 
 
 STAMP = pack(">I", 3)
@@ -70,7 +70,7 @@ def packets(key):
     """Each kind of protected packet, under `key` or under none."""
     secret = expand(key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32)
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
-    welcome = b"\x02\x02" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING
+    welcome = b"\x02\x03" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING + pack(">I", 4)
     message = pack(">Q", 2 * SEQ + 1)
 
     def sign(packet, before=b""):
@@ -86,7 +86,7 @@ def packets(key):
         return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
-        return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, path << 61 | number), body)
+        return seal(label + pack(">Q", number >> 24), number, pack(">BQQH", kind, SESSION, path << 61 | number, 2), body)
 
     def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0):
         tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
@@ -94,21 +94,22 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x02" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
+        "hello": sign(b"\x01\x03" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER + pack(">I", 6)),
         "welcome": sign(welcome),
         "tied_welcome": sign(welcome, b"tied" + CALLER),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
-        "grant": bulk(0x10, b"grants", 7, 2, 40, body=pack(">Q", 1)),
-        "grant_by_path_5": bulk(0x10, b"grants", 7, 2, 40, body=pack(">Q", 1), path=5),
+        "grant": bulk(0x10, b"grants", 7, 2, 40, body=pack(">QHI", 1, 0, 0)),
+        "grant_of_a_run": bulk(0x10, b"grants", 0, 2, 40, held_us=30, body=pack(">QHI", 1, 700, 25_000_000)),
+        "grant_by_path_5": bulk(0x10, b"grants", 7, 2, 40, body=pack(">QHI", 1, 0, 0), path=5),
         "done": bulk(0x11, b"grants", 7, 0, 2**32 - 1),
         "data": bulk(0x12, b"data", 7, 2, 40, held_us=9, body=b"tail"),
         "marker": bulk(0x13, b"data", 7, 2, 2**32 - 1 - 7),
     }
 
 
-HINTS = {"reject": b"\x03\x02" + NONCE, "misdirected": b"\x07\x02" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(79)}
+HINTS = {"reject": b"\x03\x03" + NONCE, "misdirected": b"\x07\x03" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(83)}
 for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
     for name, vector in vectors.items():
         print(prefix + name, vector.hex())

@@ -29,31 +29,33 @@ field("untied", 4, "uint32", "Asks for an untied welcome", base.DEC, nil, 0x8000
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
 field("clock", 4, "uint32", "Server's clock (us)")
-field("filler", 79, "bytes", "Padding")
+field("features", 4, "uint32", "Features", base.HEX)
+field("missed", 2, "uint16", "Packets missed")
+field("filler", 83, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
 field("path", 1, "uint8", "Path")
 field("tag", 8, "uint64", "Message tag", base.HEX)
 field("grant", 4, "uint32", "Grant")
 field("chunk", 4, "uint32", "Chunk")
-field("held_us", 2, "uint16", "Grant held (us)")
+field("held_us", 2, "uint16", "Grant held, or to be held (us)")
 field("body", 0, "bytes", "Sealed body")
 field("trailer", TRAILER, "bytes", "Trailer")
 
--- Each kind of packet: its name, its fields in order, the length of its sealed body if it has a trailer, and the
+-- Each kind of packet: its name, its fields in order, the least length of its sealed body if it has a trailer, and the
 -- fields that go in its summary.
-local ANY = -1
+local ANY = 0
 local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
 local BULK = "priority tag grant chunk held_us"
 local kinds = {
-    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port", 0, "version key" },
-    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS .. " clock", 0, "session" },
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port features", ANY, "version key" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS .. " clock features", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },
-    [0x05] = { "From caller", "session number", ANY, "session number" },
-    [0x06] = { "From server", "session number", ANY, "session number" },
+    [0x05] = { "From caller", "session number missed", ANY, "session number" },
+    [0x06] = { "From server", "session number missed", ANY, "session number" },
     [0x07] = { "Misdirected", "version nonce", nil, "version" },
-    [0x10] = { "Grant", BULK, 8, "tag grant chunk priority" },
+    [0x10] = { "Grant", BULK, 14, "tag grant chunk priority" },
     [0x11] = { "Done", BULK, 0, "tag" },
     [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },
     [0x13] = { "Marker", BULK, 0, "tag grant priority" },
@@ -77,7 +79,7 @@ local function kind_of(packet)
         return nil
     end
     local rest, body = packet:reported_len() - kind.header_bytes, kind[3]
-    local fits = (body == nil and rest == 0) or (body == ANY and rest > TRAILER) or (body and rest == body + TRAILER)
+    local fits = (body == nil and rest == 0) or (body and rest >= body + TRAILER)
     return fits and kind or nil
 end
 

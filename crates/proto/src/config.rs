@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::Rate;
-use crate::wire::{self, MAX_HEAD_BYTES, MIN_MTU};
+use crate::wire::{self, Features, MAX_HEAD_BYTES, MIN_MTU};
 
 /// The largest jumbo frame in common use.
 const MAX_MTU: usize = 9_216;
@@ -30,6 +30,8 @@ pub struct Config {
     pub link: Option<Rate>,
     /// The memory for long messages that are arriving. One peer may use half.
     pub memory_bytes: usize,
+    /// What the endpoint offers in its handshakes.
+    pub features: Features,
     /// How the protocol behaves.
     pub tuning: Tuning,
 }
@@ -43,6 +45,7 @@ impl Default for Config {
             mtu: 1_500,
             link: None,
             memory_bytes: 2 << 30,
+            features: Features::default(),
             tuning: Tuning::default(),
         }
     }

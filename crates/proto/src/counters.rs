@@ -29,6 +29,8 @@ counters! {
     packets_sent,
     /// Packets received, good or bad.
     packets_received,
+    /// Express packets of this endpoint's calls that went missing, either way.
+    packets_lost,
     /// Packets dropped because they could not be parsed or broke the session's parameters.
     dropped_malformed,
     /// Packets dropped because their authentication tag or checksum was wrong.

@@ -79,13 +79,10 @@ impl<'a> Script<'a> {
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
         options.no_link_rate |= options.hosts == Hosts::Plain;
         let config = Config {
-            partition: 0,
-            partitions: 1,
-            aliases: Vec::new(),
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
-            memory_bytes: Config::default().memory_bytes,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
+            ..Config::default()
         };
         let busy = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
         let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));

@@ -25,3 +25,38 @@ fn only_an_authentic_packet_of_a_later_epoch_replaces_the_cipher() {
         assert_eq!(server.opener.0, epoch);
     }
 }
+
+fn sealed(channel: &mut Channel) -> [u8; 64] {
+    let mut packet = [0; 64];
+    channel.seal(&mut packet);
+    packet
+}
+
+fn deliver(packet: [u8; 64], to: &mut Channel) {
+    to.open(&Sealed::parse(&packet).unwrap(), &mut [0; 64]).unwrap();
+}
+
+/// Rule W10. There are enough packets for every count to come round.
+#[test]
+fn a_caller_counts_each_lost_packet_of_either_direction_once() {
+    let (mut caller, mut server) = (channel(Side::Caller), channel(Side::Server));
+    for _ in 0..30_000 {
+        deliver([(); 3].map(|()| sealed(&mut caller))[2], &mut server);
+        deliver([(); 4].map(|()| sealed(&mut server))[3], &mut caller);
+        assert_eq!(caller.take_losses(), Losses { packets: 7, lost: 5 });
+    }
+    assert_eq!(caller.take_losses(), Losses::default());
+}
+
+/// Rule W10.
+#[test]
+fn steady_reordering_counts_as_one_loss() {
+    let (mut caller, mut server, mut lost) = (channel(Side::Caller), channel(Side::Server), 0);
+    for _ in 0..100 {
+        for packet in [(); 2].map(|()| sealed(&mut server)).into_iter().rev() {
+            deliver(packet, &mut caller);
+            lost += caller.take_losses().lost;
+        }
+    }
+    assert_eq!(lost, 1);
+}

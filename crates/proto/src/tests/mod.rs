@@ -18,6 +18,8 @@ pub mod hostile;
 #[cfg(test)]
 mod impostors;
 #[cfg(test)]
+mod later_releases;
+#[cfg(test)]
 mod long_messages;
 #[cfg(test)]
 mod members;

@@ -58,7 +58,8 @@ pub struct Network {
     pub executed: Vec<(usize, Request)>,
     pub cancelled: Vec<RequestId>,
     pub longest_stall: Duration,
-    config: Config,
+    /// What the next host to start is given.
+    pub config: Config,
     dispatched: BTreeSet<RequestId>,
     results: Vec<Option<(Time, Result<Bytes, Failure>)>>,
     in_flight: BTreeMap<(Time, usize), Packet>,

@@ -1,6 +1,9 @@
 //! Frames: what the express packets of a session carry, as many to a packet as fit.
+//!
+//! Every frame states its length. So a reader skips a frame of an unknown type, and any fields after those that it knows.
 
-use std::ops::Range;
+use std::mem::offset_of;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use zerocopy::network_endian::{U16, U32, U64};
@@ -25,6 +28,7 @@ const VERDICT: u8 = 9;
 const FETCH: u8 = 10;
 const CLOCK: u8 = 11;
 const CLOSED: u8 = 12;
+const KNOWN: RangeInclusive<u8> = REQUEST..=CLOSED;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -210,6 +214,8 @@ pub(crate) struct Piece {
 #[repr(C)]
 struct RawStart {
     kind: u8,
+    /// Of all that follows this field.
+    length: U16,
     seq: U64,
 }
 
@@ -229,7 +235,6 @@ struct RawPiece {
     flags: u8,
     length: U32,
     offset: U16,
-    data_bytes: U16,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -295,18 +300,20 @@ impl Frame {
             Says::Clock(reading) => (CLOCK, put(fields, &reading), None),
             Says::Closed => (CLOSED, 0, None),
         };
-        let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
-        let Some((piece, flag)) = piece else { return (at, 0) };
-
-        let data = &data[..data.len().min(out.len() - at - size_of::<RawPiece>())];
-        let raw = RawPiece {
-            flags: flag | if piece.again { AGAIN } else { 0 },
-            length: (piece.length as u32).into(),
-            offset: (piece.offset as u16).into(),
-            data_bytes: (data.len() as u16).into(),
-        };
-        at += put(&mut out[at..], &raw);
-        (at + put(&mut out[at..], data), data.len())
+        let (mut end, mut taken) = (size_of::<RawStart>() + field_bytes, 0);
+        if let Some((piece, flag)) = piece {
+            let raw = RawPiece {
+                flags: flag | if piece.again { AGAIN } else { 0 },
+                length: (piece.length as u32).into(),
+                offset: (piece.offset as u16).into(),
+            };
+            end += put(&mut out[end..], &raw);
+            taken = data.len().min(out.len() - end);
+            end += put(&mut out[end..], &data[..taken]);
+        }
+        let length = ((end - offset_of!(RawStart, seq)) as u16).into();
+        put(out, &RawStart { kind, length, seq: self.seq.0.into() });
+        (end, taken)
     }
 
     /// Makes this the frame for what follows the first `bytes` of its data.
@@ -316,15 +323,23 @@ impl Frame {
         }
     }
 
-    /// Takes the next frame and its data off the front of `body`. `None` at its end or at padding.
+    /// Takes the next known frame and its data off the front of `body`. `None` at its end or at padding.
     pub fn read<'a>(body: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Dropped> {
-        if body.first().is_none_or(|&kind| kind == PADDING) {
-            return Ok(None);
+        while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
+            let length: U16 = take(body)?;
+            let mut fields = body.split_off(..length.get().into()).ok_or(Dropped::Malformed)?;
+            if KNOWN.contains(&kind) {
+                return Self::parse(kind, &mut fields).map(Some);
+            }
         }
-        let start: RawStart = take(body)?;
-        let seq = checked_seq(start.seq)?;
+        Ok(None)
+    }
+
+    /// Parses what follows a frame's length.
+    fn parse<'a>(kind: u8, body: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Dropped> {
+        let seq = checked_seq(take(body)?)?;
         let mut data: &[u8] = &[];
-        let says = match start.kind {
+        let says = match kind {
             REQUEST => {
                 let raw: RawRequest = take(body)?;
                 let (piece, flags) = read_piece(body, &mut data)?;
@@ -353,13 +368,16 @@ impl Frame {
             VERDICT => {
                 let raw: RawVerdict = take(body)?;
                 let known = verdicts(from_micros(raw.retry_after_us));
-                Says::Verdict(*known.get(usize::from(raw.code).wrapping_sub(1)).ok_or(Dropped::Malformed)?)
+                // A later release's verdict may mean any outcome.
+                Says::Verdict(
+                    *known.get(usize::from(raw.code).wrapping_sub(1)).unwrap_or(&Verdict::Forgotten),
+                )
             }
             CLOSED => Says::Closed,
             CLOCK => Says::Clock(take(body)?),
             _ => return Err(Dropped::Malformed),
         };
-        Ok(Some((Self { seq, says }, data)))
+        Ok((Self { seq, says }, data))
     }
 }
 
@@ -406,7 +424,7 @@ fn checked_seq(raw: U64) -> Result<Seq, Dropped> {
 
 fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8), Dropped> {
     let raw: RawPiece = take(body)?;
-    *data = body.split_off(..raw.data_bytes.get().into()).ok_or(Dropped::Malformed)?;
+    *data = std::mem::take(body);
     let (length, offset) = (raw.length.get() as usize, usize::from(raw.offset.get()));
     if length > MAX_MESSAGE_BYTES || offset + data.len() > length {
         return Err(Dropped::Malformed);

@@ -8,7 +8,7 @@ use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::frame::Reading;
-use super::{Parameters, from_micros, kind, to_micros};
+use super::{Features, Parameters, from_micros, kind, to_micros};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::ServerAddress;
 
@@ -40,6 +40,7 @@ pub(crate) struct Hello {
     /// How long the caller has been sending hellos, with [`UNTIED`] in its top bit.
     pub waited_us: U32,
     pub server: ServerAddress,
+    pub features: Features,
 }
 
 /// Asks for a welcome that holds at any address (rule S8).
@@ -59,7 +60,7 @@ impl Hello {
     }
 }
 
-/// Names the session to use: the previous one if it is live, else a new one. A [`Reading`] follows it, as an extension. Signed.
+/// Names the session to use: the previous one if it is live, else a new one. Signed.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Welcome {
@@ -68,6 +69,9 @@ pub(crate) struct Welcome {
     pub session: U64,
     pub incarnation: [u8; 16],
     pub parameters: Parameters,
+    pub clock: Reading,
+    /// Those of the hello's that the server has too.
+    pub features: Features,
 }
 
 /// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as
@@ -90,5 +94,5 @@ impl Reset {
 /// It only words a call's error, unless no welcome contradicts it for long (rule F3).
 pub(crate) type Reject = Preamble;
 
-const _: () = assert!(size_of::<Welcome>() + size_of::<Reading>() <= size_of::<Hello>());
+const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);

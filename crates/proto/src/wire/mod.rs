@@ -129,6 +129,24 @@ pub(crate) struct SessionHeader {
     pub session: U64,
     /// With the path in its top bits.
     pub number: U64,
+    /// The low bits of how many of the other end's packets this end has missed (rule W10).
+    pub missed: U16,
+}
+
+/// Optional parts of the protocol, one bit each. A session has those that both of its ends offer (rule W11).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub struct Features(U32);
+
+impl Features {
+    /// The set with these bits. This release gives none of them a meaning.
+    pub fn from_bits(bits: u32) -> Self {
+        Self(bits.into())
+    }
+
+    pub(crate) fn common(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
 }
 
 /// What one end of a session allows the other to send it (rule M1).

@@ -46,10 +46,10 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
         |name: &str| vectors.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap();
     let (session, tag) = ("session=0102030405060708", &hex("keyed.data")[4..20]);
     let packets = [
-        ("keyless.hello", "Hello version=2 key=00000000".into()),
+        ("keyless.hello", "Hello version=3 key=00000000".into()),
         ("keyed.welcome", format!("Welcome {session}")),
-        ("reject", "Reject version=2".into()),
-        ("misdirected", "Misdirected version=2".into()),
+        ("reject", "Reject version=3".into()),
+        ("misdirected", "Misdirected version=3".into()),
         ("reset", format!("Reset {session}")),
         ("keyed.from_caller", format!("From caller {session} number=3")),
         ("keyed.from_caller_by_path_5", format!("From caller {session} number=3 path=5")),

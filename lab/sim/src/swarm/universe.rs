@@ -149,9 +149,6 @@ fn config(chance: &mut Chance, topology: &Topology) -> (Config, usize) {
     let link = (!chance.one_in(3)).then(|| Rate::from_gbps(topology.link_gbps));
     let socket_bytes = chance.spread(100_000, 8_000_000) as usize;
     let config = Config {
-        partition: 0,
-        partitions: 1,
-        aliases: Vec::new(),
         mtu,
         link,
         memory_bytes: if chance.one_in(3) { traffic::MAX_BYTES as usize } else { usual.memory_bytes },
@@ -165,6 +162,7 @@ fn config(chance: &mut Chance, topology: &Topology) -> (Config, usize) {
             2 => Tuning { fixed_rto: Some(Duration::from_nanos(chance.spread(MS, 20 * MS))), ..usual.tuning },
             _ => usual.tuning,
         },
+        ..Config::default()
     };
     (config, socket_bytes)
 }

@@ -91,12 +91,14 @@ impl Server {
             session: id.0.into(),
             incarnation: self.incarnation,
             parameters: channel.ours,
+            clock: Reading::of(now),
+            features: hello.features.common(shared.config.features),
         };
-        let signed = [welcome.as_bytes(), Reading::of(now).as_bytes()].concat();
+        let signed = welcome.as_bytes();
         let credential = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?;
         let trailer =
-            if is_tied { credential.sign_for(&signed, channel.peer.ip()) } else { credential.sign(&signed) };
-        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[&signed, &trailer])
+            if is_tied { credential.sign_for(signed, channel.peer.ip()) } else { credential.sign(signed) };
+        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[signed, &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).

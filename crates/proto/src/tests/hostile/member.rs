@@ -10,7 +10,7 @@ use crate::units::{Priority, Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
 use crate::wire::handshake::{Hello, Preamble, Welcome};
-use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
+use crate::wire::{Features, Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
 
 /// Where the member is. No host of the network is.
@@ -32,6 +32,8 @@ pub struct Member {
     pub id: SessionId,
     pub parameters: Parameters,
     pub next_number: u64,
+    /// How many packets it claims to have missed.
+    pub missed: u16,
     is_caller: bool,
     secret: Secret,
 }
@@ -48,6 +50,7 @@ impl Member {
             parameters,
             waited_us: 0.into(),
             server: address(0).into(),
+            features: Features::default(),
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);
@@ -65,6 +68,8 @@ impl Member {
             session: id.0.into(),
             incarnation: [7; 16],
             parameters,
+            clock: Reading::ZERO,
+            features: Features::default(),
         };
         send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
         Some(Self::new(&welcome, parameters, false))
@@ -79,7 +84,7 @@ impl Member {
         let (id, server) = (SessionId(welcome.session.get()), address(server).into());
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
-        Self { id, parameters, next_number: 0, is_caller, secret }
+        Self { id, parameters, next_number: 0, missed: 0, is_caller, secret }
     }
 
     pub fn is_caller(&self) -> bool {
@@ -119,7 +124,12 @@ impl Member {
             true => (kind::FROM_CALLER, Purpose::FromCaller(number >> 24)),
             false => (kind::FROM_SERVER, Purpose::FromServer(number >> 24)),
         };
-        let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
+        let header = SessionHeader {
+            kind,
+            session: self.id.0.into(),
+            number: number.into(),
+            missed: self.missed.into(),
+        };
         let mut packet = [header.as_bytes(), body, &[0; TRAILER_BYTES]].concat();
         self.secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
         send(network, packet);
@@ -136,7 +146,7 @@ impl Member {
     }
 
     pub fn grant(&self, network: &mut Network, seq: Seq, grant: &Grant) {
-        let (message, mut packet) = (self.message(seq, false), [0; 64]);
+        let (message, mut packet) = (self.message(seq, false), [0; bulk::GRANT_BYTES]);
         let length =
             grant.seal(self.tag(message), &self.secret.cipher(Purpose::Grants(message)), &mut packet);
         send(network, packet[..length].to_vec());
