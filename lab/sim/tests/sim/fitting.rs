@@ -188,13 +188,13 @@ fn two_seconds_after_an_overload_on_a_long_path_no_call_is_shed() {
     assert_no_errors(&[Load { is_owed: |row| row.start_ns > 9 * SECOND, ..load }]);
 }
 
-/// The same behind a longer path, with a port of 80 ms. About one seed in four shows it.
+/// The same behind a longer path, with a port of 80 ms. About one seed in sixteen shows it.
 #[test]
 fn two_seconds_after_an_overload_on_a_very_long_path_no_call_is_shed() {
     expect_failure("bug-a-long-path-sheds-calls-after-an-overload", "calls failed", || {
         let mut load = passing_overload("overload-behind-150-ms", distant(6, 150), 8_000, 11_000);
         load.topology.port_buffer_bytes = 500_000;
-        assert_each_on(1..17, &[load], |_, workload, history| {
+        assert_each_on(1..65, &[load], |_, workload, history| {
             errors(workload, history, |row| row.start_ns > 9 * SECOND)
         });
     });

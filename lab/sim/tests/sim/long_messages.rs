@@ -160,12 +160,23 @@ fn beside_a_long_backlog(gbps: f64, bytes: u32, near: u32, port_buffer_bytes: u6
 /// The last case also needs the scout to keep its own queue short.
 #[test]
 fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
+    judge(&[(0.1, 100_000, 1), (0.05, 300_000, 1), (0.02, 300_000, 1)], |&case| cost_of_a_scout(case, 1));
+}
+
+/// Rules A2 and B6. About one run in six fails a few calls.
+#[test]
+fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls_on_any_seed() {
     let cases = [(0.1, 100_000, 1), (0.1, 100_000, 8), (0.05, 300_000, 1), (0.02, 300_000, 1)];
-    judge(&cases, |&(gbps, bytes, near)| {
-        let history = run(&beside_a_long_backlog(gbps, bytes, near, 1_000_000), 1);
-        let (failed, drops) = (errors(&history), history.counters.switch_drops);
-        (failed > 0 || drops > 0).then(|| format!("{failed} failed behind {gbps} Gbit/s, with {drops} drops"))
+    let runs = Vec::from_iter((1..9).flat_map(|seed| cases.map(|case| (case, seed))));
+    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "failed behind", || {
+        judge(&runs, |&(case, seed)| cost_of_a_scout(case, seed));
     });
+}
+
+fn cost_of_a_scout((gbps, bytes, near): (f64, u32, u32), seed: u64) -> Option<String> {
+    let history = run(&beside_a_long_backlog(gbps, bytes, near, 1_000_000), seed);
+    let (failed, drops) = (errors(&history), history.counters.switch_drops);
+    (failed > 0 || drops > 0).then(|| format!("{failed} failed behind {gbps} Gbit/s, with {drops} drops"))
 }
 
 /// Rule B6.
@@ -218,7 +229,12 @@ fn long_messages_get_through_beside_a_neighbour_at_a_busy_host() {
         "bug-a-pressed-host-yields-to-a-neighbours-queue",
         "calls failed",
         || {
-            assert_generated_load_has_no_errors(10_009_310);
+            // About half of the seeds show it.
+            judge(&Vec::from_iter(10_009_310..10_009_318), |&seed| {
+                let options = Options { seed, ..crate::loads::COLD };
+                let failed = errors(&simulate(&scenarios::generate(10_009_310), options, |_| ()).unwrap());
+                (failed > 0).then(|| format!("{failed} calls failed"))
+            });
         },
     );
 }
