@@ -69,7 +69,7 @@ fn a_forged_welcome_to_the_wildcard_does_not_make_a_caller_ask_for_untied_ones()
             (hello, (socket, call))
         };
         let (hello, _open) = first_hello();
-        let mut welcome = [0; 82];
+        let mut welcome = [0; 86];
         welcome[..18].copy_from_slice(&hello[..18]);
         welcome[0] = 2;
         let port = client.address().port();
