@@ -4,7 +4,6 @@
 """
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +12,7 @@ from check_vllm import (
     FOLDER,
     PORTS,
     Engine,
+    copy_model,
     make_adapter,
     make_model,
     new_prompt,
@@ -52,11 +52,13 @@ def engine(connector, *options, ranks=1):
 
 def main(connector=CONNECTOR):
     prepare()
-    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
     start("cache", sys.executable, "-m", "lanebreak", "cache", "--listen", CACHE, "--memory", "1GiB")
     rope = ["--hf-overrides", json.dumps({"rope_parameters": {"rope_type": "default", "rope_theta": 500}})]
     first, alike, rotated, alone = ready(
-        engine(connector), engine(connector, "--seed", 5), engine(connector, *rope), Engine(None, *rope)
+        engine(connector),
+        engine(connector, "--seed", 5, *copy_model("copy")),
+        engine(connector, *rope),
+        Engine(None, *rope),
     )
     prompt = new_prompt()
     output = first.tokens(prompt)
@@ -67,7 +69,9 @@ def main(connector=CONNECTOR):
     assert rotated.metric("external_prefix_cache_hits_total") == 0
     print("ok: an engine with other rotary embeddings loads nothing, and its tokens are right")
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
-    print("ok: one that differs only in its seed loads the prompt, and its tokens are the same")
+    print(
+        "ok: one that differs only in its seed and its model's path loads the prompt, and its tokens are the same"
+    )
 
     for finished in [alike, rotated, alone]:
         finished.kill()
@@ -96,6 +100,20 @@ def main(connector=CONNECTOR):
     alike.ask("reset_prefix_cache?reset_external=true", {"": ""})
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") == loaded
     print("ok: one whose caches have all been reset loads nothing")
+
+    def change_one(tensors):
+        tensors["model.layers.0.self_attn.k_proj.weight"][-1, -1] += 1
+
+    for finished in [first, alike]:
+        finished.kill()
+    changed = copy_model("copy", change_one)
+    first, alike, other = ready(*(engine(connector, *options, ranks=2) for options in [(), (), changed]))
+    with lanebreak.Cache([CACHE], timeout=2) as cache:
+        keys, output = cache.stats()[CACHE]["keys"] + 2 * (len(prompt) // 256), first.tokens(prompt)
+        wait_until(lambda: first.tokens([1]) and cache.stats()[CACHE]["keys"] >= keys, 60)
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    assert other.tokens(prompt) and other.metric("external_prefix_cache_hits_total") == 0
+    print("ok: engines of two ranks share, unless they differ in one weight of the second rank's")
 
 
 if __name__ == "__main__":

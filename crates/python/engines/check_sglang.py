@@ -8,12 +8,13 @@ import json
 import re
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
 import torch
+from sglang.srt.configs.load_config import LoadConfig
+from sglang.srt.lora.lora import LoRAAdapter
 from sglang.srt.managers.scheduler import Scheduler
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
@@ -21,8 +22,12 @@ from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.model_loader import loader
 from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context
+from transformers import PretrainedConfig
+
+import lanebreak.sglang
 
 GUIDE = Path(__file__).parents[3] / "docs/cache.md"
 JSON = re.search(r"'(\{\"backend_name.*\})'", GUIDE.read_text())[1]
@@ -36,7 +41,6 @@ OTHER_KV = {
     "json_model_override_args": '{"rope_theta": 5}',
     "inkling2_loop_num_passes": 3,
     "model_impl": "transformers",
-    "model_path": "other/weights",
     "context_length": 512,
 }
 
@@ -96,18 +100,67 @@ def check(address, kind, layout):
     print(f"{kind} {layout}: {PAGES - 1} pages of {len(originals[0])} bytes are byte-exact")
 
 
-def check_settings(address):
-    """Each is published as an engine does it, so a setting that SGLang has renamed fails here."""
+class Model(torch.nn.Module):
+    """Its layer is packed as a quantized one is."""
+
+    def __init__(self, config, **_):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.empty(1_000), requires_grad=False)
+        self.quant_method = SimpleNamespace(process_weights_after_loading=Model.pack)
+
+    def load_weights(self, weights):
+        self.weight[:500] = dict(weights)["weight"]
+
+    def pack(self):
+        self.weight.data = torch.empty(0)
+
+
+@contextlib.contextmanager
+def engine(weight=1.0, adapter=1.0, **settings):
+    """SGLang's own loaders build and load a small model and an adapter. Its scheduler only starts the plugin."""
+    settings |= {"hicache_storage_backend": "dynamic", "hicache_storage_backend_extra_config": JSON}
+    config = mock.MagicMock(hf_config=PretrainedConfig(num_hidden_layers=1))
+    one_rank = SimpleNamespace(world_group=SimpleNamespace(all_gather_object=lambda share: [share]))
+    tensors = [
+        ("base_model.model.model.layers.0.self_attn.o_proj.lora_A.weight", torch.full((8, 8), adapter))
+    ]
+    with (
+        get_context().override_server_args(**settings),
+        mock.patch.object(lanebreak.sglang, "_WEIGHTS", lanebreak.sglang._Weights()),
+        mock.patch.object(lanebreak.sglang, "get_parallel", lambda: one_rank),
+        mock.patch.object(loader, "get_model_architecture", lambda _: (Model, "Model")),
+        mock.patch.object(loader.DefaultModelLoader, "_get_weights_iterator", lambda *_: tensors),
+    ):
+        with contextlib.suppress(Exception):
+            Scheduler(None, None)
+        model = loader._initialize_model(config, LoadConfig())
+        loader.DefaultModelLoader.load_weights_and_postprocess(
+            model, [("weight", weight)], torch.device("cpu")
+        )
+        assert not model.weight.numel()
+        lora = SimpleNamespace(
+            hf_config={"peft_type": "lora"}, lora_alpha=8, r=8, path="adapter", target_modules=["o_proj"]
+        )
+        tuned = LoRAAdapter("tuned", lora, config.hf_config, LoadConfig(), None, model)
+        tuned.initialize_weights()
+        yield
+
+
+def check_engines(address):
+    """Settings are published as an engine does it, so one that SGLang has renamed fails here."""
     pool = host_pool("MHA", "page_first", seed=3)
+    load_plugins()
 
     def finds_then_stores(**settings):
-        settings = {"revision": "c" * 40, "hicache_storage_backend": "dynamic"} | settings
-        with get_context().override_server_args(**settings), backend(address, pool, "MHA") as storage:
+        with engine(**settings), backend(address, pool, "MHA") as storage:
             found = storage.exists("page")
             assert storage.batch_set_v1(["page"], tokens([0])) == [True]
             return found
 
-    assert not finds_then_stores() and finds_then_stores(download_dir="elsewhere")
+    assert not finds_then_stores() and finds_then_stores(model_path="copy", revision="another")
+    assert not finds_then_stores(weight=2.0) and not finds_then_stores(adapter=2.0)
+    print("equal weights share whatever their path, and other weights or another adapter at one path do not")
+
     for name, value in OTHER_KV.items():
         assert not finds_then_stores(**{name: value}), f"pages were shared despite {name}"
     print(f"{len(OTHER_KV)} settings each keep an engine's pages apart")
@@ -118,38 +171,14 @@ def check_settings(address):
         assert not finds_then_stores(kv_cache_dtype=name), f"pages in {name} were taken from another type"
     print("so do the two types of FP8")
 
-    assert not finds_then_stores(revision=None) and not finds_then_stores(revision=None)
-    with get_context().override_server_args(revision="c" * 40), backend(address, pool, "MHA") as storage:
+    assert not any(finds_then_stores(weight_cache_mode="client") for _ in range(2))
+    with engine(), backend(address, pool, "MHA") as storage:
         assert storage.batch_set_v1(["page"], tokens([0])) == [True]
         with SchedulerWeightUpdaterManager._observe_weight_load(
             SimpleNamespace(metrics_collector=None), "disk"
         ):
             assert not storage.exists("page")
     print("and so do weights that are unknown, or have been updated")
-
-
-def check_plugin(address):
-    """SGLang's own loader runs it, and its scheduler gets no further than the plugin's look."""
-    pool = host_pool("MHA", "page_first", seed=3)
-    load_plugins()
-    with tempfile.TemporaryDirectory() as model:
-        (weights := Path(model, "model.safetensors")).write_text("old")
-        settings = {"model_path": model, "hicache_storage_backend": "dynamic"}
-        with get_context().override_server_args(**settings, hicache_storage_backend_extra_config=JSON):
-            with contextlib.suppress(Exception):
-                Scheduler(None, None)
-            # As after a mount, no time of change is later than the engine's start.
-            with mock.patch("lanebreak._weights._process_start_ns", lambda: 2**63):
-                with backend(address, pool, "MHA") as storage:
-                    assert storage.batch_set_v1(["page"], tokens([0])) == [True]
-                with backend(address, pool, "MHA") as storage:
-                    assert storage.exists("page")
-                weights.write_text("newer")
-                for _ in range(2):
-                    with backend(address, pool, "MHA") as storage:
-                        assert not storage.exists("page")
-                        assert storage.batch_set_v1(["page"], tokens([0])) == [True]
-    print("files that change after a scheduler has begun to start are unknown")
 
 
 def main():
@@ -162,8 +191,7 @@ def main():
             for kind, layouts in LAYOUTS.items():
                 for layout in layouts:
                     check(address, kind, layout)
-            check_plugin(address)
-            check_settings(address)
+            check_engines(address)
         finally:
             server.terminate()
 

@@ -20,9 +20,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
 from pathlib import Path
-from unittest import mock
-
-import check_hub
 
 import lanebreak
 
@@ -330,7 +327,6 @@ def settings():
 
 
 def weights():
-    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
     options = make_adapter(seed=0)
     prefill, decode = ready(Engine("kv_producer", *options), Engine("kv_consumer", *options))
     prefill.model = decode.model = "tuned"
@@ -354,6 +350,68 @@ def weights():
     yield "so does one that has reloaded its own weights"
 
 
+def copy_model(name, change=None):
+    """Returns the options that serve the copy. `change` may alter its tensors."""
+    from safetensors.torch import load_file, save_file
+
+    shutil.copytree(FOLDER / "model", FOLDER / name, dirs_exist_ok=True)
+    if change:
+        change(tensors := load_file(FOLDER / "model/model.safetensors"))
+        save_file(tensors, FOLDER / name / "model.safetensors", {"format": "pt"})
+    return "--model", FOLDER / name
+
+
+def check_shares_nothing(prefill, decode):
+    prompt, failures = new_prompt(), len(decode.failures())
+    output = decode.tokens(prompt, prefill.prefill(prompt))
+    assert "the identity of the weights" in decode.failures()[failures]
+    decode.ask("reset_prefix_cache", {"": ""})
+    assert output == decode.tokens(prompt)
+
+
+def identity():
+    import torch
+    from safetensors.torch import load_file
+
+    options = copy_model("pickled")
+    torch.save(load_file(safe := FOLDER / "pickled/model.safetensors"), safe.with_name("pytorch_model.bin"))
+    safe.unlink()
+    prefill, decode = ready(Engine("kv_producer", *copy_model("served")), Engine("kv_consumer", *options))
+    check_same_tokens(prefill, prefill, decode)
+    yield "engines with equal weights share, though their paths and their files' formats differ"
+
+    def change_one(tensors):
+        tensors["model.layers.0.self_attn.k_proj.weight"][-1, -1] += 1
+
+    decode.kill()
+    (decode,) = ready(Engine("kv_consumer", *copy_model("served", change_one)))
+    check_shares_nothing(prefill, decode)
+    yield "engines that loaded one path before and after one weight changed share nothing"
+
+    prefill.kill(), decode.kill()
+    prefill, decode = ready(
+        Engine("kv_producer", ranks=2), Engine("kv_consumer", *copy_model("served", change_one), ranks=2)
+    )
+    check_shares_nothing(prefill, decode)
+    yield "nor do engines of two ranks that differ only in the second rank's share"
+
+
+def beside():
+    """The model's own loader reads more weights from a `.npy` file."""
+    import numpy
+
+    options = *copy_model("beside"), "--worker-extension-cls", "beside.Extension"
+    numpy.save(FOLDER / "beside/gain.npy", numpy.ones(HIDDEN, "f4"))
+    prefill, decode = ready(Engine("kv_producer", *options), Engine("kv_consumer", *options))
+    check_same_tokens(prefill, prefill, decode)
+    decode.kill()
+    numpy.save(FOLDER / "beside/gain.npy", numpy.full(HIDDEN, 2, "f4"))
+    (decode,) = ready(Engine("kv_consumer", *options))
+    check_shares_nothing(prefill, decode)
+    assert decode.tokens(prompt := new_prompt()) != prefill.tokens(prompt)
+    yield "engines share only while a .npy file that the model loads is the same"
+
+
 def mounts():
     make_model(seed=2, name="other")
     (alone,) = ready(Engine())
@@ -367,45 +425,26 @@ def mounts():
     yield "a decoder whose folder was mounted over after the loading gives the tokens of what it loaded"
 
 
-def hub():
-    """One commit, on hosts that have a cache each."""
-    make_model(seed=3, name="other")
-    files = {file.name: file.read_bytes() for file in (FOLDER / "model").iterdir()}
-    files["other.safetensors.bin"] = (FOLDER / "other/model.safetensors").read_bytes()
-    online = {"HF_ENDPOINT": check_hub.serve(files), "HF_HUB_OFFLINE": "0", "HF_HUB_DISABLE_XET": "1"}
-
-    def on(host):
-        return mock.patch.dict(os.environ, online | {"HF_HOME": str(FOLDER / host)})
-
-    def start(host, role, *options):
-        with on(host):
-            return Engine(role, "--model", check_hub.NAME, *options)
-
-    for host in ["whole", "turned"]:
-        with on(host):
-            subprocess.run([sys.executable, check_hub.__file__, "download all"], check=True)
-    prefill, decode = ready(start("whole", "kv_producer"), start("new", "kv_consumer"))
-    check_same_tokens(prefill, prefill, decode)
-    yield "an engine that downloads its model shares with one whose host holds all of the commit"
-
-    decode.kill()
-    (snapshot,) = (FOLDER / "turned").glob("hub/*/snapshots/*")
-    (snapshot / "model.safetensors").rename(snapshot / "aside")
-    (snapshot / "other.safetensors.bin").rename(snapshot / "model.safetensors")
-    # As with a library that keeps no lists.
-    shutil.rmtree(lists := snapshot.parents[1] / "trees")
-    lists.touch()
-    (decode,) = ready(start("turned", "kv_consumer"))
-    prompt = new_prompt()
-    assert decode.tokens(prompt, prefill.prefill(prompt)) != prefill.tokens(prompt)
-    assert "the identity of the weights" in decode.failures()[0]
-    yield "a decoder whose link was turned to another blob says so, and recomputes"
+def unknown():
+    dummy = "--load-format", "dummy"
+    engines = [
+        Engine(role, *dummy, **tag)
+        for tag in [{}, {"weights_tag": "a"}]
+        for role in ["kv_producer", "kv_consumer"]
+    ]
+    prefill, decode, tagged_prefill, tagged_decode = ready(*engines)
+    check_shares_nothing(prefill, decode)
+    assert "weights_tag" in decode.log.read_text()
+    check_same_tokens(tagged_prefill, tagged_prefill, tagged_decode)
+    yield "engines with placeholders for weights share only by a tag"
 
 
 def prepare():
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
         "VLLM_NO_USAGE_STATS": "1",
+        "VLLM_SERVER_DEV_MODE": "1",
+        "VLLM_TARGET_DEVICE": "cpu",
         "VLLM_HOST_IP": "127.0.0.1",
         "GLOO_SOCKET_IFNAME": "lo",
         "VLLM_CPU_KVCACHE_SPACE": "1",
@@ -423,7 +462,8 @@ def prepare():
 
 def main():
     checks = {
-        check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights, mounts, hub]
+        check.__name__: check
+        for check in [tokens, deaths, ranks, refusals, settings, weights, identity, beside, mounts, unknown]
     }
     prepare()
     for name in sys.argv[1:] or checks:

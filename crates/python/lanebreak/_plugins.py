@@ -1,17 +1,17 @@
-"""Looks at a model's files before an engine loads them. It builds its connectors only afterwards.
+"""Shows `_weights` each model that an engine loads. The engine builds its connectors only afterwards.
 
 vLLM and SGLang run these in each of their processes, by the package's entry points, whether or not they use Lanebreak.
-So nothing here may fail an engine, or read the files of one that is not set to use a connector of ours.
+So nothing here may fail an engine, or touch the loader of one that is not set to use a connector of ours.
 """
 
 import contextlib
+import functools
+import importlib
 import sys
+from collections.abc import Callable
 from typing import Any
 
-from ._weights import BEFORE_LOADING, watch
-
-# The settings of SGLang's that name more files to load.
-SGLANGS_OTHER_FILES = ["decrypted_config_file", "quantization_param_path", "modelopt_checkpoint_restore_path"]
+from ._weights import LOADED, watch, wrap
 
 
 def in_vllm() -> None:
@@ -19,8 +19,6 @@ def in_vllm() -> None:
         from vllm.v1.worker.worker_base import WorkerBase
 
         watch(WorkerBase, "__init__", _as_a_vllm_worker_starts)
-        # A process with no worker loads nothing.
-        BEFORE_LOADING.is_seen = True
 
 
 def in_sglang() -> None:
@@ -30,29 +28,65 @@ def in_sglang() -> None:
         watch(scheduler, "__init__", _as_an_sglang_scheduler_starts)
 
 
+def shares_experts(vllm_config: Any) -> bool:
+    """Whether the engine's experts are spread over data-parallel engines, whose tensors it cannot read."""
+    return bool(vllm_config.parallel_config.data_parallel_size > 1 and vllm_config.model_config.is_moe)
+
+
 def _as_a_vllm_worker_starts(vllm_config: Any = None, *_: object, **__: object) -> None:
-    BEFORE_LOADING.is_seen = False
+    # A process may run one engine after another.
+    LOADED.forget()
     with contextlib.suppress(Exception):
-        if "lanebreak" not in repr(vllm_config.kv_transfer_config).lower():
-            return
-        models = [(vllm_config.model_config, vllm_config.load_config)]
-        if (drafts := vllm_config.speculative_config) and drafts.uses_draft_kv_cache():
-            models.append((drafts.draft_model_config, drafts.draft_load_config or vllm_config.load_config))
-        for model, loading in models:
-            BEFORE_LOADING.look_at(model.model_weights or model.model, model.revision, loading.download_dir)
-        BEFORE_LOADING.is_seen = True
+        if "lanebreak" in repr(vllm_config.kv_transfer_config).lower():
+            _follow_vllm(importlib.import_module("vllm.model_executor.model_loader.base_loader"))
+            LOADED.start(left_out="experts" if shares_experts(vllm_config) else None)
+
+
+@functools.cache
+def _follow_vllm(loader: object) -> None:
+    def build(original: Callable[..., Any], vllm_config: Any, **more: Any) -> Any:
+        config = more.get("model_config") or vllm_config.model_config
+        return LOADED.build(lambda: original(vllm_config, **more), config, vllm_config.quant_config)
+
+    wrap(loader, "initialize_model", build)
+    wrap(loader, "process_weights_after_loading", _read_before_packing)
 
 
 def _as_an_sglang_scheduler_starts(*_: object, **__: object) -> None:
     with contextlib.suppress(Exception):
-        settings = sys.modules["sglang.srt.runtime_context"].get_context().config_bag
-        model, memory = settings("model"), settings("memory")
+        memory = sys.modules["sglang.srt.runtime_context"].get_context().config_bag("memory")
         # Its JSON may be in a file, which is named after an `@`.
         given = str(memory.hicache_storage_backend_extra_config).lower()
-        if memory.hicache_storage_backend != "dynamic" or not ("lanebreak" in given or given.startswith("@")):
-            return
-        BEFORE_LOADING.look_at(model.model_path, model.revision, model.download_dir)
-        adapters = [adapter.lora_path for adapter in settings("lora").lora_paths or []]
-        for path in filter(None, [*adapters, *(getattr(model, name) for name in SGLANGS_OTHER_FILES)]):
-            BEFORE_LOADING.look_at(path, None, model.download_dir)
-        BEFORE_LOADING.is_seen = True
+        if memory.hicache_storage_backend == "dynamic" and ("lanebreak" in given or given.startswith("@")):
+            modules = ["model_loader.loader", "model_executor.model_runner", "lora.lora"]
+            _follow_sglang(*(importlib.import_module(f"sglang.srt.{name}") for name in modules))
+            LOADED.start()
+
+
+@functools.cache
+def _follow_sglang(loader: Any, runner: Any, lora: Any) -> None:
+    def build(
+        original: Callable[..., Any], model_config: Any, load_config: Any, quant_config: Any = None
+    ) -> Any:
+        return LOADED.build(
+            lambda: original(model_config, load_config, quant_config), model_config, quant_config
+        )
+
+    def load_model(original: Callable[..., Any], self: Any) -> Any:
+        result = original(self)
+        LOADED.use(self.model)
+        return result
+
+    def load_adapter(original: Callable[..., Any], self: Any) -> None:
+        original(self)
+        LOADED.use(self, is_readable=True)
+
+    wrap(loader, "_initialize_model", build)
+    wrap(loader.DefaultModelLoader, "postprocess_weights", _read_before_packing)
+    wrap(runner.ModelRunner, "load_model", load_model)
+    wrap(lora.LoRAAdapter, "initialize_weights", load_adapter)
+
+
+def _read_before_packing(original: Callable[..., Any], model: Any, *arguments: Any, **keywords: Any) -> Any:
+    LOADED.read(model)
+    return original(model, *arguments, **keywords)

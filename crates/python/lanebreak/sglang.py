@@ -5,7 +5,6 @@ names all that decides a page's bytes, so engines that share a cache share only 
 """
 
 import ctypes
-import hashlib
 import itertools
 import os
 import secrets
@@ -18,25 +17,24 @@ from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-fo
     HiCacheStorageConfig,
     PoolName,
 )
-from sglang.srt.runtime_context import get_context  # type: ignore[import-not-found]
+from sglang.srt.runtime_context import get_context, get_parallel  # type: ignore[import-not-found]
 
 from ._buffers import Buffer
 from ._cache import Cache
 from ._log import log
-from ._plugins import SGLANGS_OTHER_FILES
 from ._settings import Settings
-from ._weights import BEFORE_LOADING, identify, watch
+from ._weights import LOADED, digest_of, watch
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
 _OPTIONS = {"timeout", "streams", *Settings.__annotations__}
-# The engine's settings that change a model's KV, and that SGLang leaves out of the model's name. That is only the name
-# that it is served under. And the pool's own type is `uint8` for every kind of FP8.
-_DECIDING_THE_KV = """model_path load_format revision context_length
-json_model_override_args decrypted_config_file model_config_parser model_impl
+# The engine's settings that change a model's KV. The pool's own type is `uint8` for every kind of FP8.
+_DECIDING_THE_KV = """context_length json_model_override_args model_config_parser model_impl
 training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
-dtype kv_cache_dtype quantization quantization_param_path quantize_and_serve rl_quant_profile
-modelopt_quant modelopt_checkpoint_restore_path""".split()
+dtype kv_cache_dtype quantization quantize_and_serve rl_quant_profile
+modelopt_quant""".split()
+# With these, experts are kept outside the model's tensors, or come from engines that are already running.
+_HIDING_THE_EXPERTS = ["enable_paged_experts", "kt_weight_path", "ep_join_mode"]
 _OF_THE_ENVIRONMENT = ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"]
 
 
@@ -46,6 +44,12 @@ class _Weights:
     era: str | None = ""
     """Empty for those that it started with, and its own for any others. `None` from an update until the storage is
     cleared, since SGLang may go on storing pages that the old weights made."""
+
+    identities: dict[str | None, str]
+    """By their tag. The ranks exchange digests only for the first backend, which all make as the engine starts."""
+
+    def __init__(self) -> None:
+        self.identities = {}
 
     def replace(self, *_: object, **__: object) -> None:
         if self.era is not None:
@@ -157,25 +161,38 @@ def _prefix(config: HiCacheStorageConfig, tag: str, weights_tag: str | None) -> 
     """The model, and this rank's share of it. With MLA, every TP rank has the same pages and only one stores them."""
     tensor = "all" if config.is_rank_replicated else f"{config.tp_rank}of{config.tp_size}"
     pipeline, context = f"{config.pp_rank}of{config.pp_size}", f"{config.attn_cp_rank}of{config.attn_cp_size}"
-    settings = _settings_digest(weights_tag)
-    return f"sglang/{tag}/{config.model_name}/{settings}/tp-{tensor}/pp-{pipeline}/cp-{context}"
+    # Outside an engine there are no settings, and no model makes the pages.
+    is_in_an_engine = get_context().is_config_namespace_published("model")
+    model = digest_of([_settings(), _identity(weights_tag)]) if is_in_an_engine else config.model_name
+    return f"sglang/{tag}/{model}/tp-{tensor}/pp-{pipeline}/cp-{context}"
 
 
-def _settings_digest(tag: str | None) -> str:
-    """Outside an engine there are no settings, and no model makes the pages."""
-    if not get_context().is_config_namespace_published("model"):
-        return ""
+def _settings() -> list[object]:
     model = get_context().config_bag("model")
-    doubt = BEFORE_LOADING.doubt("SGLANG_PLUGINS")
-    if not _WEIGHTS.are_followed:
-        doubt = "the backend was attached to a running engine"
+    return [getattr(model, name) for name in _DECIDING_THE_KV] + list(map(os.getenv, _OF_THE_ENVIRONMENT))
+
+
+def _identity(tag: str | None) -> str:
+    """Of the weights of all the engine's ranks, since each rank's KV depends on them all."""
+    if tag in _WEIGHTS.identities:
+        return _WEIGHTS.identities[tag]
+    model, experts = get_context().config_bag("model"), get_context().config_bag("exec").moe
+    is_starting = _WEIGHTS.are_followed and not _WEIGHTS.identities and not experts.ep_join_mode
+    doubts = [f"the engine has {name}" for name in _HIDING_THE_EXPERTS if getattr(experts, name)]
+    if not is_starting:
+        doubts.append("the backend was attached to a running engine")
+    if not LOADED.models:
+        doubts.append("the plugin 'lanebreak' did not see them loaded (check SGLANG_PLUGINS)")
     if model.weight_cache_mode != "off":
-        doubt = "they come from a daemon"
-    source = {name: getattr(model, name) for name in ["revision", "load_format", "download_dir"]}
-    facts = [getattr(model, name) for name in _DECIDING_THE_KV] + list(map(os.getenv, _OF_THE_ENVIRONMENT))
-    facts.append(identify(model.model_path, tag, doubt=doubt, **source))
-    # SGLang knows these adapters by name and path, and gives any that it loads later a random id.
-    adapters = [adapter.lora_path for adapter in get_context().config_bag("lora").lora_paths or []]
-    others = [getattr(model, name) for name in SGLANGS_OTHER_FILES]
-    facts += [identify(path, tag, download_dir=model.download_dir) for path in [*adapters, *others] if path]
-    return hashlib.sha256(repr(facts).encode()).hexdigest()[:16]
+        doubts.append("they come from a daemon")
+    # SGLang sets the scales of an FP8 KV cache after it has packed the model.
+    layers = [layer for each in LOADED.models if (module := each.module()) for layer in module.modules()]
+    scales = [getattr(layer, name, None) for layer in layers for name in ["k_scale", "v_scale"]]
+    share = LOADED.identity(f"{model.model_path} at {model.revision or 'its head'}", tag, doubts)
+    share = digest_of([share, [scale for scale in scales if isinstance(scale, float)]])
+    # Adapters that are loaded later get a random id, and so need no digest.
+    LOADED.stop()
+    _WEIGHTS.identities[tag] = digest_of(
+        get_parallel().world_group.all_gather_object(share) if is_starting else share
+    )
+    return _WEIGHTS.identities[tag]

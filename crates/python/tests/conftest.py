@@ -7,15 +7,12 @@ import re
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
-from support import eventually
+from models import Engines
 
 import lanebreak
-from lanebreak import _weights
 
 if sys.version_info < (3, 11):
     # Only the tests use these. `scripts/check-wheels` installs them.
@@ -112,22 +109,5 @@ def client():
 
 
 @pytest.fixture
-def engines_start(monkeypatch, tmp_path_factory):
-    """Each engine has only just begun to start, and so after its files were written, until `now` fixes the time."""
-
-    def now():
-        probe, start_ns = tmp_path_factory.mktemp("clock"), time.time_ns()
-        monkeypatch.setattr(_weights, "_process_start_ns", lambda: start_ns)
-        # The clock of files lags by a tick.
-        eventually(lambda: probe.touch() or probe.stat().st_ctime_ns > start_ns)
-
-    monkeypatch.setattr(_weights, "_process_start_ns", time.time_ns)
-    # Its plugin has run.
-    monkeypatch.setattr(_weights.BEFORE_LOADING, "is_seen", True)
-    monkeypatch.setattr(_weights.BEFORE_LOADING, "_states", {})
-    monkeypatch.setattr(_weights.BEFORE_LOADING, "_ways", {})
-    monkeypatch.setattr(_weights.BEFORE_LOADING, "_glances", {})
-    monkeypatch.setattr(_weights.BEFORE_LOADING, "_downloads", {})
-    yield SimpleNamespace(now=now)
-    for key in [*_weights.BEFORE_LOADING._inotifies, *_weights.BEFORE_LOADING._downloads]:
-        _weights.BEFORE_LOADING.stop_following(*key)
+def engines(monkeypatch):
+    return Engines(monkeypatch)

@@ -7,20 +7,21 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
+from models import Unset, model, vllm_config
 from test_connector import Adapter
-from test_vllm_connector import COMMIT, Unset, adapter_at, new_engine_core
+from test_vllm_connector import adapter_at, new_engine_core
 
 from lanebreak.lmcache import with_settings
 
-ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.v1.executor.abstract
-lmcache.integration.vllm.lmcache_mp_connector""".split()
+ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.lora.utils
+vllm.config.kv_transfer huggingface_hub lmcache.integration.vllm.lmcache_mp_connector""".split()
 
 
 class LMCacheMPConnector:
     """What LMCache 0.5.7's has of keys."""
 
     def __init__(self, config, role, kv_cache_config):
-        setattr(self, f"{role}_adapter", SimpleNamespace(model_name="model"))
+        setattr(self, f"{role}_adapter", SimpleNamespace(model_name=config.model_config.model))
         self.request_trackers = {}
 
     def _get_or_create_request_tracker(self, request):
@@ -49,25 +50,31 @@ class LMCacheMPConnector:
 
 
 @pytest.fixture
-def engine(monkeypatch, engines_start):
+def engine(monkeypatch, engines):
     stand_in = MagicMock(__version__="0.32.0", LMCacheMPConnector=LMCacheMPConnector)
     stand_in.KVConnectorHandshakeMetadata, stand_in.KVConnectorRole.SCHEDULER = object, "scheduler"
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
 
-    def engine(role="scheduler", hf=(), **changes):
-        changes["model"] = {"model": "someone/model", "revision": COMMIT} | changes.get("model", {})
-        changes = {
-            "load": {"load_format": "auto"},
-            "kv_transfer": {"kv_connector_extra_config": {}},
-        } | changes
-        parts = {f"{part}_config": Unset() for part in "cache parallel attention device".split()}
-        config = Unset(**parts | {f"{part}_config": Unset(**values) for part, values in changes.items()})
-        config.model_config.hf_config = SimpleNamespace(to_dict=dict(hf).copy)
-        core = new_engine_core()
-        connector = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
-        connector.core = core
-        return connector
+    def connector(role, weights, **settings):
+        config, core = vllm_config(**settings), new_engine_core()
+        if role == "worker":
+            engines.vllm(config, model(weights))
+        made = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
+        made.core = core
+        return made
+
+    def engine(role="scheduler", ranks=([1],), handshake=lambda metadata: metadata, **settings):
+        """`ranks` has the weights of each of a scheduler's workers."""
+        workers = [connector("worker", weights, **settings) for weights in ranks]
+        if role == "worker":
+            return workers[0]
+        scheduler = connector(role, None, **settings)
+        metadata = {
+            (0, rank): handshake(worker.get_handshake_metadata()) for rank, worker in enumerate(workers)
+        }
+        scheduler.set_xfer_handshake_metadata_pp_aware(dict(reversed(metadata.items())))
+        return scheduler
 
     yield engine
     sys.modules.pop("lanebreak.vllm._lmcache", None)
@@ -78,20 +85,41 @@ def salt_of(scheduler, **request):
 
 
 def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
-    draft = {"draft_model_config": Unset(model="draft", revision=COMMIT), "uses_draft_kv_cache": lambda: True}
     changes = [
         {},
         {"model": {"dtype": "float16"}},
         {"hf": {"rope_parameters": {"rope_theta": 500}}},
-        {"load": {"load_format": "dummy"}},
-        {"cache": {"cache_dtype": "fp8_e5m2"}},
-        {"parallel": {"tensor_parallel_size": 2}},
-        {"parallel": {"pipeline_parallel_size": 2}},
-        {"speculative": {"model": "draft", **draft}},
+        {"cache_config": Unset(cache_dtype="fp8_e5m2")},
+        {"parallel_config": Unset(data_parallel_size=1, tensor_parallel_size=2)},
+        {"parallel_config": Unset(data_parallel_size=1, pipeline_parallel_size=2)},
+        {"speculative_config": Unset(method="eagle")},
     ]
     names = [engine(**change).scheduler_adapter.model_name for change in changes]
     assert len(set(names)) == len(changes)
-    assert engine("worker", model={"seed": 5}).worker_adapter.model_name == names[0]
+    assert engine("worker", path="copy", model={"seed": 5}).worker_adapter.model_name == names[0]
+
+
+def test_engines_share_only_if_every_rank_has_the_same_weights(engine):
+    salts = [salt_of(engine(ranks=ranks)) for ranks in [([1], [2]), ([1], [3]), ([3], [2]), ([2], [1])]]
+    assert len(set(salts)) == len(salts) and salt_of(engine(ranks=([1], [2]), path="copy")) == salts[0]
+    assert salt_of(engine(load_format="dummy")) != salt_of(engine(load_format="dummy"))
+
+
+def test_a_scheduler_that_gets_another_connectors_handshake_shares_only_by_a_tag(engine, caplog):
+    def salt(**settings):
+        return salt_of(engine(handshake=lambda _: "another connector's", **settings))
+
+    assert salt() != salt() and "MultiConnector" in caplog.text
+    assert salt(tag="a") == salt(tag="a") != salt(tag="b")
+
+
+def test_an_lmcache_that_does_not_say_how_it_reaches_the_kv_gets_memory_for_legacy_ipc(engine, monkeypatch):
+    connector, access = type(engine()), sys.modules["vllm.config.kv_transfer"].KVCacheAccess
+    assert connector.kv_cache_access(None) is access.LEGACY_IPC
+    monkeypatch.setattr(
+        LMCacheMPConnector, "kv_cache_access", classmethod(lambda *_: "its own"), raising=False
+    )
+    assert connector.kv_cache_access(None) == "its own"
 
 
 def test_engines_whose_stages_hold_other_layers_have_other_names(engine, monkeypatch):
@@ -120,7 +148,7 @@ def test_requests_share_only_with_the_same_adapter_and_salt_and_never_with_embed
     ]
     requests = [{"lora_request": adapter, "cache_salt": own} for adapter in adapters for own in [None, "own"]]
     salts = [salt(**request) for request in requests]
-    assert salts[:2] == ["", "own"] and salts == [salt(**request) for request in requests]
+    assert salts == [salt(**request) for request in requests]
     assert len({*salts, salt(prompt_embeds=[1]), salt(prompt_embeds=[2])}) == len(salts) + 2
 
 
@@ -143,20 +171,9 @@ def test_an_adapter_is_known_only_while_its_files_are_those_that_were_first_seen
     assert len({old, new, *salts}) == 2 + len(salts)
 
 
-def test_an_engine_notes_its_files_before_it_loads_them(engine, tmp_path):
-    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
-    importlib.import_module("lanebreak.vllm._lmcache")
-    model, transfer = {"model": str(tmp_path)}, {"kv_connector_extra_config": {}}
-    (tmp_path / "model.safetensors").write_text("old")
-    executor.get_class(Unset(model_config=Unset(**model), kv_transfer_config=Unset(**transfer)))
-    (tmp_path / "model.safetensors").write_text("newer")
-    ours, theirs = engine(model=model, kv_transfer=transfer), engine(model=model)
-    assert ours.scheduler_adapter.model_name != theirs.scheduler_adapter.model_name
-
-
 def test_a_tag_does_not_vouch_for_an_adapter_that_was_seen_to_be_replaced(engine, tmp_path):
     def tagged():
-        return engine(kv_transfer={"kv_connector_extra_config": {"weights_tag": "tag"}})
+        return engine(tag="tag")
 
     scheduler, adapter = tagged(), adapter_at(tmp_path, "old")
     assert salt_of(scheduler, lora_request=adapter) == salt_of(tagged(), lora_request=adapter)

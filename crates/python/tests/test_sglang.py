@@ -7,20 +7,21 @@ from types import SimpleNamespace
 
 import numpy
 import pytest
-from test_weights import download
+from models import Module
+from models import model as new_model
 
 import lanebreak
 from lanebreak import errors
-from lanebreak._weights import BEFORE_LOADING
 
 PAGE, KEYS = 4, ["a", "b", "c"]
-MODEL = dict.fromkeys(
-    "revision json_model_override_args dtype quantization quantization_param_path modelopt_quant".split()
-    + "training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache".split()
-    + ["model_impl", "model_config_parser", "decrypted_config_file"]
-    + "kv_cache_dtype context_length model_path load_format".split()
-    + "modelopt_checkpoint_restore_path quantize_and_serve rl_quant_profile".split()
-) | {"model_path": "someone/model", "revision": "c" * 40, "load_format": "auto", "weight_cache_mode": "off"}
+SETTINGS = """json_model_override_args dtype quantization modelopt_quant training_free_loop inkling2_loop_num_passes
+inkling2_loop_share_cache model_impl model_config_parser kv_cache_dtype context_length quantize_and_serve
+rl_quant_profile""".split()
+MODEL = dict.fromkeys(SETTINGS) | {
+    "model_path": "someone/model",
+    "revision": None,
+    "weight_cache_mode": "off",
+}
 
 
 class Base:
@@ -29,8 +30,13 @@ class Base:
 
 
 class Context:
-    model, lora = None, SimpleNamespace(lora_paths=None)
-    memory = SimpleNamespace(hicache_storage_backend="dynamic")
+    model, other_ranks = None, ()
+    exec = SimpleNamespace(
+        moe=SimpleNamespace(enable_paged_experts=False, kt_weight_path=None, ep_join_mode=None)
+    )
+    memory = SimpleNamespace(
+        hicache_storage_backend="dynamic", hicache_storage_backend_extra_config="lanebreak"
+    )
 
     def is_config_namespace_published(self, _):
         return True
@@ -63,18 +69,20 @@ def server(start_cache):
 
 
 @pytest.fixture
-def storage(server, monkeypatch, engines_start):
+def storage(server, monkeypatch, engines):
     stand_in = SimpleNamespace(
         HiCacheStorage=Base, HiCacheStorageConfig=None, PoolName=SimpleNamespace(KV="kv")
     )
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", stand_in)
-    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", SimpleNamespace(get_context=Context))
+    world = SimpleNamespace(all_gather_object=lambda share: [share, *Context.other_ranks])
+    context = SimpleNamespace(get_context=Context, get_parallel=lambda: SimpleNamespace(world_group=world))
+    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", context)
     updater = SimpleNamespace(SchedulerWeightUpdaterManager=None)
     components = SimpleNamespace(weight_updater=updater)
     monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler_components", components)
     module = importlib.import_module("lanebreak.sglang")
 
-    def storage(pool, given=(), model=(), **changes):
+    def storage(pool, given=(), model=(), loaded=None, loading=(), **changes):
         """Of an engine of its own."""
 
         class Updater:
@@ -83,7 +91,8 @@ def storage(server, monkeypatch, engines_start):
 
         updater.SchedulerWeightUpdaterManager = Updater
         monkeypatch.setattr(module, "_WEIGHTS", module._Weights())
-        monkeypatch.setattr(Context, "model", SimpleNamespace(**{"download_dir": None} | MODEL | dict(model)))
+        monkeypatch.setattr(Context, "model", SimpleNamespace(**MODEL | dict(model)))
+        engines.sglang(loaded or new_model(), **dict(loading))
         config = dict(
             model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
         )
@@ -120,7 +129,7 @@ def test_only_engines_that_lay_a_page_out_alike_share_it(storage):
     pool = Pool(1)
     assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
     others = [storage(Pool(1, "page_first")), storage(pool, {"extra_backend_tag": "tuned"})]
-    for change in ["model_name", "tp_rank", "tp_size", "pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size"]:
+    for change in ["tp_rank", "tp_size", "pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size"]:
         others.append(storage(pool, **{change: 1}))
     assert not any(other.exists("a") for other in others)
     assert storage(pool, is_rank_replicated=True).batch_set_v1(["a"], tokens(0)) == [True]
@@ -130,8 +139,8 @@ def test_only_engines_that_lay_a_page_out_alike_share_it(storage):
 def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):
     pool = Pool(1)
     assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
-    assert [name for name in MODEL if storage(pool, model={name: "another"}).exists("a")] == []
-    assert storage(pool, model={"download_dir": "another"}).exists("a")
+    assert [name for name in SETTINGS if storage(pool, model={name: "another"}).exists("a")] == []
+    assert storage(pool, model={"model_path": "copy", "revision": "another"}, model_name="copy").exists("a")
 
 
 @pytest.mark.parametrize("name", ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"])
@@ -141,58 +150,49 @@ def test_engines_whose_environments_lay_pages_out_differently_share_none(storage
     assert not storage(Pool(1)).exists("a")
 
 
-def test_engines_with_other_weights_at_one_path_share_no_page(storage, tmp_path):
-    pool, model = Pool(1), {"model_path": str(tmp_path)}
-    (tmp_path / "model.safetensors").write_bytes(b"old")
-    assert storage(pool, model=model).batch_set_v1(["a"], tokens(0)) == [True]
-    assert storage(pool, model=model).exists("a")
-    (tmp_path / "model.safetensors").write_bytes(b"new")
-    assert not storage(pool, model=model).exists("a")
+def test_engines_with_other_weights_at_one_path_share_no_page(storage):
+    assert storage(Pool(1), loaded=new_model([1, 2])).batch_set_v1(["a"], tokens(0)) == [True]
+    assert storage(Pool(1), loaded=new_model([1, 2])).exists("a")
+    assert not storage(Pool(1), loaded=new_model([1, 3])).exists("a")
 
 
-def test_engines_with_another_configuration_or_adapter_at_one_path_share_no_page(
-    storage, tmp_path, monkeypatch
-):
-    pool, model = Pool(1), {"model_path": str(tmp_path / "model")}
-    monkeypatch.setattr(Context.lora, "lora_paths", [SimpleNamespace(lora_path=str(tmp_path / "adapter"))])
-    for name in ["model", "adapter"]:
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "weights.safetensors").write_bytes(b"old")
-    for changed in ["model/config.json", "adapter/weights.safetensors"]:
-        assert storage(pool, model=model).batch_set_v1(["a"], tokens(0)) == [True]
-        assert storage(pool, model=model).exists("a")
-        (tmp_path / changed).write_bytes(b"new")
-        assert not storage(pool, model=model).exists("a")
+@pytest.mark.parametrize("is_replicated", [False, True])
+def test_engines_share_no_page_if_another_rank_has_other_weights(storage, monkeypatch, is_replicated):
+    def rank_beside(other):
+        monkeypatch.setattr(Context, "other_ranks", [other])
+        return storage(Pool(1), is_rank_replicated=is_replicated)
+
+    assert rank_beside("old").batch_set_v1(["a"], tokens(0)) == [True]
+    assert rank_beside("old").exists("a") and not rank_beside("new").exists("a")
 
 
-def test_an_adapter_from_a_hub_is_known_by_its_weights_in_the_download_dir(storage, tmp_path, monkeypatch):
-    def engine(host, weights_in):
-        """Its configuration always goes to the default cache."""
-        default, chosen = tmp_path / host / "default", tmp_path / host / weights_in
-        monkeypatch.setitem(sys.modules, "huggingface_hub.constants", SimpleNamespace(HF_HUB_CACHE=default))
-        download(default, "adapter_config.json")
-        weights = download(chosen, "adapter_model.safetensors")
-        if host == "edited":
-            weights.write_text("new")
-        return storage(Pool(1), model={"model_path": "someone/base", "download_dir": chosen})
+def test_engines_with_another_configuration_adapter_or_scale_at_one_path_share_no_page(storage):
+    def engine(theta=1, adapter=1, scale=1.0):
+        class Scaled(Module):
+            def modules(self):
+                """SGLang sets the scale after it has packed the model."""
+                if not self._modules["layer"]._parameters["weight"].numel():
+                    self.k_scale = scale
+                return super().modules()
 
-    monkeypatch.setattr(Context.lora, "lora_paths", [SimpleNamespace(lora_path="someone/model")])
-    assert engine("a", "chosen").batch_set_v1(["a"], tokens(0)) == [True]
-    assert engine("b", "default").exists("a")
-    assert not engine("edited", "chosen").exists("a")
+        loading = {"hf": {"rope_theta": theta}, "adapters": [[adapter]]}
+        return storage(Pool(1), loaded=Scaled(**new_model()._modules), loading=loading)
+
+    assert engine().batch_set_v1(["a"], tokens(0)) == [True] and engine().exists("a")
+    assert not any(other.exists("a") for other in [engine(theta=2), engine(adapter=2), engine(scale=2.0)])
 
 
-@pytest.mark.parametrize("why", ["a branch", "a daemon", "a late backend"])
-def test_engines_whose_weights_are_unknown_share_only_by_a_tag(storage, monkeypatch, why):
-    pool, model = (
-        Pool(1),
-        {"a branch": {"revision": None}, "a daemon": {"weight_cache_mode": "client"}}.get(why, {}),
-    )
+@pytest.mark.parametrize("why", ["a loader", "a daemon", "a late backend", "paged experts", "no plugin"])
+def test_engines_whose_weights_are_unknown_share_only_by_a_tag(storage, monkeypatch, caplog, why):
+    model = {"model_path": why} | {"a daemon": {"weight_cache_mode": "client"}}.get(why, {})
+    loading = {"a loader": {"is_by_default": False}, "no plugin": {"has_plugin": False}}.get(why, {})
     if why == "a late backend":
         monkeypatch.setattr(Context.memory, "hicache_storage_backend", None)
+    monkeypatch.setattr(Context.exec.moe, "enable_paged_experts", why == "paged experts")
     for tag in [None, "tag"]:
-        assert storage(pool, {"weights_tag": tag}, model).batch_set_v1(["a"], tokens(0)) == [True]
-        assert storage(pool, {"weights_tag": tag}, model).exists("a") == bool(tag)
+        first, second = (storage(Pool(1), {"weights_tag": tag}, model, loading=loading) for _ in range(2))
+        assert first.batch_set_v1(["a"], tokens(0)) == [True] and second.exists("a") == bool(tag)
+    assert ("SGLANG_PLUGINS" in caplog.text) == (why == "no plugin")
 
 
 def test_an_engine_that_was_given_weights_stores_nothing_until_it_is_cleared_and_then_alone(storage):
@@ -226,9 +226,3 @@ def test_what_is_not_supported_is_refused_at_the_start_by_name(storage):
     }.items():
         with pytest.raises(errors.SetupError, match=words):
             start()
-
-
-def test_an_engine_whose_plugin_did_not_see_its_files_shares_nothing(storage, caplog):
-    assert storage(Pool(1)).batch_set_v1(KEYS, tokens(0, 1, 2)) == [True] * 3
-    BEFORE_LOADING.is_seen = False
-    assert storage(Pool(2)).batch_exists(KEYS) == 0 and "SGLANG_PLUGINS" in caplog.text

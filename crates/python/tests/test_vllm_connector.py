@@ -1,7 +1,6 @@
 """The modules of the vLLM connector that import vLLM or PyTorch, on stand-ins for those."""
 
 import importlib
-import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,32 +9,28 @@ from unittest.mock import MagicMock
 
 import numpy
 import pytest
+from models import Unset, model, vllm_config
 from stand_ins import request
 
-from lanebreak import _weights
-from lanebreak.vllm._layout import differences
+from lanebreak.errors import SetupError
+from lanebreak.vllm._layout import differences, weights_of
 from lanebreak.vllm._pools import Layer
 
 ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
 vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request
-vllm.v1.engine.core vllm.v1.executor.abstract""".split()
-COMMIT = "c" * 40
+vllm.v1.engine.core vllm.lora.utils huggingface_hub""".split()
 
 
 @pytest.fixture
-def load(monkeypatch, engines_start):
+def load(monkeypatch, engines):
     stand_in = MagicMock(__version__="0.32.0", KVConnectorBase_V1=Base, KVConnectorMetadata=object)
     stand_in.KVConnectorHandshakeMetadata, stand_in.KVConnectorRole.SCHEDULER = object, "scheduler"
+    stand_in.envs.VLLM_USE_MODELSCOPE = False
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
     yield lambda name: importlib.import_module(f"lanebreak.vllm.{name}")
     for name in ["_connector", "_tensors"]:
         sys.modules.pop(f"lanebreak.vllm.{name}", None)
-
-
-class Unset(SimpleNamespace):
-    def __getattr__(self, _):
-        return None
 
 
 class Base:
@@ -64,16 +59,19 @@ def adapter_at(path, weights=None, **fields):
     return Unset(**dict(lora_name="a", lora_int_id=1, lora_path=str(path)) | fields)
 
 
-def layout(load, hf=(), media=(), lora=None, load_format="auto", tag=None, extra=(), **model):
-    model = {"model": "someone/model", "revision": COMMIT} | model
-    hf = {"rope_parameters": {"rope_type": "default", "rope_theta": 10_000}} | dict(hf)
-    model = Unset(**model, hf_config=Unset(**hf, to_dict=hf.copy), multimodal_config=Unset(**dict(media)))
-    connector = object.__new__(load("_connector").LanebreakConnector)
-    connector._config = Unset(model_config=model, cache_config=Unset(), lora_config=lora)
-    connector._config.load_config = Unset(load_format=load_format)
-    connector._config.kv_transfer_config = Unset(kv_connector_extra_config={"weights_tag": tag} | dict(extra))
-    connector._block_tokens, connector._engine, connector._cache = 16, Unset(), Unset()
-    return connector._layout({"layer": Unset(shape=(1, 2), stride=lambda: (2, 1), device=Unset())})
+@pytest.fixture
+def layout(load, engines):
+    def layout(hf=(), media=(), lora=None, weights=(1, 2), path="model", load_format="auto", **settings):
+        hf = {"rope_parameters": {"rope_type": "default", "rope_theta": 10_000}} | dict(hf)
+        settings["multimodal_config"] = Unset(**dict(media))
+        config = vllm_config(path, hf, load_format=load_format, model=settings, lora_config=lora)
+        engines.vllm(config, model(weights))
+        connector = object.__new__(load("_connector").LanebreakConnector)
+        connector._config, connector._weights = config, weights_of(config)
+        connector._block_tokens, connector._engine, connector._cache = 16, Unset(), Unset()
+        return connector._layout({"layer": Unset(shape=(1, 2), stride=lambda: (2, 1), device=Unset())})
+
+    return layout
 
 
 @pytest.mark.parametrize(
@@ -83,157 +81,36 @@ def layout(load, hf=(), media=(), lora=None, load_format="auto", tag=None, extra
         ({"hf": {"text_config": {"many": list(range(10_000))}}}, "text_config"),
         ({"max_model_len": 131_072}, "max_model_len"),
         ({"disable_sliding_window": True}, "disable_sliding_window"),
-        ({"code_revision": "main"}, "code_revision"),
         ({"media": {"mm_processor_kwargs": {"do_normalize": False}}}, "mm_processor_kwargs"),
         ({"lora": Unset(target_modules=["q_proj"])}, "target_modules"),
-        ({"load_format": "pt"}, "load_format"),
+        ({"weights": (1, 3)}, "the identity of the weights"),
     ],
 )
-def test_engines_differ_by_name_in_each_setting_that_decides_the_kv(load, change, name):
-    said = differences(layout(load), layout(load, **change))
+def test_engines_differ_by_name_in_each_setting_that_decides_the_kv(layout, change, name):
+    said = differences(layout(), layout(**change))
     assert name in said and len(said) < 300
 
 
-def test_engines_agree_despite_what_does_not_decide_the_kv(load):
-    reordered = {"rope_parameters": {"rope_theta": 10_000, "rope_type": "default"}}
-    other = layout(load, reordered | {"transformers_version": "5"}, lora=Unset(max_loras=4), seed=1)
-    assert differences(layout(load), other) == ""
+def test_engines_agree_despite_what_does_not_decide_the_kv(layout):
+    hf = {"rope_parameters": {"rope_theta": 10_000, "rope_type": "default"}}
+    hf |= {"transformers_version": "5", "_name_or_path": "copy"}
+    other = layout(hf, lora=Unset(max_loras=4), seed=1, path="copy", load_format="pt", revision="another")
+    assert differences(layout(), other) == ""
 
 
-def test_engines_differ_in_the_commit_that_one_revision_stood_for(load):
-    class ResolvedRevision(str):
-        """As `huggingface_hub` gives it."""
-
-    old, new = ResolvedRevision("main"), ResolvedRevision("main")
-    old.resolved, new.resolved = "0ld", "n3w"
-    assert "revision" in differences(layout(load, revision=old), layout(load, revision=new))
-
-
-@pytest.mark.parametrize(
-    ("name", "changed"),
-    [
-        pytest.param("model.safetensors", slice(3_000_000, 3_040_000), id="a tensor"),
-        pytest.param("model.safetensors", slice(3_010_000, 3_010_002), id="a weight"),
-        pytest.param("part/model.safetensors", slice(3_000_000, 3_040_000), id="a folder further down"),
-    ],
-)
-def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, name, changed):
-    def with_weights():
-        (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).write_bytes(weights)
-        return layout(load, model=str(tmp_path))
-
-    weights = numpy.zeros(8_000_000, numpy.uint8)
-    before = with_weights()
-    (tmp_path / "README.md").touch()
-    assert differences(before, with_weights()) == ""
-    weights[changed] = 1
-    assert "weights" in differences(before, with_weights())
+@pytest.mark.parametrize("name", ["LanebreakConnector", "LanebreakLMCacheConnector"])
+@pytest.mark.parametrize("version", ["0.31.0", "0.37.0rc1", "1.33.0", "dev"])
+def test_a_release_of_vllm_that_is_not_supported_is_refused_before_it_is_imported(monkeypatch, name, version):
+    monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__=version))
+    with pytest.raises(SetupError, match=f"{name} supports vLLM 0.32 to 0.36, and this is {version}"):
+        getattr(importlib.import_module("lanebreak.vllm"), name)
 
 
-def test_engines_agree_whatever_else_lies_beside_their_weights(load, tmp_path):
-    (tmp_path / "model.safetensors").write_bytes(b"weights")
-    before = layout(load, model=str(tmp_path))
-    (tmp_path / "optimizer.pt").write_bytes(b"moments")
-    (tmp_path / "folder.bin").mkdir()
-    os.mkfifo(tmp_path / "pipe.bin")
-    for name, target in [("dangling.bin", "nothing"), ("loop.bin", "loop.bin"), ("endless.bin", "/dev/zero")]:
-        (tmp_path / name).symlink_to(target)
-    assert differences(before, layout(load, model=str(tmp_path))) == ""
-
-
-def test_engines_differ_if_their_disks_fail_to_give_the_weights(load, tmp_path):
-    # A regular file, whose first byte gives an I/O error.
-    (tmp_path / "model.safetensors").symlink_to("/proc/self/mem")
-    assert "weights" in differences(layout(load, model=str(tmp_path)), layout(load, model=str(tmp_path)))
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        {"revision": None},
-        {"model_weights": "s3://bucket/model", "revision": None},
-        {"load_format": "dummy"},
-        {"hf": {"text_model_id": "someone/else"}},
-    ],
-)
-def test_engines_whose_weights_are_unknown_agree_only_by_a_tag(load, source):
-    assert "weights" in differences(layout(load, **source), layout(load, **source))
-    assert differences(layout(load, **source, tag="a"), layout(load, **source, tag="a")) == ""
-
-
-@pytest.mark.parametrize("connector", ["LanebreakConnector", "MultiConnector"])
-def test_files_that_change_as_an_engine_starts_equal_none_whatever_their_times_say(load, tmp_path, connector):
-    """Here every time of change is before the engine's start, as after a mount or on a clock that is behind."""
-
-    class Executor:
-        @staticmethod
-        def get_class(vllm_config):
-            return "the executor"
-
-    sys.modules["vllm.v1.executor.abstract"].Executor = Executor
-    load("_connector")
-    extra, other = {}, {"kv_connector": "Another"}
-    transfer = Unset(kv_connector="LanebreakConnector", kv_connector_extra_config=extra)
-    if connector == "MultiConnector":
-        transfer = Unset(
-            kv_connector=connector, kv_connector_extra_config={"connectors": [other, vars(transfer)]}
-        )
-    config = Unset(model_config=Unset(model=str(tmp_path)), kv_transfer_config=transfer)
-    (tmp_path / "model.safetensors").write_text("old")
-    assert Executor.get_class(config) == Executor.get_class(vllm_config=Unset()) == "the executor"
-    assert (
-        differences(layout(load, model=str(tmp_path), extra=extra), layout(load, model=str(tmp_path))) == ""
-    )
-    (tmp_path / "model.safetensors").write_text("newer")
-    Executor.get_class(config)
-    theirs = layout(load, model=str(tmp_path))
-    assert "weights" in differences(layout(load, model=str(tmp_path), extra=extra), theirs)
-    assert other == {"kv_connector": "Another"}
-
-
-def test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_loaded(
-    load, tmp_path, monkeypatch
-):
-    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
-    load("_connector")
-    extra, weights, digest = {}, tmp_path / "model.safetensors", _weights.digest
-    weights.write_text("old")
-    transfer = Unset(kv_connector_extra_config=extra)
-    executor.get_class(Unset(model_config=Unset(model=str(tmp_path)), kv_transfer_config=transfer))
-    with monkeypatch.context() as patch:
-        patch.setattr(_weights, "digest", lambda *files: weights.write_text("newer") and digest(*files))
-        ours = layout(load, model=str(tmp_path), extra=extra)
-    assert "weights" in differences(ours, layout(load, model=str(tmp_path)))
-
-
-def test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded(
-    load, tmp_path, monkeypatch
-):
-    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
-    load("_connector")
-    extra, model, digest = {}, tmp_path / "model", _weights.digest
-    for name in ["loaded", "other"]:
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "model.safetensors").write_text(name)
-
-    def mount(name):
-        model.unlink(missing_ok=True)
-        model.symlink_to(name)
-
-    mount("loaded")
-    transfer = Unset(kv_connector_extra_config=extra)
-    executor.get_class(Unset(model_config=Unset(model=str(model)), kv_transfer_config=transfer))
-    mount("other")
-    theirs = layout(load, model=str(model))
-    monkeypatch.setattr(_weights, "digest", lambda *files: (digest(*files), mount("loaded"))[0])
-    assert "weights" in differences(layout(load, model=str(model), extra=extra), theirs)
-
-
-def test_an_engine_that_has_its_weights_from_those_that_it_joined_agrees_with_none(load, monkeypatch):
-    first = layout(load)
-    monkeypatch.setenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH", "1")
-    assert "weights" in differences(first, layout(load))
+def test_an_lmcache_that_does_not_fit_the_vllm_is_refused_by_name(monkeypatch):
+    monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__="0.36.0+cpu"))
+    monkeypatch.setitem(sys.modules, "lmcache.integration.vllm.lmcache_mp_connector", None)
+    with pytest.raises(SetupError, match="needs an LMCache that works with vLLM 0.36.0"):
+        _ = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector
 
 
 @pytest.fixture
@@ -244,7 +121,7 @@ def engine(load):
         module.envs.VLLM_NIXL_SIDE_CHANNEL_HOST = "localhost"
         config.parallel_config = Unset(tensor_parallel_size=1, data_parallel_index=0)
         config.kv_transfer_config.kv_connector_extra_config = {"weights_tag": tag}
-        cache = Unset(kv_cache_groups=[Unset(kv_cache_spec=Unset(block_size=16))])
+        cache = Unset(kv_cache_groups=[Unset(kv_cache_specs={}, block_size=16, manager_cls=object)])
         connector = module.LanebreakConnector(config, "scheduler", cache)
         connector.core = core
         return connector
@@ -276,9 +153,36 @@ def test_a_decoder_loads_nothing_of_an_adapter_whose_path_held_other_weights(eng
     assert not is_loaded(engine(), offer(prefill, adapter), adapter)
 
 
-def test_an_adapter_that_has_yet_to_be_downloaded_is_not_said_to_be_unknown(engine, caplog):
-    engine().core.add_lora(adapter_at("someone/adapter-on-its-way"))
+@pytest.fixture
+def hub(load, tmp_path):
+    """Its one adapter is downloaded to the returned folder."""
+    snapshot, libraries = tmp_path / "snapshot", sys.modules["huggingface_hub"]
+    libraries.get_adapter_absolute_path = lambda _: snapshot.exists() or adapter_at(snapshot, "the hub's")
+    libraries.try_to_load_from_cache = lambda _, file: str(snapshot / file) if snapshot.exists() else None
+    return snapshot
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_an_adapter_on_a_hub_is_seen_before_a_worker_loads_it(engine, hub, caplog, is_edited):
+    first, adapter = engine(), adapter_at("someone/adapter")
+    first.core.add_lora(adapter)
     assert not caplog.text
+    if is_edited:
+        adapter_at(hub, "edited")
+    assert is_loaded(engine(), offer(first, adapter), adapter) != is_edited
+
+
+def test_an_adapter_from_modelscope_is_not_taken_for_its_namesake(engine, hub):
+    sys.modules["vllm"].envs.VLLM_USE_MODELSCOPE, adapter = True, adapter_at("someone/adapter")
+    assert not is_loaded(engine(), offer(engine(), adapter), adapter)
+
+
+def test_an_adapter_whose_files_come_after_it_was_added_stays_unknown(engine, tmp_path):
+    """A worker may have loaded others in between."""
+    late = engine()
+    late.core.add_lora(adapter_at(tmp_path))
+    adapter = adapter_at(tmp_path, "weights")
+    assert not is_loaded(engine(), offer(late, adapter), adapter)
 
 
 def test_an_adapter_that_cannot_be_identified_is_loaded_only_by_a_tag(engine):

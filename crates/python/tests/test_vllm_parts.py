@@ -111,24 +111,44 @@ def test_other_layouts_are_refused_by_name(layer):
 
 
 def spec(kind, **fields):
-    return type(kind, (), {"tokens_per_state": 1} | fields)()
+    return type(kind, (), {"tokens_per_state": 1, "block_size": 16} | fields)()
 
 
-def check(specs=None, speculation=None, extra=None, host_resident=False, non_causal=False, **parallel):
+def group(manager, kind="AttentionSpec"):
+    """As vLLM has them from 0.35 on."""
+    specs = {"layer": spec(kind)}
+    return SimpleNamespace(
+        manager_cls=type(manager, (), {}), kv_cache_specs=specs, block_size=16, host_resident=False
+    )
+
+
+def check(
+    specs=None,
+    groups=None,
+    speculation=None,
+    extra=None,
+    host_resident=False,
+    non_causal=False,
+    layer=None,
+    **parallel,
+):
     degrees = {f"{kind}_parallel_size": 1 for kind in ["pipeline", "decode_context", "prefill_context"]}
     config = SimpleNamespace(
         parallel_config=SimpleNamespace(**degrees | parallel),
         attention_config=SimpleNamespace(use_non_causal=non_causal),
+        compilation_config=SimpleNamespace(static_forward_context={"layer": layer}),
         speculative_config=speculation,
         kv_transfer_config=SimpleNamespace(kv_connector_extra_config=extra or {}),
     )
     specs = specs or [spec("FullAttentionSpec")]
-    groups = [SimpleNamespace(kv_cache_spec=each, host_resident=host_resident) for each in specs]
+    groups = groups or [SimpleNamespace(kv_cache_spec=each, host_resident=host_resident) for each in specs]
     check_engine(config, SimpleNamespace(kv_cache_groups=groups))
 
 
 def test_full_attention_and_mla_are_supported():
-    check(speculation=SimpleNamespace(uses_draft_kv_cache=lambda: False))
+    check(speculation=SimpleNamespace(method="ngram"))
+    check(groups=[group("FullAttentionManager")])
+    check(groups=[group("FullAttentionManager", "MLAAttentionSpec")])
     check([spec("UniformTypeKVCacheSpecs", kv_cache_specs={"a": spec("MLAAttentionSpec")})])
 
 
@@ -144,9 +164,13 @@ def test_full_attention_and_mla_are_supported():
         ({"specs": [spec("MLAAttentionSpec", tokens_per_state=4)]}, "tokens_per_state=4"),
         ({"specs": [spec("FullAttentionSpec")] * 2}, "2 KV cache groups"),
         ({"host_resident": True}, "host-resident"),
-        ({"speculation": SimpleNamespace(uses_draft_kv_cache=lambda: True, method="eagle")}, "eagle"),
+        ({"speculation": SimpleNamespace(method="eagle")}, "eagle"),
         ({"extra": {"bidirectional_kv_xfer": True}}, "bidirectional_kv_xfer"),
         ({"specs": [spec("FullAttentionSpec", non_causal=True)]}, "non-causal"),
+        ({"layer": spec("PrefillPrefixLMAttention")}, "non-causal"),
+        ({"groups": [group("SlidingWindowManager")]}, "SlidingWindowManager"),
+        ({"groups": [group("RSWAManager")]}, "RSWAManager"),
+        ({"groups": [group("FullAttentionManager", "HiddenStateCacheSpec")]}, "HiddenStateCacheSpec"),
         ({"non_causal": True}, "non-causal"),
         ({"extra": {"lanebreak": {"without_keys": True}}}, "without_keys"),
     ],

@@ -6,29 +6,19 @@ adapter's name and path. So an adapter is known only for as long as its files ar
 
 import functools
 import hashlib
-import os
 import secrets
-from pathlib import Path
 from typing import Any
 
 from .._log import log
-from .._weights import (
-    Stamp,
-    Unidentified,
-    check_since_its_download,
-    commit,
-    digest,
-    snapshots_of,
-    stamp,
-    warn,
-    watch,
-)
+from .._weights import warn, watch
+from ._adapters import Unidentified, adapter_state, digest, download
 
 # The methods of its workers that vLLM calls while it serves, and that leave the weights alone.
 _HARMLESS = """checkpoint_prepare checkpoint_restore compute_weight_checksums get_model_inspection
 init_weight_transfer_engine release_late_interaction_query_cache save_sharded_state shutdown_weight_transfer_engine
 """.split()
 _REMEMBERED_DIGESTS = 65_536
+_MISSING = "no files"
 
 
 class Changes:
@@ -38,8 +28,6 @@ class Changes:
         self._tag = tag
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
-        # Those that had no files yet, and which a worker may since have downloaded and loaded.
-        self._missed: set[tuple[str, str]] = set()
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
 
     def follow(self, engine_core: type) -> None:
@@ -50,8 +38,7 @@ class Changes:
                 self.begin_era(f"its workers have run {method!s:.50}")
 
         def adding(lora_request: Any) -> None:
-            # One on a hub is unknown only until this call has downloaded it.
-            self.of_adapter(lora_request, warns=False)
+            self.of_adapter(lora_request)
 
         watch(engine_core, "collective_rpc", called)
         watch(engine_core, "add_lora", adding)
@@ -61,7 +48,7 @@ class Changes:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
         self.era = secrets.token_hex(16)
 
-    def of_adapter(self, adapter: Any, *, warns: bool = True) -> str | None:
+    def of_adapter(self, adapter: Any) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""
         if not adapter:
             return ""
@@ -69,14 +56,17 @@ class Changes:
         # First, since one that cannot be identified takes the place of another all the same.
         self._see(adapter.lora_int_id, (name, path))
         try:
-            found = self._digest(*(state := self._state_of(name, path)))
+            if (name, path) not in self._first_seen:
+                download(path)
+            found = self._digest(*(state := adapter_state(path)))
             self._see((name, path), state)
             if self.was_replaced(adapter):
                 raise Unidentified("the adapter has been replaced")
         except (Unidentified, OSError) as why:
+            # A worker may load files that come later, and before they are seen here.
+            self._first_seen.setdefault((name, path), _MISSING)
             if not self._tag:
-                if warns:
-                    warn(path, str(why))
+                warn(path, str(why))
                 return None
         return hashlib.sha256(repr([name, path, adapter.is_3d_lora_weight, found]).encode()).hexdigest()
 
@@ -84,28 +74,6 @@ class Changes:
         keys = [adapter.lora_int_id, (adapter.lora_name, adapter.lora_path)]
         return any(self._first_seen.get(key, "") is None for key in keys)
 
-    def _state_of(self, name: str, path: str) -> tuple[Path, Stamp]:
-        try:
-            folder, files = adapter_state(path)
-        except (Unidentified, OSError):
-            self._missed.add((name, path))
-            raise
-        if (name, path) in self._missed and not os.path.exists(os.path.expanduser(path)):
-            self._missed.remove((name, path))
-            try:
-                check_since_its_download(folder)
-            except (Unidentified, OSError):
-                self._first_seen[name, path] = None
-        return folder, files
-
     def _see(self, key: object, seen: object) -> None:
         if self._first_seen.setdefault(key, seen) != seen:
             self._first_seen[key] = None
-
-
-def adapter_state(path: str) -> tuple[Path, Stamp]:
-    """Its folder and its files. vLLM downloads all of one that is on a hub, so its copy is a folder like any other."""
-    local = Path(os.path.expanduser(path))
-    for folder in [local] if os.path.exists(local) else snapshots_of(path, commit(path)):
-        return folder, stamp(folder)
-    raise Unidentified("they are in no folder of this host")

@@ -17,20 +17,17 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorRole,
     KVConnectorTransferResults,
 )
-from vllm.v1.executor.abstract import Executor
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
 from ._changes import Changes
-from ._layout import Layout, check_engine, model_facts, unsupported, weights_tag
+from ._layout import Layout, check_engine, model_facts, unsupported, weights_of, weights_tag
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
-from ._start import note_files_at_each_start
 from ._tensors import Cuda, as_layers
+from ._versions import block_groups
 from ._worker import Worker
-
-note_files_at_each_start(Executor)
 
 # NixlConnector's.
 DEFAULT_LEASE_S = 30
@@ -45,6 +42,8 @@ class Orders(KVConnectorMetadata):
 @dataclass
 class Placement(KVConnectorHandshakeMetadata):
     host: str
+    lanebreak_weights: str
+    """For a `LanebreakLMCacheConnector` in the same `MultiConnector`, which may be handed this."""
 
 
 class LanebreakConnector(KVConnectorBase_V1):
@@ -62,7 +61,7 @@ class LanebreakConnector(KVConnectorBase_V1):
             transfer.kv_connector_extra_config,
         )
         self._prefills, self._decodes = transfer.is_kv_producer, transfer.is_kv_consumer
-        self._block_tokens = kv_cache_config.kv_cache_groups[0].kv_cache_spec.block_size
+        self._block_tokens = block_groups(kv_cache_config)[0].block_tokens
         ranks = parallel.tensor_parallel_size
         port = envs.VLLM_NIXL_SIDE_CHANNEL_PORT + parallel.data_parallel_index * ranks * PORTS_PER_RANK
         self._engine = Engine(envs.VLLM_NIXL_SIDE_CHANNEL_HOST, port, ranks)
@@ -86,6 +85,8 @@ class LanebreakConnector(KVConnectorBase_V1):
             if self._extra.get("recompute", True):
                 transfer.kv_load_failure_policy = "recompute"
             log.info("kv_load_failure_policy is %r", transfer.kv_load_failure_policy)
+        else:
+            self._weights = weights_of(vllm_config)
 
     # In the scheduler.
 
@@ -149,7 +150,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         )
 
     def get_handshake_metadata(self) -> Placement:
-        return Placement(socket.gethostname())
+        return Placement(socket.gethostname(), self._weights)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         assert self._worker
@@ -188,6 +189,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         facts = {
             "vLLM's version": vllm.__version__,
             **model_facts(self._config),
+            "the identity of the weights": self._weights,
             "kv_cache_dtype": self._config.cache_config.cache_dtype,
             "block_size": self._block_tokens,
             "tensor_parallel_size": self._engine.ranks,

@@ -5,26 +5,24 @@ Pages are copied as bytes, so both ends must mean the same by them. Whatever wou
 
 import hashlib
 import os
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 from typing import Any, TypeAlias
 
-from .._weights import BEFORE_LOADING, identify
+from .._plugins import shares_experts
+from .._weights import LOADED, plain
 from ..errors import SetupError
-from ._start import have_files_changed
+from ._versions import block_groups, has_draft_kv
 
 Layout: TypeAlias = Mapping[str, str]
 """Everything that gives a page its meaning, by name."""
 
-_WHOLE_HISTORIES = {"FullAttentionSpec", "MLAAttentionSpec"}
+_WHOLE_HISTORIES = {"FullAttentionSpec", "MLAAttentionSpec", "AttentionSpec"}
 _PARALLELISM = ["pipeline_parallel_size", "decode_context_parallel_size", "prefill_context_parallel_size"]
 # GPU copies move this many bytes at a time.
 _WORD_BYTES = 8
 # By the part of vLLM's configuration that has them. Some rotary embeddings are scaled by `max_model_len`.
-_OF_THE_MODEL = """model revision code_revision model_impl model_class_overrides quantization quantization_config dtype
-max_model_len disable_sliding_window""".split()
-_OF_LOADING = ["load_format", "ignore_patterns"]
-# Where a model's configuration names other models, whose weights it loads.
-_OTHER_MODELS = ["text_model_id", "audio_model_id"]
+_OF_THE_MODEL = """model_impl model_class_overrides quantization quantization_config dtype max_model_len
+disable_sliding_window""".split()
 _OF_MEDIA = ["mm_processor_kwargs", "media_io_kwargs", "video_pruning_rate"]
 _OF_ADAPTERS = ["target_modules", "enable_tower_connector_lora", "enable_mixed_moe_lora_format"]
 # A longer fact is compared by its hash.
@@ -39,7 +37,7 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
     for name in _PARALLELISM:
         if (degree := getattr(config.parallel_config, name)) != 1:
             raise unsupported(f"{name}={degree}")
-    if config.speculative_config and config.speculative_config.uses_draft_kv_cache():
+    if has_draft_kv(config):
         raise unsupported(
             f"speculative decoding by {config.speculative_config.method}, which has KV of its own"
         )
@@ -48,14 +46,16 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
     if config.kv_transfer_config.kv_connector_extra_config.get("lanebreak", {}).get("without_keys"):
         raise unsupported("without_keys: any client could then have a decoder load and cache KV of its own")
     # A token's KV then depends on the tokens after it, so that of a prefix is of no use.
-    if config.attention_config.use_non_causal:
+    layers = config.compilation_config.static_forward_context.values()
+    if config.attention_config.use_non_causal or any("PrefixLM" in type(each).__name__ for each in layers):
         raise unsupported("non-causal attention")
-    groups = kv_cache_config.kv_cache_groups
+    groups = block_groups(kv_cache_config)
     for group in groups:
         if group.host_resident:
             raise unsupported("a host-resident KV cache group")
-        by_layer = getattr(group.kv_cache_spec, "kv_cache_specs", {"all": group.kv_cache_spec})
-        for spec in by_layer.values():
+        if group.manager not in (None, "FullAttentionManager"):
+            raise unsupported(f"layers with a {group.manager}")
+        for spec in group.specs:
             if type(spec).__name__ not in _WHOLE_HISTORIES:
                 raise unsupported(f"layers with a {type(spec).__name__}")
             if getattr(spec, "non_causal", False):
@@ -67,16 +67,11 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
 
 
 def model_facts(config: Any) -> Layout:
-    """The weights and settings that decide which KV a prompt has."""
+    """The settings that decide which KV a prompt has."""
     model = config.model_config
     facts = {name: getattr(model, name) for name in _OF_THE_MODEL}
-    facts["revision"] = getattr(model.revision, "resolved", model.revision)
-    facts |= {name: getattr(config.load_config, name) for name in _OF_LOADING}
-    facts["the pattern of the shards"] = (config.load_config.model_loader_extra_config or {}).get("pattern")
-    facts["the identity of the weights"] = weights_of(model, config)
     # As the model was built from it, so with any `hf_overrides`.
-    facts |= {f"the model's {name}": value for name, value in model.hf_config.to_dict().items()}
-    facts.pop("the model's transformers_version", None)
+    facts |= {f"the model's {name}": value for name, value in plain(model.hf_config.to_dict()).items()}
     # An engine that takes no media or adapters agrees with one that has their defaults.
     for part, names in [(model.multimodal_config, _OF_MEDIA), (config.lora_config, _OF_ADAPTERS)]:
         facts |= {name: value for name in names if part and (value := getattr(part, name))}
@@ -90,32 +85,31 @@ def weights_tag(config: Any) -> str | None:
     return tag
 
 
-def weights_of(model: Any, config: Any, loading: Any = None) -> str:
-    """Of the engine's model, or of its draft's."""
-    doubts = [f"some come from its {name}" for name in _OTHER_MODELS if getattr(model.hf_config, name, None)]
-    if os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
-        doubts.append("they come from the engines that it has joined")
-    if unseen := BEFORE_LOADING.doubt("VLLM_PLUGINS"):
-        doubts.append(unseen)
-    return identify(
-        # For an object store, `model` is a copy of the configuration alone.
-        model.model_weights or model.model,
-        weights_tag(config),
-        revision=model.revision,
-        load_format=(loading or config.load_config).load_format,
-        in_vllm=True,
-        download_dir=(loading or config.load_config).download_dir,
-        doubt=", and ".join(doubts),
-        have_changed=lambda: have_files_changed(model, config),
-    )
+def weights_of(config: Any) -> str:
+    """The identity of this worker's share of the weights, with its draft model's."""
+    doubts = []
+    if not LOADED.is_followed:
+        doubts.append("the plugin 'lanebreak' did not see them loaded (check VLLM_PLUGINS)")
+    if not any(model.config is config.model_config for model in LOADED.models):
+        doubts.append(f"the load_format {config.load_config.load_format} does not show their tensors")
+    if has_draft_kv(config) and len(LOADED.models) < 2:
+        doubts.append("the draft model's loader does not show its tensors")
+    if config.load_config.load_format == "dummy" or os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
+        doubts.append("they are placeholders for weights that come later")
+    if shares_experts(config):
+        doubts.append("some of the experts are in other data-parallel engines")
+    return LOADED.identity(source_of(config), weights_tag(config), doubts)
+
+
+def source_of(config: Any) -> str:
+    model = config.model_config
+    # For an object store, `model` is a copy of the configuration alone.
+    name, revision = model.model_weights or model.model, getattr(model.revision, "resolved", model.revision)
+    return f"{name} at {revision}" if revision else str(name)
 
 
 def _in_words(fact: object) -> str:
-    """The same in every process, whatever order it was given in."""
-    if isinstance(fact, Mapping):
-        words = str(sorted(f"{name}={_in_words(value)}" for name, value in fact.items()))
-    else:
-        words = str(sorted(map(str, fact)) if isinstance(fact, Set) else fact)
+    words = str(plain(fact))
     if len(words) <= _MAX_FACT_CHARACTERS:
         return words
     return f"the hash {hashlib.sha256(words.encode()).hexdigest()[:16]}"

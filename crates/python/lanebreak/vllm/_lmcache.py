@@ -1,10 +1,11 @@
 """LMCache's connector for vLLM, with keys that hold all that decides their KV.
 
-LMCache's own keys hold the model's name, the rank, the tokens and a salt. This adds the engine's settings and weights
-to the name, and a request's adapter and embeddings to the salt. `lanebreak.lmcache` shares no key that lacks the first.
+LMCache's own keys hold the model's name, the rank, the tokens and a salt. This puts the engine's settings in the place
+of the name, and adds the weights of all its ranks, a request's adapter and its embeddings to the salt. The weights are
+in the salt because workers register the name before the handshake.
+`lanebreak.lmcache` shares no key that lacks the settings.
 """
 
-import hashlib
 import os
 import secrets
 from dataclasses import dataclass
@@ -13,29 +14,26 @@ from typing import Any
 import vllm
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
-from vllm.v1.executor.abstract import Executor
 
-from .._weights import Unidentified
+from .._weights import digest_of, warn
 from ..lmcache import with_settings
-from ._changes import Changes, adapter_state
-from ._layout import model_facts, weights_of, weights_tag
-from ._start import note_files_at_each_start
+from ._adapters import Unidentified, adapter_state
+from ._changes import Changes
+from ._layout import model_facts, source_of, weights_of, weights_tag
+from ._versions import has_draft_kv
 
 _OF_THE_CACHE = """cache_dtype kv_cache_dtype_skip_layers kv_cache_layout kv_sharing_fast_prefill block_size
-mamba_cache_dtype mamba_ssm_cache_dtype mamba_cache_mode""".split()
+mamba_cache_dtype mamba_ssm_cache_dtype mamba_cache_mode sliding_window_cache_dtype""".split()
 # LMCache counts all ranks alike, whether they hold some of the heads or some of the layers.
 _OF_PARALLELISM = """tensor_parallel_size pipeline_parallel_size decode_context_parallel_size
 prefill_context_parallel_size""".split()
-_OF_DRAFTS = ["method", "model", "revision", "quantization"]
-# Begins each salt that is made here, so that a client cannot give one of those as its own.
-_SALT_MARK = "lanebreak-"
-
-note_files_at_each_start(Executor)
+_OF_DRAFTS = ["method", "quantization"]
 
 
 @dataclass
-class ModelName(KVConnectorHandshakeMetadata):
+class Identity(KVConnectorHandshakeMetadata):
     name: str
+    lanebreak_weights: str
 
 
 class LanebreakLMCacheConnector(LMCacheMPConnector):
@@ -44,8 +42,16 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter = self.scheduler_adapter if role == KVConnectorRole.SCHEDULER else self.worker_adapter
-        self._adapter.model_name = with_settings(self._adapter.model_name, _facts(vllm_config))
-        self._changes = Changes(weights_tag(vllm_config))
+        # LMCache's name is the model's path, and then how context parallelism lays the KV out.
+        model, self._source = vllm_config.model_config, source_of(vllm_config)
+        name = model.hf_config.model_type + self._adapter.model_name.removeprefix(model.model)
+        self._adapter.model_name = with_settings(name, _facts(vllm_config))
+        self._tag = weights_tag(vllm_config)
+        # A worker has its own share's. A scheduler has the whole engine's, from the handshake.
+        self._weights = (
+            secrets.token_hex(16) if role == KVConnectorRole.SCHEDULER else weights_of(vllm_config)
+        )
+        self._changes = Changes(self._tag)
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
         if role == KVConnectorRole.SCHEDULER:
@@ -54,19 +60,35 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
             self._changes.follow(EngineCore)
 
+    @classmethod
+    def kv_cache_access(cls, kv_transfer_config: Any) -> Any:
+        """vLLM 0.34 and later ask. Of an LMCache that does not say, vLLM assumes this only under LMCache's own name."""
+        from vllm.config.kv_transfer import KVCacheAccess
+
+        if "kv_cache_access" in vars(LMCacheMPConnector):
+            return super().kv_cache_access(kv_transfer_config)
+        return KVCacheAccess.LEGACY_IPC
+
     def reset_cache(self) -> Any:
         """The engine may have new weights, and LMCache clears only its own memory. So it shares no more."""
         self._changes.begin_era("its cache has been reset")
         return super().reset_cache()
 
-    def get_handshake_metadata(self) -> ModelName:
+    def get_handshake_metadata(self) -> Identity:
         """Some models change their configuration as they are built, which a scheduler in another process misses."""
-        return ModelName(self._adapter.model_name)
+        return Identity(self._adapter.model_name, self._weights)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
-        # Under `MultiConnector` it may be another connector's.
-        if isinstance(first := metadata.get((0, 0)), ModelName):
+        """Under `MultiConnector` the metadata may be another connector's."""
+        if isinstance(first := metadata.get((0, 0)), Identity):
             self._adapter.model_name = first.name
+        shares = [(rank, getattr(metadata[rank], "lanebreak_weights", None)) for rank in sorted(metadata)]
+        if shares and all(share for _, share in shares):
+            self._weights = digest_of(shares)
+        elif self._tag:
+            self._weights = digest_of([self._tag, self._source])
+        else:
+            warn(self._source, "MultiConnector has passed on another connector's handshake")
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         tokens, is_later = super().get_num_new_matched_tokens(request, num_computed_tokens)
@@ -107,18 +129,15 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         if weights is None or request.prompt_embeds is not None:
             return _salt_of_nobody()
         self._adapters[weights] = request.lora_request
-        if weights or own.startswith(_SALT_MARK):
-            return f"{_SALT_MARK}{weights}-{hashlib.sha256(repr(own).encode()).hexdigest()}"
-        return own
+        return f"{weights}-{digest_of(own)}"
 
     def _weights_with(self, adapter: Any) -> str | None:
-        """Empty for those that the model's name stands for, and `None` for unknown ones."""
+        """`None` if the adapter is unknown."""
         identity = self._changes.of_adapter(adapter)
         # Whatever a tag says: the engine may have either version, and what it stores outlasts both.
         if identity is None or (adapter and self._changes.was_replaced(adapter)):
             return None
-        both = identity + self._changes.era
-        return both and hashlib.sha256(both.encode()).hexdigest()[:32]
+        return digest_of([self._weights, identity, self._changes.era])
 
     def _is_stale(self, salt: str) -> bool:
         """A request keeps its salt, though the weights may be replaced while it waits or runs."""
@@ -127,11 +146,11 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
 
 def _weights_in(salt: str) -> str:
-    return salt.split("-")[1] if salt.startswith(_SALT_MARK) else ""
+    return salt.partition("-")[0]
 
 
 def _salt_of_nobody() -> str:
-    return _SALT_MARK + secrets.token_hex(16)
+    return secrets.token_hex(16)
 
 
 def _stores(step: Any) -> list[Any]:
@@ -155,8 +174,7 @@ def _facts(config: Any) -> dict[str, object]:
         "use_non_causal": config.attention_config.use_non_causal,
     }
     for part, names in [(config.cache_config, _OF_THE_CACHE), (config.parallel_config, _OF_PARALLELISM)]:
-        facts |= {name: getattr(part, name) for name in names}
-    if (drafts := config.speculative_config) and drafts.uses_draft_kv_cache():
-        facts |= {f"the draft's {name}": getattr(drafts, name) for name in _OF_DRAFTS}
-        facts["the draft's weights"] = weights_of(drafts.draft_model_config, config, drafts.draft_load_config)
+        facts |= {name: getattr(part, name, None) for name in names}
+    if has_draft_kv(config):
+        facts |= {f"the draft's {name}": getattr(config.speculative_config, name) for name in _OF_DRAFTS}
     return facts
