@@ -35,7 +35,8 @@ def start(name, *command):
     return log
 
 
-def engine(connector, *options, ranks=1):
+def engine(connector, *options, ranks=1, after=None):
+    """`after` names a connector to list before this one, under `MultiConnector`."""
     port = next(PORTS)
     adapter = {"type": "native_plugin", "module_path": "lanebreak.lmcache", "class_name": "Connector"}
     log = start(
@@ -47,6 +48,12 @@ def engine(connector, *options, ranks=1):
     )
     wait_until(lambda: "Uvicorn running" in log.read_text(), 300)
     extra = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    if after:
+        module, name = connector.split(":")
+        ours = {"kv_connector": name, "kv_connector_module_path": module, "kv_connector_extra_config": extra}
+        listed = [{"kv_connector": after, "kv_buffer_device": "cpu"}, ours]
+        extra = {"connectors": [each | {"kv_role": "kv_both"} for each in listed]}
+        connector = "vllm.distributed.kv_transfer.kv_connector.v1.multi_connector:MultiConnector"
     return Engine("kv_both", *options, ranks=ranks, connector=connector, **extra)
 
 
@@ -75,6 +82,11 @@ def main(connector=CONNECTOR):
 
     for finished in [alike, rotated, alone]:
         finished.kill()
+    (alike,) = ready(engine(connector, after="NixlConnector"))
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    print("ok: so does one that lists the connector after NIXL's, under MultiConnector")
+
+    alike.kill()
     make_model(seed=1)
     retrained, alone = ready(engine(connector), Engine())
     assert retrained.tokens(prompt) == alone.tokens(prompt) != output, "it gave the old weights' tokens"

@@ -14,7 +14,8 @@ from test_vllm_connector import adapter_at, new_engine_core
 from lanebreak.lmcache import with_settings
 
 ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.lora.utils
-vllm.config.kv_transfer huggingface_hub lmcache.integration.vllm.lmcache_mp_connector""".split()
+vllm.config.kv_transfer huggingface_hub vllm.distributed.kv_transfer.kv_connector.v1.multi_connector
+lmcache.integration.vllm.lmcache_mp_connector""".split()
 
 
 class LMCacheMPConnector:
@@ -60,18 +61,24 @@ def engine(monkeypatch, engines):
         config, core = vllm_config(**settings), new_engine_core()
         if role == "worker":
             engines.vllm(config, model(weights))
+
+        class MultiConnector:
+            def get_handshake_metadata(self):
+                return SimpleNamespace(of="the connector that is listed first")
+
+        importlib.import_module("lanebreak.vllm._lmcache").MultiConnector = MultiConnector
         made = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
-        made.core = core
+        made.core, made.multi = core, MultiConnector()
         return made
 
-    def engine(role="scheduler", ranks=([1],), handshake=lambda metadata: metadata, **settings):
+    def engine(role="scheduler", ranks=([1],), handshake=lambda worker: worker.get_handshake_metadata(), **settings):
         """`ranks` has the weights of each of a scheduler's workers."""
         workers = [connector("worker", weights, **settings) for weights in ranks]
         if role == "worker":
             return workers[0]
         scheduler = connector(role, None, **settings)
         metadata = {
-            (0, rank): handshake(worker.get_handshake_metadata()) for rank, worker in enumerate(workers)
+            (0, rank): handshake(worker) for rank, worker in enumerate(workers)
         }
         scheduler.set_xfer_handshake_metadata_pp_aware(dict(reversed(metadata.items())))
         return scheduler
@@ -105,12 +112,16 @@ def test_engines_share_only_if_every_rank_has_the_same_weights(engine):
     assert salt_of(engine(load_format="dummy")) != salt_of(engine(load_format="dummy"))
 
 
-def test_a_scheduler_that_gets_another_connectors_handshake_shares_only_by_a_tag(engine, caplog):
-    def salt(**settings):
-        return salt_of(engine(handshake=lambda _: "another connector's", **settings))
+def test_the_digests_travel_with_another_connectors_handshake(engine):
+    def salt(*ranks):
+        return salt_of(engine(ranks=ranks, handshake=lambda worker: worker.multi.get_handshake_metadata()))
 
-    assert salt() != salt() and "MultiConnector" in caplog.text
-    assert salt(tag="a") == salt(tag="a") != salt(tag="b")
+    assert salt_of(engine(ranks=([1], [2]))) == salt([1], [2]) != salt([1], [3])
+
+
+def test_a_scheduler_that_gets_no_digests_shares_nothing(engine, caplog):
+    one, other = (salt_of(engine(handshake=lambda _: "another connector's", tag="a")) for _ in range(2))
+    assert one != other and "handshake" in caplog.text
 
 
 def test_an_lmcache_that_does_not_say_how_it_reaches_the_kv_gets_memory_for_legacy_ipc(engine, monkeypatch):

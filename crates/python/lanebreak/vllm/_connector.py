@@ -42,8 +42,6 @@ class Orders(KVConnectorMetadata):
 @dataclass
 class Placement(KVConnectorHandshakeMetadata):
     host: str
-    lanebreak_weights: str
-    """For a `LanebreakLMCacheConnector` in the same `MultiConnector`, which may be handed this."""
 
 
 class LanebreakConnector(KVConnectorBase_V1):
@@ -150,7 +148,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         )
 
     def get_handshake_metadata(self) -> Placement:
-        return Placement(socket.gethostname(), self._weights)
+        return Placement(socket.gethostname())
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         assert self._worker

@@ -6,6 +6,7 @@ in the salt because workers register the name before the handshake.
 `lanebreak.lmcache` shares no key that lacks the settings.
 """
 
+import contextlib
 import os
 import secrets
 from dataclasses import dataclass
@@ -14,8 +15,9 @@ from typing import Any
 import vllm
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
+from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
 
-from .._weights import digest_of, warn
+from .._weights import digest_of, warn, wrap
 from ..lmcache import with_settings
 from ._adapters import Unidentified, adapter_state
 from ._changes import Changes
@@ -33,7 +35,7 @@ _OF_DRAFTS = ["method", "quantization"]
 @dataclass
 class Identity(KVConnectorHandshakeMetadata):
     name: str
-    lanebreak_weights: str
+    weights: str
 
 
 class LanebreakLMCacheConnector(LMCacheMPConnector):
@@ -46,12 +48,11 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         model, self._source = vllm_config.model_config, source_of(vllm_config)
         name = model.hf_config.model_type + self._adapter.model_name.removeprefix(model.model)
         self._adapter.model_name = with_settings(name, _facts(vllm_config))
-        self._tag = weights_tag(vllm_config)
         # A worker has its own share's. A scheduler has the whole engine's, from the handshake.
         self._weights = (
             secrets.token_hex(16) if role == KVConnectorRole.SCHEDULER else weights_of(vllm_config)
         )
-        self._changes = Changes(self._tag)
+        self._changes = Changes(weights_tag(vllm_config))
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
         if role == KVConnectorRole.SCHEDULER:
@@ -59,6 +60,8 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
             from vllm.v1.engine.core import EngineCore
 
             self._changes.follow(EngineCore)
+        else:
+            wrap(MultiConnector, "get_handshake_metadata", self._add_to_handshake)
 
     @classmethod
     def kv_cache_access(cls, kv_transfer_config: Any) -> Any:
@@ -79,16 +82,19 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         return Identity(self._adapter.model_name, self._weights)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
-        """Under `MultiConnector` the metadata may be another connector's."""
-        if isinstance(first := metadata.get((0, 0)), Identity):
-            self._adapter.model_name = first.name
-        shares = [(rank, getattr(metadata[rank], "lanebreak_weights", None)) for rank in sorted(metadata)]
-        if shares and all(share for _, share in shares):
-            self._weights = digest_of(shares)
-        elif self._tag:
-            self._weights = digest_of([self._tag, self._source])
-        else:
-            warn(self._source, "MultiConnector has passed on another connector's handshake")
+        ranks = {rank: getattr(metadata[rank], "lanebreak", metadata[rank]) for rank in sorted(metadata)}
+        found = {rank: each for rank, each in ranks.items() if isinstance(each, Identity)}
+        if not found or found.keys() != ranks.keys():
+            return warn(self._source, "vLLM's handshake did not bring the digest of every rank")
+        self._adapter.model_name = found[0, 0].name
+        self._weights = digest_of([(rank, each.weights) for rank, each in found.items()])
+
+    def _add_to_handshake(self, original: Any, connector: Any) -> Any:
+        """Before vLLM 0.35, `MultiConnector` passes on the metadata of only its first connector that has any."""
+        metadata = original(connector)
+        with contextlib.suppress(AttributeError):
+            metadata.lanebreak = self.get_handshake_metadata()
+        return metadata
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         tokens, is_later = super().get_num_new_matched_tokens(request, num_computed_tokens)
