@@ -4,7 +4,7 @@ An independent review read all of the package and its connectors, and the parts 
 
 ## Found, and mended
 
-- [Many ways](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md#review) in which other weights or adapters passed for the same.
+- [Many ways](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md#review) in which other weights or adapters passed for the same.
 - [A cut stream that looked complete](../bugs/fixed/bug-a-loops-shutdown-made-a-cut-stream-look-complete.md) when its server's event loop shut down.
 - By reading: the keys lacked `VLLM_PP_LAYER_PARTITION`, `SGLANG_PP_LAYER_PARTITION` and `SGLANG_AITER_KV_CACHE_LAYOUT`, which decide what a page holds. Stand-ins test that they have them now.
 - [A closed cache's descriptors](../bugs/fixed/bug-a-closed-cache-kept-its-descriptors.md).

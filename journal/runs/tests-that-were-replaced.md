@@ -74,7 +74,7 @@ One guide had lost a figure: that a waiting message tries a path each 47 ms. It 
 ## A hub's bare commit
 
 Three tests in `test_weights.py` demanded that an unedited model's identity be its commit and nothing more. An independent review found that they were wrong.
-Without a list of the commit's files, a host whose link [was turned to another blob](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) looks unedited, so it would have that identity too. And a host with a list must agree with one without.
+Without a list of the commit's files, a host whose link [was turned to another blob](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) looks unedited, so it would have that identity too. And a host with a list must agree with one without.
 
 Their first replacements took any digest of files after the commit. That was weaker, since one fixed identity had also meant that all these hosts agree. Each demands that again:
 

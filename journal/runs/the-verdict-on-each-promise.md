@@ -166,7 +166,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/open/bug-a-panic
 | P99 | Freed blocks are not written | Held | Programs: `check.blocks` |
 | P100 | A dead prefill host is recomputed | Held | Programs: `kv.silence` |
 | P101 | Leases | Held | Programs: `kv.needless`, `kv.released` |
-| P102 | Unequal engines recompute | **Broken**: [changed weights](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) | Tests: `test_other_engines_are_refused_by_name`, `test_engines_differ_by_name_in_each_setting_that_decides_the_kv` |
+| P102 | Unequal engines recompute | **Broken**: [changed weights](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) | Tests: `test_other_engines_are_refused_by_name`, `test_engines_differ_by_name_in_each_setting_that_decides_the_kv` |
 | P103 | Pages are exact, and of one layout | Held | Programs: `cache.whole`. Test: `test_only_engines_that_lay_a_page_out_alike_share_it`. Other weights count under P102 |
 
 ## Security

@@ -28,7 +28,7 @@ In that series the hypervisor kept the cores waiting for 59 to 126 s in all in n
 
 So the main job's flood P99 is 26 to 32% longer than at 416700f, which is no more than after the second fixes. TCP was not run beside `starve`.
 
-Elsewhere: uploads of long messages to grpcio take 9 to 31% longer in a test build. A connector [hashes all of its weights](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) as it starts, at about 1.5 GB/s a core.
+Elsewhere: uploads of long messages to grpcio take 9 to 31% longer in a test build. A connector [hashes all of its weights](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) as it starts, at about 1.5 GB/s a core.
 Not measured: two more system calls for each piece that a folder serves, and a copy of the bulk scheduler's counters each time that it is used.
 
 ## Availability
@@ -40,7 +40,7 @@ Not measured: two more system calls for each piece that a folder serves, and a c
 | Letting fast senders in can fail the calls of slow ones with a long backlog | [open](../bugs/open/bug-slow-senders-keep-a-fast-one-out.md) |
 | A caller that is behind with its timers leaves about an eighth more calls *unknown* | [open](../bugs/open/bug-calls-end-late-when-a-partition-heals.md) |
 | In a sandbox that forbids its standby, `proxy out` refuses uploads to gRPC's C core, unless it is given `--no-standby` | [open](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
-| Weights that cannot be identified share no KV without a `weights_tag` | [open](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) |
+| Weights that cannot be identified share no KV without a `weights_tag` | [open](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | A server must be restarted after its folder is renamed or mounted over | [entry](../bugs/fixed/bug-a-server-followed-its-renamed-folder.md) |
 | A drain can take two seconds longer | [entry](../bugs/fixed/bug-a-drain-did-not-wait-for-one-way-handlers.md) |
 

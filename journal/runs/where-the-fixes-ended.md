@@ -31,7 +31,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [A folder that is renamed in the instant of a commit can still get the new file](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
 | [grpcio's asyncio server takes a cut upload for a whole one](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
-| [Engines share KV across a change of weights that leaves no trace](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
+| [Engines share KV across a change of weights that leaves no trace](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](../bugs/open/bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
 | [A backlog of small long messages feeds itself, until thousands fail](../bugs/open/bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
@@ -154,11 +154,11 @@ Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-
 | `proxy out` refuses uploads to gRPC's C core in a sandbox that forbids its standby, and cuts one before a message of over 16 MiB that finds no room. One of over 1,040 MiB always fails. `--no-standby` lets both pass | [entry](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
 | The handler of such an upload is told of 1.2 s more than it has | [entry](../bugs/open/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
 | A gRPC server that ignores `proxy out` for 1.4 s loses its open calls | [entry](../bugs/fixed/bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) |
-| Weights that cannot be identified share no KV without a `weights_tag`. That includes all that the plugin did not see, as under SGLang with Ray, or a `VLLM_PLUGINS` that leaves it out | [entry](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) |
+| Weights that cannot be identified share no KV without a `weights_tag`. That includes all that the plugin did not see, as under SGLang with Ray, or a `VLLM_PLUGINS` that leaves it out | [entry](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | With a quarter of packets lost amid jitter, most short calls can be shed | [entry](../bugs/open/bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) |
 | Some overloads leave more calls *unknown*: five times as many at callers that are paused half the time | [entry](../bugs/open/bug-an-overload-leaves-more-calls-unknown.md) |
 | Some overloads of new sessions with calls of over 2 KB leave up to two fifths of them *unknown*, for almost none before that fix | [entry](../bugs/open/bug-a-little-loss-sheds-calls-of-several-packets.md#review) |
-| An engine that downloads its model shares nothing until it restarts, if another process opens those weights first | [entry](../bugs/open/bug-engines-share-kv-across-a-small-change-of-weights.md) |
+| An engine that downloads its model shares nothing until it restarts, if another process opens those weights first | [entry](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | A caller that is behind with its timers leaves about an eighth more calls *unknown* | [entry](../bugs/open/bug-calls-end-late-when-a-partition-heals.md) |
 | A long request that has waited, and would have become whole in its last 15 ms, ends *not executed* | [entry](../bugs/fixed/bug-a-call-that-waited-was-withdrawn-too-late.md) |
 | Letting fast senders in can fail the calls of slow ones | [entry](../bugs/open/bug-slow-senders-keep-a-fast-one-out.md) |

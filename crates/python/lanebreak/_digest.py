@@ -19,8 +19,8 @@ import numpy
 import torch
 from blake3 import blake3
 
-# Chosen in journal/decisions/weights-as-loaded.md. Each thread has one piece, so at most 64 MiB is copied at a time.
-_PIECE_BYTES, _MAX_THREADS = 8 << 20, 8
+# Chosen in journal/decisions/weights-as-loaded.md. At most 128 MiB is copied at a time.
+_PIECE_BYTES, _PIECES_IN_FLIGHT, _MAX_THREADS = 8 << 20, 16, 8
 _ZEROS = bytes(_PIECE_BYTES)
 # Transformers imports a model's own code under this package.
 _REMOTE_CODE = "transformers_modules."
@@ -81,7 +81,7 @@ def digest(model: Any, left_out: str | None = None, others: Iterable[Any] = ()) 
 def _values_in(value: Any, name: str, home: str, seen: dict[int, str]) -> Iterator[tuple[str, Any]]:
     """Yields each array by its name, and the rest as text. `home` is the Python module of the layer that holds `value`.
 
-    Integers, strings and the engine's own objects are left out, since they hold ranks, paths and the sizes of batches.
+    Strings, and the engine's own integers and objects, are left out, since they hold paths and the sizes of batches.
     """
     parts: Mapping[Any, Any] = {}
     if id(value) in seen:
@@ -97,7 +97,9 @@ def _values_in(value: Any, name: str, home: str, seen: dict[int, str]) -> Iterat
     elif isinstance(value, torch.Tensor) or (isinstance(value, numpy.ndarray) and not value.dtype.hasobject):
         seen[id(value)] = name
         yield name, value
-    elif isinstance(value, float | numpy.floating):
+    elif isinstance(value, float | numpy.generic) or (
+        isinstance(value, int) and home.startswith(_REMOTE_CODE)
+    ):
         yield name, repr(value)
     elif isinstance(value, dict):
         parts = {key: part for key, part in value.items() if isinstance(key, str | int | tuple)}
@@ -151,14 +153,13 @@ class _Hashers(ThreadPoolExecutor):
     """Hashes pieces in parallel. Only the calling thread touches a GPU, and it has selected its rank's."""
 
     def __init__(self) -> None:
-        self._threads_wanted = min(_MAX_THREADS, len(os.sched_getaffinity(0)))
-        super().__init__(self._threads_wanted, "lanebreak-digest")
+        super().__init__(min(_MAX_THREADS, len(os.sched_getaffinity(0))), "lanebreak-digest")
         self._running: deque[tuple[Future[tuple[bytes, bool]], Any]] = deque()
 
     def hash(self, piece: Any) -> Future[tuple[bytes, bool]]:
         """Gives the piece's hash, and whether it is all zeros."""
         staging = None
-        if len(self._running) == self._threads_wanted:
+        if len(self._running) == _PIECES_IN_FLIGHT:
             oldest, staging = self._running.popleft()
             oldest.result()
         if isinstance(piece, numpy.ndarray):

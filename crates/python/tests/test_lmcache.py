@@ -71,15 +71,15 @@ def engine(monkeypatch, engines):
         made.core, made.multi = core, MultiConnector()
         return made
 
-    def engine(role="scheduler", ranks=([1],), handshake=lambda worker: worker.get_handshake_metadata(), **settings):
+    def engine(
+        role="scheduler", ranks=([1],), handshake=lambda worker: worker.get_handshake_metadata(), **settings
+    ):
         """`ranks` has the weights of each of a scheduler's workers."""
         workers = [connector("worker", weights, **settings) for weights in ranks]
         if role == "worker":
             return workers[0]
         scheduler = connector(role, None, **settings)
-        metadata = {
-            (0, rank): handshake(worker) for rank, worker in enumerate(workers)
-        }
+        metadata = {(0, rank): handshake(worker) for rank, worker in enumerate(workers)}
         scheduler.set_xfer_handshake_metadata_pp_aware(dict(reversed(metadata.items())))
         return scheduler
 

@@ -121,19 +121,21 @@ def test_scratch_space_ranks_and_the_engines_own_objects_do_not_count(identity):
 
 
 def test_a_models_own_code_counts_by_the_copy_that_runs(identity, tmp_path, monkeypatch):
-    def start(folder, code, helper):
+    def start(folder, code, helper, order=(0, 1)):
         (tmp_path / folder).mkdir()
         (tmp_path / folder / "modeling.py").write_text(code)
         (tmp_path / folder / "helper.py").write_text(helper)
         name = f"transformers_modules.{folder}.modeling"
         vars(module := type(sys)(name))["__file__"] = str(tmp_path / folder / "modeling.py")
         monkeypatch.setitem(sys.modules, name, module)
-        return identity(type("Own", (Module,), {"__module__": name})())
+        return identity(type("Own", (Module,), {"__module__": name})(order=order))
 
     imports = Unset(get_relative_import_files=lambda file: [file.replace("modeling.py", "helper.py")])
     monkeypatch.setitem(sys.modules, "transformers.dynamic_module_utils", imports)
     assert start("a", "old", "old") == (old := start("b", "old", "old"))
-    assert len({old, start("c", "new", "old"), start("d", "old", "new")}) == 3
+    assert (
+        len({old, start("c", "new", "old"), start("d", "old", "new"), start("e", "old", "old", (1, 0))}) == 4
+    )
 
 
 def test_a_draft_model_counts_though_it_refers_to_the_packed_layers_of_its_target(identity):

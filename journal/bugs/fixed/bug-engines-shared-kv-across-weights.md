@@ -15,7 +15,7 @@ Weights were known by their path and the revision that was asked for, and the ca
 ## Fix
 
 An engine's facts now have the commit that vLLM resolved, and a digest of each file of weights (`_weights.py`). Under LMCache an adapter's salt has such a digest too,
-and after a reset every salt has a random part. [What that cannot tell apart is open](../open/bug-engines-share-kv-across-a-small-change-of-weights.md).
+and after a reset every salt has a random part. [What that cannot tell apart is open](bug-engines-share-kv-across-a-small-change-of-weights.md).
 
 ## Test
 
@@ -25,13 +25,13 @@ In `crates/python/tests`: `test_engines_differ_in_the_weights_that_one_path_held
 
 ## Cost
 
-Each process of an engine reads the files as it starts, and a scheduler does so for each new adapter, [at about 1.5 GB/s a core](../open/bug-engines-share-kv-across-a-small-change-of-weights.md#cost). Engines whose folders hold different sets of such files no longer share.
+Each process of an engine reads the files as it starts, and a scheduler does so for each new adapter, [at about 1.5 GB/s a core](bug-engines-share-kv-across-a-small-change-of-weights.md#cost). Engines whose folders hold different sets of such files no longer share.
 Under LMCache, an engine that has been reset, paused or put to sleep shares with no other until it restarts. The keys have changed.
 
 ## Review
 
 An independent review, with stand-ins only, ran these tests 20 times. It tried pipes, devices, dangling and looping links, forbidden files and folders, and names that are no paths, and none hung or raised. It had no network mount.
-The digest was at first of 256 samples of each file, and is now [of every byte](../open/bug-engines-share-kv-across-a-small-change-of-weights.md). Two more findings are mended, each with a test that failed before:
+The digest was at first of 256 samples of each file, and is now [of every byte](bug-engines-share-kv-across-a-small-change-of-weights.md). Two more findings are mended, each with a test that failed before:
 
 - A file that gave an I/O error was left out, so two engines with failing disks agreed whatever their weights: `test_engines_differ_if_their_disks_fail_to_give_the_weights`.
 - A trainer's `optimizer.pt` on one host alone kept like engines apart: `test_engines_agree_whatever_else_lies_beside_their_weights`.

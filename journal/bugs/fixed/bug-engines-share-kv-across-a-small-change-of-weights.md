@@ -2,9 +2,16 @@
 
 Found as: an independent review
 
-Kind: Wrong answers
+## How it was closed
 
-Users see: Engines can share KV across a change of weights that leaves no trace: files that are changed and put back while an engine loads them, where neither their times nor inotify tell (as by another host), a mount that comes and goes within milliseconds, a few edits by hand in a hub's cache (such as the removal of a file that only a model's own loader reads), or tensors written by other code in the engine's process. Give new weights a new path.
+An engine is now known by [a digest of its tensors as they were loaded](../../decisions/weights-as-loaded.md), and the rules about files below are gone.
+That closes each case of files, mounts and hubs' caches, and a new one: weights in a `.npy` file were never hashed. Tensors that other code writes cannot be seen by any connector.
+That is now [the guide's precondition](../../../docs/cache.md#which-weights-are-the-same), and the decision has the argument.
+
+The tests are `test_files_speak_only_by_what_was_loaded_from_them`, `test_weights_from_a_file_of_any_kind_count_wherever_the_model_keeps_them` and
+`test_tensors_that_foreign_code_writes_after_the_loading_keep_their_identity` in `crates/python/tests/test_weights.py`, and `scripts/check-vllm identity beside mounts` on real engines.
+
+The rest of this entry describes the code at 694d3396.
 
 ## How it showed
 
@@ -31,7 +38,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 
 | Case | Now |
 |---|---|
-| A small change | Every byte is hashed (`_weights.py`). [Samples](../fixed/bug-engines-shared-kv-across-weights.md) told apart only what training changes |
+| A small change | Every byte is hashed (`_weights.py`). [Samples](bug-engines-shared-kv-across-weights.md) told apart only what training changes |
 | Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |

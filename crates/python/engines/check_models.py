@@ -1,0 +1,71 @@
+"""vLLM's own loader on small models of many architectures. Engines that differ only in their batches must agree."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+from vllm.config import KVTransferConfig, set_current_vllm_config
+from vllm.distributed import ensure_model_parallel_initialized, init_distributed_environment
+from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor.layers import rotary_embedding
+from vllm.model_executor.model_loader import get_model
+
+from lanebreak._plugins import _as_a_vllm_worker_starts
+from lanebreak.vllm._layout import weights_of
+
+SMALL = dict(vocab_size=1_000, hidden_size=256, intermediate_size=512, num_hidden_layers=2, pad_token_id=0)
+SMALL |= dict(num_attention_heads=4, num_key_value_heads=4, max_position_embeddings=1_024)
+EXPERTS = dict(moe_intermediate_size=128, num_experts_per_tok=2)
+MODELS = [
+    *((kind, {}, {}) for kind in ["llama", "qwen3", "gemma3_text", "phi3", "olmo2", "granite", "gpt2"]),
+    ("mixtral", {"num_local_experts": 4}, {}),
+    ("qwen3_moe", EXPERTS | {"num_experts": 4}, {}),
+    (
+        "deepseek_v3",
+        EXPERTS | {"n_routed_experts": 8, "n_group": 2, "topk_group": 1, "first_k_dense_replace": 1},
+        {},
+    ),
+    ("llama", {}, {"model_impl": "transformers"}),
+]
+
+
+def identity(folder, **settings):
+    transfer = KVTransferConfig(
+        kv_connector="LanebreakConnector", kv_connector_module_path="lanebreak.vllm", kv_role="kv_both"
+    )
+    settings |= dict(
+        skip_tokenizer_init=True, enforce_eager=True, dtype="bfloat16", kv_transfer_config=transfer
+    )
+    config = EngineArgs(model=str(folder), **settings).create_engine_config()
+    # A new process would have none of these.
+    rotary_embedding._ROPE_DICT.clear()
+    with set_current_vllm_config(config):
+        init_distributed_environment(1, 0, f"file://{folder.parent}/store", 0, "gloo")
+        ensure_model_parallel_initialized(1, 1)
+        _as_a_vllm_worker_starts(config)
+        get_model(vllm_config=config)
+    return weights_of(config)
+
+
+def check(folder, kind, shape, settings):
+    config = transformers.AutoConfig.for_model(kind, **SMALL | shape)
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(model := folder / "model")
+    shutil.copytree(model, copy := folder / "copy", dirs_exist_ok=True)
+    first = identity(model, **settings)
+    torch.rand(1)
+    assert first == identity(copy, max_num_batched_tokens=1_536, max_num_seqs=7, **settings), kind
+    tensors = load_file(model / "model.safetensors")
+    name = max(name for name in tensors if "mlp" in name or "moe" in name)
+    tensors[name].view(-1)[-1] += 1
+    save_file(tensors, model / "model.safetensors", {"format": "pt"})
+    assert first != identity(model, **settings), kind
+    print(f"ok: {kind} {settings or ''} agrees with its copy, and not once {name} has changed", flush=True)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        for case in MODELS:
+            check(Path(scratch), *case)
