@@ -98,7 +98,7 @@ class Engine:
             transfer = dict(kv_connector=name, kv_connector_module_path=module, kv_role=role, engine_id=role)
             transfer["kv_connector_extra_config"] = extra
             self.command += ["--kv-transfer-config", json.dumps(transfer)]
-        self.environment = os.environ | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(self.port)}
+        self.environment = os.environ | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(self.port + 50)}
         self.start()
 
     def start(self):
