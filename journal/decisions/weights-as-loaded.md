@@ -76,4 +76,12 @@ The precondition also says where a model keeps its weights. That part is a choic
 
 ## vLLM's releases
 
-VERSIONS
+The connectors use parts of vLLM that are no stable interface, so `vllm/_versions.py` refuses a release outside 0.32 to 0.36 before it imports anything else.
+
+| Change | Since | What the connectors do |
+|---|---|---|
+| Connectors are asked for `kv_cache_access` | 0.34 | LMCache 0.5.7 does not answer, and vLLM assumes legacy CUDA IPC only under LMCache's own name. So the subclass says so |
+| A group's manager, and not its spec's class, says whether it keeps the whole history | 0.35 | They demand `FullAttentionManager` |
+| Specs have no `non_causal` | 0.35 | They refuse layers of the class `PrefillPrefixLMAttention` |
+| `uses_draft_kv_cache` and `mamba_cache_mode` are gone | 0.35 | Any method of speculation that is not listed is taken to have KV. The mode counts where it exists |
+| `get_kv_cache_spec_kind` and `kv_cache_spec` are gone | 0.35 | LMCache 0.5.7.post1, its newest release, imports the first and reads the second. vLLM's own copy of that connector needs `lmcache.v1.client`, which that release lacks. So `LanebreakLMCacheConnector` refuses, and says why |
