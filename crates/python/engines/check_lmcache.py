@@ -4,7 +4,6 @@
 """
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +12,7 @@ from check_vllm import (
     FOLDER,
     PORTS,
     Engine,
+    copy_model,
     make_adapter,
     make_model,
     new_prompt,
@@ -35,7 +35,8 @@ def start(name, *command):
     return log
 
 
-def engine(connector, *options, ranks=1):
+def engine(connector, *options, ranks=1, after=None):
+    """`after` names a connector to list before this one, under `MultiConnector`."""
     port = next(PORTS)
     adapter = {"type": "native_plugin", "module_path": "lanebreak.lmcache", "class_name": "Connector"}
     log = start(
@@ -47,16 +48,24 @@ def engine(connector, *options, ranks=1):
     )
     wait_until(lambda: "Uvicorn running" in log.read_text(), 300)
     extra = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    if after:
+        module, name = connector.split(":")
+        ours = {"kv_connector": name, "kv_connector_module_path": module, "kv_connector_extra_config": extra}
+        listed = [{"kv_connector": after, "kv_buffer_device": "cpu"}, ours]
+        extra = {"connectors": [each | {"kv_role": "kv_both"} for each in listed]}
+        connector = "vllm.distributed.kv_transfer.kv_connector.v1.multi_connector:MultiConnector"
     return Engine("kv_both", *options, ranks=ranks, connector=connector, **extra)
 
 
 def main(connector=CONNECTOR):
     prepare()
-    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
     start("cache", sys.executable, "-m", "lanebreak", "cache", "--listen", CACHE, "--memory", "1GiB")
     rope = ["--hf-overrides", json.dumps({"rope_parameters": {"rope_type": "default", "rope_theta": 500}})]
     first, alike, rotated, alone = ready(
-        engine(connector), engine(connector, "--seed", 5), engine(connector, *rope), Engine(None, *rope)
+        engine(connector),
+        engine(connector, "--seed", 5, *copy_model("copy")),
+        engine(connector, *rope),
+        Engine(None, *rope),
     )
     prompt = new_prompt()
     output = first.tokens(prompt)
@@ -67,10 +76,17 @@ def main(connector=CONNECTOR):
     assert rotated.metric("external_prefix_cache_hits_total") == 0
     print("ok: an engine with other rotary embeddings loads nothing, and its tokens are right")
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
-    print("ok: one that differs only in its seed loads the prompt, and its tokens are the same")
+    print(
+        "ok: one that differs only in its seed and its model's path loads the prompt, and its tokens are the same"
+    )
 
     for finished in [alike, rotated, alone]:
         finished.kill()
+    (alike,) = ready(engine(connector, after="NixlConnector"))
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    print("ok: so does one that lists the connector after NIXL's, under MultiConnector")
+
+    alike.kill()
     make_model(seed=1)
     retrained, alone = ready(engine(connector), Engine())
     assert retrained.tokens(prompt) == alone.tokens(prompt) != output, "it gave the old weights' tokens"
@@ -96,6 +112,20 @@ def main(connector=CONNECTOR):
     alike.ask("reset_prefix_cache?reset_external=true", {"": ""})
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") == loaded
     print("ok: one whose caches have all been reset loads nothing")
+
+    def change_one(tensors):
+        tensors["model.layers.0.self_attn.k_proj.weight"][-1, -1] += 1
+
+    for finished in [first, alike]:
+        finished.kill()
+    changed = copy_model("copy", change_one)
+    first, alike, other = ready(*(engine(connector, *options, ranks=2) for options in [(), (), changed]))
+    with lanebreak.Cache([CACHE], timeout=2) as cache:
+        keys, output = cache.stats()[CACHE]["keys"] + 2 * (len(prompt) // 256), first.tokens(prompt)
+        wait_until(lambda: first.tokens([1]) and cache.stats()[CACHE]["keys"] >= keys, 60)
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    assert other.tokens(prompt) and other.metric("external_prefix_cache_hits_total") == 0
+    print("ok: engines of two ranks share, unless they differ in one weight of the second rank's")
 
 
 if __name__ == "__main__":
