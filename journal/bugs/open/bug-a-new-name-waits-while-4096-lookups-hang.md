@@ -31,7 +31,7 @@ application's, which a sandbox may punish and a handler of `SIGCHLD` would see. 
 
 ## Test
 
-`crates/lanebreak/tests/names.rs`. It depends on how many threads the host allows, so it only reports its result.
+`crates/lanebreak/tests/names.rs`. It is an expected failure, and needs a host that allows 4,096 threads.
 
     cargo test -p lanebreak --test names every_lookup_hangs
 
