@@ -80,6 +80,13 @@ fn a_bad_topology_is_named_by_file_and_line() {
 }
 
 #[test]
+fn a_misspelt_key_is_refused_with_the_keys_that_exist() {
+    let misspelt = TOPOLOGY.replace("}", ",\n\"delay_us\": 50}");
+    assert_refused("topology.json", &misspelt, 2, "unknown field `delay_us`");
+    assert_refused("topology.json", &misspelt, 2, "`delay_ns`");
+}
+
+#[test]
 fn a_fault_that_a_runner_cannot_inflict_is_named_by_file_and_line_with_where_it_works() {
     let folder = folder_with("faults.csv", &format!("{FAULTS}9,busy,0,1,50\n0,jitter,0,1,20000\n"));
     let workload = Workload::read(folder.path()).unwrap();

@@ -32,6 +32,7 @@ impl fmt::Display for Host {
 
 /// The network that a workload runs on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Topology {
     /// How many racks, each with a switch.
     pub racks: u32,
