@@ -11,7 +11,9 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
-CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0])
+CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
+TOKEN = bytes([10, 11, 12, 13])
+SIGHTING = CALLER + TOKEN
 PARAMETERS = pack(">6H", 1472, 8192, 1395, 2048, 8192, 65535)
 
 
@@ -64,6 +66,7 @@ FRAMES = {
     "fetch": frame(10, pack(">HH", 10, 20) + STAMP),
     "clock": frame(11, READING),
     "closed": frame(12),
+    "relay": frame(13, b"packet"),
     "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
 }
 
@@ -74,15 +77,18 @@ def packets(key):
         key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32
     )
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
-    welcome = (
-        b"\x02\x03" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING + pack(">I", 4)
-    )
+    hello = pack(">BB16sIQQ12s18sI", 1, 3, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
+    welcome = pack(">BB16sQQ16s12s4sI", 2, 3, NONCE, 1000, SESSION, INCARNATION, PARAMETERS, READING, 4)
     message = pack(">Q", 2 * SEQ + 1)
+    tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
 
-    def sign(packet, before=b""):
+    def sign(packet):
         if not key:
-            return packet + checksum(bytes(16), before + packet, b"")
-        return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), before + packet, "sha256")[:16]
+            return packet + checksum(bytes(16), packet, b"")
+        return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), packet, "sha256")[:16]
+
+    def challenge(start):
+        return start + SIGHTING + expand(secret, b"signed" + start + SIGHTING, 16)
 
     def seal(info, number, header, body):
         material = expand(secret, info, 32)
@@ -92,30 +98,20 @@ def packets(key):
         return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
-        return seal(
-            label + pack(">Q", number >> 24),
-            number,
-            pack(">BQQH", kind, SESSION, path << 61 | number, 2),
-            body,
-        )
+        token = TOKEN if kind == 5 else bytes(4)
+        header = pack(">BQQH4s", kind, SESSION, path << 61 | number, 2, token)
+        return seal(label + pack(">Q", number >> 24), number, header, body)
 
     def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0):
-        tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
         header = pack(">BB8sIIH", kind, path << 3 | priority, tag, grant, chunk, held_us)
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(
-            b"\x01\x03"
-            + NONCE
-            + pack(">IQQ", key_id, 1000, 9)
-            + PARAMETERS
-            + pack(">I", 5)
-            + SERVER
-            + pack(">I", 6)
-        ),
-        "welcome": sign(welcome),
-        "tied_welcome": sign(welcome, b"tied" + CALLER),
+        "hello": sign(hello + pack(">HH16x", 7400, 7401)),
+        "welcome": sign(welcome + SIGHTING),
+        "challenge": challenge(pack(">BQQ", 8, SESSION, 5 << 61 | 3)),
+        "bulk_challenge": challenge(pack(">BB8s", 0x14, 5, tag)),
+        "bulk_echo": challenge(pack(">BB8s", 0x15, 5, tag)),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
@@ -131,7 +127,7 @@ def packets(key):
 HINTS = {
     "reject": b"\x03\x03" + NONCE,
     "misdirected": b"\x07\x03" + NONCE,
-    "reset": pack(">BQ", 4, SESSION) + bytes(83),
+    "reset": pack(">BQ", 4, SESSION) + bytes(99),
 }
 for prefix, vectors in [
     ("", HINTS),

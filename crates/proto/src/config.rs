@@ -20,6 +20,8 @@ const MAX_PARTITIONS: usize = 1 << Route::BITS;
 pub struct Config {
     /// The addresses at which callers reach this endpoint through a relay (rule S7).
     pub aliases: Vec<SocketAddr>,
+    /// The ports at which the express lane and the bulk lane listen, or zeros if the driver does not say.
+    pub ports: [u16; 2],
     /// Which of the endpoint's express partitions of one kind this is: under 16.
     pub partition: u8,
     /// How many there are. Each has that part of the endpoint's limits.
@@ -40,6 +42,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             aliases: Vec::new(),
+            ports: [0; 2],
             partition: 0,
             partitions: 1,
             mtu: 1_500,

@@ -79,6 +79,10 @@ counters! {
     retries_sent,
     /// Times that a session or a flow moved to another path.
     paths_changed,
+    /// Challenges sent to callers' new addresses.
+    challenges_sent,
+    /// Bulk packets that went by the express lane, because their caller had no flow open.
+    packets_relayed,
     /// Unscheduled parts of requests and responses sent again.
     retransmits,
     /// Scheduled grants sent.

@@ -4,11 +4,13 @@
 //! what became of it, and never decides a call's outcome.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::crypto::Secret;
+use crate::flows::Flows;
 use crate::memory::Buffer;
 use crate::payload::Payload;
 use crate::route::{Destination, Route};
@@ -43,9 +45,11 @@ impl ToBulk {
     pub fn partition(&self, count: usize) -> usize {
         match &self.0 {
             Order::Send(message, _) | Order::Receive { message, .. } => message.id.partition(count),
-            Order::StopSending((_, id)) | Order::StopReceiving((_, id)) | Order::Refuse((_, id), _) => {
-                id.partition(count)
-            }
+            Order::StopSending((_, id))
+            | Order::StopReceiving((_, id))
+            | Order::Refuse((_, id), _)
+            | Order::Relay((_, id), _)
+            | Order::Relayed { id, .. } => id.partition(count),
             Order::Discard(_) => 0,
         }
     }
@@ -82,10 +86,11 @@ pub(crate) type PeersMessage = (SocketAddr, MessageId);
 #[derive(Clone, Debug)]
 pub(crate) struct LongMessage {
     pub id: MessageId,
-    /// The other end's express address.
+    /// The other end's name: its IP address and the port at which it listens. Packets go where `flows` says.
     pub peer: SocketAddr,
     /// The address that its packets leave from, if this end is the server.
     pub local: Option<IpAddr>,
+    pub flows: Arc<Flows>,
     pub secret: Secret,
     pub layout: Layout,
     pub deadline: Time,
@@ -106,6 +111,14 @@ pub(crate) enum Order {
     StopReceiving(PeersMessage),
     /// From the scheduler, with a hint of when to try again.
     Refuse(PeersMessage, Duration),
+    /// From the scheduler: a grant for the express lane to carry (rule V5).
+    Relay(PeersMessage, Bytes),
+    /// A packet that the express lane has carried, and when it reached this host.
+    Relayed {
+        id: MessageId,
+        packet: Bytes,
+        arrived_at: Time,
+    },
     /// Freeing a large buffer takes milliseconds, which the express lane does not have.
     Discard(Payload),
 }
@@ -127,4 +140,6 @@ pub(crate) enum Report {
     CutShort,
     /// This receiver could never hold it.
     TooLarge,
+    /// This server has no open flow by which to send this packet.
+    Relay(Bytes),
 }

@@ -1,13 +1,11 @@
 //! Which of the network's paths packets take, in both lanes (section P).
 //!
-//! Switches choose among equal paths by a hash of addresses and ports, so an endpoint changes its path by changing its
-//! source port. The end that drives recovery chooses: the caller for a session, the receiver for a flow. The other end
-//! mirrors that choice, so one draw changes both directions.
+//! Switches choose among equal paths by a hash of addresses and ports, so a caller changes its path by changing its
+//! source port. The end that drives recovery chooses: the caller for a session, the receiver for a long message. Answers
+//! take the path of their question, so one draw changes both directions.
 //!
 //! A path is drawn after a timeout, as in PRR (Wetherall et al., 2023), or after lasting congestion, as in PLB (Qureshi
 //! et al., 2022). A drawn path is only on trial until an answer has come by it. Drawing sends no packet of its own.
-
-use std::net::SocketAddr;
 
 use crate::units::Time;
 
@@ -19,7 +17,7 @@ const CONGESTED_ROUNDS: u32 = 12;
 /// A round with a loss counts for this many. Losses soon leave too small a window to see more of them.
 const LOSS_WEIGHT: u32 = 4;
 
-/// One of an endpoint's pairs of source ports. Path `k` of the endpoint at port P is P + 2k and P + 2k + 1.
+/// One of a caller's source ports in a lane. The first is the one at which it listens, and the kernel chooses the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path(u8);
 
@@ -41,20 +39,6 @@ impl Path {
         self.0.into()
     }
 
-    /// Where the lane that listens at `address` sends from on this path, unless there is no such port.
-    pub fn source(self, address: SocketAddr) -> Option<SocketAddr> {
-        Some(with_port(address, address.port().checked_add(self.port_offset())?))
-    }
-
-    /// Where the lane listens that sent from `source` on this path.
-    pub(crate) fn listener(self, source: SocketAddr) -> SocketAddr {
-        with_port(source, source.port().wrapping_sub(self.port_offset()))
-    }
-
-    fn port_offset(self) -> u16 {
-        2 * u16::from(self.0)
-    }
-
     pub(crate) fn from_low_bits(bits: u8) -> Self {
         Self(bits % Self::COUNT as u8)
     }
@@ -69,37 +53,24 @@ impl Path {
     }
 }
 
-fn with_port(mut address: SocketAddr, port: u16) -> SocketAddr {
-    address.set_port(port);
-    address
-}
-
 /// What one lane knows of its paths, over all its peers.
 #[derive(Debug)]
 pub(crate) struct Paths {
     /// Where every peer begins.
     first: Path,
-    /// A bit for each path that may be drawn.
-    drawable: u8,
-    /// A bit for each path on which this end cannot send for now.
-    excluded: u8,
+    /// No other may be drawn.
+    is_fixed: bool,
     /// How many more trials may fail before the other ports seem closed, as by a firewall.
     credit: u8,
 }
 
 impl Paths {
     pub fn new(fixed: Option<Path>) -> Self {
-        let drawable = if fixed.is_some() { 0 } else { u8::MAX };
-        Self { first: fixed.unwrap_or_default(), drawable, excluded: 0, credit: FIRST_CREDIT }
+        Self { first: fixed.unwrap_or_default(), is_fixed: fixed.is_some(), credit: FIRST_CREDIT }
     }
 
     pub fn first(&self) -> Path {
         self.first
-    }
-
-    /// This end cannot send on the paths that have a bit in `paths`, and can on the others.
-    pub fn exclude(&mut self, paths: u8) {
-        self.excluded = paths;
     }
 
     pub fn seem_closed(&self) -> bool {
@@ -116,7 +87,7 @@ impl Paths {
     /// The switches' hash is as good as random, so drawing in turn loses nothing, and repeats no path too soon.
     fn draw(&self, after: Path, settled: Path) -> Option<Path> {
         let in_turn = (1..=Path::COUNT as u8).map(|step| Path::from_low_bits(after.0 + step));
-        in_turn.into_iter().find(|&path| path != settled && self.drawable & !self.excluded & 1 << path.0 != 0)
+        in_turn.into_iter().find(|&path| path != settled && !self.is_fixed)
     }
 }
 

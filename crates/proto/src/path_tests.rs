@@ -36,16 +36,6 @@ fn a_drawn_path_is_kept_only_if_it_brings_an_answer() {
 }
 
 #[test]
-fn a_path_that_cannot_be_sent_on_is_not_drawn_until_it_can() {
-    let mut paths = Paths::new(None);
-    paths.exclude(!(1 << 0 | 1 << 5));
-    assert_eq!(tries(&mut Steering::new(Path::FIRST), &paths, 4), [5, 0, 5, 5]);
-    paths.exclude(0);
-    assert_eq!(tries(&mut Steering::new(Path::FIRST), &paths, 1), [1]);
-    assert_eq!(tries(&mut Steering::new(Path(2)), &Paths::new(Some(Path(2))), 4), [2; 4]);
-}
-
-#[test]
 fn trials_that_keep_failing_at_a_live_peer_become_rare_until_one_succeeds() {
     let (mut steering, mut paths) = (Steering::new(Path::FIRST), Paths::new(None));
     for _ in 0..FIRST_CREDIT {

@@ -287,16 +287,16 @@ impl MessageId {
     }
 }
 
-/// The IP address and port that a caller dialled, which is all that names a server (rule S7).
+/// An IP address and port as the wire has them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
-pub(crate) struct ServerAddress {
+pub(crate) struct WireAddress {
     /// An IPv4 address is mapped.
-    ip: [u8; 16],
-    port: U16,
+    pub ip: [u8; 16],
+    pub port: U16,
 }
 
-impl From<SocketAddr> for ServerAddress {
+impl From<SocketAddr> for WireAddress {
     fn from(address: SocketAddr) -> Self {
         Self { ip: mapped(address.ip()), port: address.port().into() }
     }

@@ -95,7 +95,7 @@ impl Socket {
     pub fn bind_sorted(address: SocketAddr, options: &Options, rules: &[Sorting]) -> io::Result<Vec<Self>> {
         let n = rules.iter().map(|rule| rule.sockets.end).max().unwrap_or(1);
         if !can_sort() {
-            let only = Self::claim_port(address, options)?;
+            let only = Self::bind(address, options)?;
             only.fallbacks.add_if(true, Fallback::NoSorting);
             let others: io::Result<Vec<_>> = (1..n).map(|_| only.duplicate()).collect();
             return Ok([only].into_iter().chain(others?).collect());
@@ -106,7 +106,7 @@ impl Socket {
     /// Opens one more socket on the port of one from [`Self::bind_sorted`], with a send buffer of its own. It receives
     /// nothing. This fails unless the kernel [`can_sort`].
     pub fn bind_beside(&self, options: &Options) -> io::Result<Self> {
-        Self::join_port(self.local_addr(), &Options { share_port: true, ..options.clone() })
+        Self::bind(self.local_addr(), &Options { share_port: true, ..options.clone() })
     }
 
     /// `program` leaves a socket's index in A.
@@ -117,12 +117,12 @@ impl Socket {
         mut program: Vec<sock_filter>,
     ) -> io::Result<Vec<Self>> {
         // The first binds without sharing, or it would silently join another process's group.
-        let mut group = vec![Self::claim_port(address, &Options { share_port: false, ..options.clone() })?];
+        let mut group = vec![Self::bind(address, &Options { share_port: false, ..options.clone() })?];
         if n > 1 {
             group[0].inner.set_reuse_port(true)?;
             let (address, shared) = (group[0].local_addr(), Options { share_port: true, ..options.clone() });
             for _ in 1..n {
-                group.push(Self::join_port(address, &shared)?);
+                group.push(Self::bind(address, &shared)?);
             }
             program.push(op(BPF_RET | libc::BPF_A, 0));
             steer(&group[0].inner, &mut program)?;

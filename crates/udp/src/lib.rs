@@ -6,7 +6,6 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
-mod borrowers;
 mod ecn;
 mod fallback;
 mod group;
@@ -36,4 +35,6 @@ pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
 pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
+#[cfg(feature = "tokio")]
+pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

@@ -77,10 +77,7 @@ impl Socket {
     fn send_once(&self, envelope: &Envelope, bytes: &[u8]) -> io::Result<()> {
         let mut address = RawAddress::new(envelope.to);
         let mut buffer = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-        let mut ancillary = Ancillary::for_sending(
-            &Envelope { from: envelope.from.or(self.default_source), ..*envelope },
-            bytes.len(),
-        );
+        let mut ancillary = Ancillary::for_sending(envelope, bytes.len());
         let header = message_header(&mut address, &mut buffer, &mut ancillary.bytes[..ancillary.length]);
         // SAFETY: all that `header` points at outlives the call, and the kernel only reads it.
         check(unsafe { libc::syscall(libc::SYS_sendmsg, self.inner.as_raw_fd(), &raw const header, 0) })

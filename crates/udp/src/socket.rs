@@ -1,37 +1,19 @@
 //! Opening a socket, and what can be asked of it afterwards.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::net::UnixDatagram;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP};
 use socket2::{Domain, Type};
 
 use crate::Fallback;
-use crate::borrowers::{self, Holders};
 use crate::fallback::Fallbacks;
 use crate::sys::{check, set_option};
 
 /// The most packets in one batch that every kernel with GSO accepts.
 const MAX_GSO_SEGMENTS: usize = 64;
-/// The discard service, which never sends.
-const SILENT_PORT: u16 = 9;
-/// A borrower has a free port to itself for an instant. A claim waits for that so many times, and so long each time.
-const CLAIM_TRIES: usize = 500;
-const CLAIM_PAUSE: Duration = Duration::from_millis(1);
-/// So many times, a port may be taken though no holder is listed.
-const MAX_UNLISTED: usize = 8;
-
-/// How a socket is bound.
-#[derive(Clone, Copy, Default)]
-struct Binding {
-    /// Over other sockets that have set `SO_REUSEADDR`.
-    over_others: bool,
-    as_borrower: bool,
-}
 
 /// How to open a [`Socket`].
 #[derive(Clone, Debug)]
@@ -69,11 +51,7 @@ pub struct Socket {
     /// Cleared for good once the path turns out not to take batches.
     pub(crate) gso: AtomicBool,
     local: SocketAddr,
-    /// The address to send from where an envelope names none.
-    pub(crate) default_source: Option<IpAddr>,
     pub(crate) fallbacks: Fallbacks,
-    /// A borrower's mark. It is dropped after the socket.
-    _mark: Option<UnixDatagram>,
 }
 
 /// What a [released](Socket::release_to) socket stands for. Make it beforehand: later there may be no descriptor to spare.
@@ -99,109 +77,9 @@ impl AsFd for Inert {
 impl Socket {
     /// Opens a socket on `address`. Port 0 picks a free one.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        Self::open(address, options, Binding::default())
-    }
-
-    /// Opens a socket that only sends, on a port that nobody holds but other borrowers.
-    ///
-    /// It keeps the port neither from [`Self::bind_sorted`] nor from any program that sets `SO_REUSEADDR`, and takes
-    /// none of their datagrams. It goes on sending from the port after they have bound it.
-    pub fn borrow_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        Self::borrow(address, options, 1)
-    }
-
-    /// Like [`Self::borrow_port`], but only if nobody at all holds the port. That fails a millisecond sooner.
-    pub fn borrow_free_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        Self::borrow(address, options, 0)
-    }
-
-    fn borrow(address: SocketAddr, options: &Options, listings: usize) -> io::Result<Self> {
-        let options = Options { receive_buffer_bytes: 0, ..options.clone() };
-        let mut socket = Self::bind_beside_borrowers(address, &options, true, listings)?;
-        socket.inner.set_reuse_address(true)?;
-        // Connected to a port from which nothing is sent, it matches no datagram. That also ties it to one source
-        // address, which only IPv4 lets a send undo. On `[::]` there is no need: any socket bound later is preferred.
-        let ip = match address.ip() {
-            IpAddr::V6(ip) if ip.is_unspecified() => return Ok(socket),
-            ip if ip.is_unspecified() => {
-                socket.default_source = Some(ip);
-                Ipv4Addr::LOCALHOST.into()
-            }
-            ip => ip,
-        };
-        let mut silent = address;
-        silent.set_ip(ip);
-        silent.set_port(SILENT_PORT);
-        // It fails if loopback is down, and then there is still that preference.
-        let _ = socket.inner.connect(&silent.into());
-        Ok(socket)
-    }
-
-    /// Binds a port that others have at most borrowed, and lets nobody borrow it from then on.
-    pub(crate) fn claim_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        Self::bind_beside_borrowers(address, options, false, CLAIM_TRIES)?.exclude_borrowers()
-    }
-
-    /// Binds one more socket to a port that has been claimed with `SO_REUSEPORT`, and may still have borrowers.
-    pub(crate) fn join_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        match Self::bind(address, options) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                Self::open(address, options, Binding { over_others: true, as_borrower: false })?
-                    .exclude_borrowers()
-            }
-            bound => bound,
-        }
-    }
-
-    fn exclude_borrowers(self) -> io::Result<Self> {
-        // A sandbox that refuses this has refused to set it too.
-        if self.inner.reuse_address().unwrap_or(false) {
-            self.inner.set_reuse_address(false)?;
-        }
-        Ok(self)
-    }
-
-    /// Binds a port that is free or only borrowed. Only if it is not free are its holders looked up, which is slow.
-    fn bind_beside_borrowers(
-        address: SocketAddr,
-        options: &Options,
-        as_borrower: bool,
-        tries: usize,
-    ) -> io::Result<Self> {
-        let open = |over_others| Self::open(address, options, Binding { over_others, as_borrower });
-        let is_taken = |bound: &io::Result<Self>| {
-            address.port() != 0 && bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
-        };
-        let (mut bound, mut unlisted) = (open(false), 0);
-        for tried in 0..tries {
-            if !is_taken(&bound) {
-                break;
-            }
-            if tried > 0 {
-                std::thread::sleep(CLAIM_PAUSE);
-            }
-            bound = match borrowers::holders_of(address) {
-                Holders::Borrowers => open(true),
-                // Either the holder has just left, or a sandbox lists none.
-                Holders::Nobody if unlisted < MAX_UNLISTED => {
-                    unlisted += 1;
-                    open(false)
-                }
-                Holders::Nobody | Holders::Others => break,
-            };
-        }
-        bound
-    }
-
-    fn open(address: SocketAddr, options: &Options, binding: Binding) -> io::Result<Self> {
         let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        // Without its mark, a borrower is only taken for another program's socket.
-        let mark = binding.as_borrower.then(|| borrowers::mark(&inner).ok()).flatten();
         if options.share_port {
             inner.set_reuse_port(true)?;
-        }
-        if binding.over_others {
-            inner.set_reuse_address(true)?;
         }
         let fallbacks = configure(&inner, address, options);
         let gso = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
@@ -210,13 +88,13 @@ impl Socket {
         fallbacks.add_if(options.offloads && !(gso && gro), Fallback::NoOffloads);
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        Ok(Self { inner, gso: gso.into(), local, default_source: None, fallbacks, _mark: mark })
+        Ok(Self { inner, gso: gso.into(), local, fallbacks })
     }
 
     /// Another descriptor for the same socket.
     pub(crate) fn duplicate(&self) -> io::Result<Self> {
         let (inner, gso) = (self.inner.try_clone()?, self.gso.load(Ordering::Relaxed).into());
-        Ok(Self { inner, gso, fallbacks: Fallbacks::default(), _mark: None, ..*self })
+        Ok(Self { inner, gso, fallbacks: Fallbacks::default(), ..*self })
     }
 
     /// Has the kernel note when each batch arrives, for [`Batch::arrived`](crate::Batch::arrived).

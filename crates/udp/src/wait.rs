@@ -108,18 +108,18 @@ fn timespec(time: Duration) -> libc::timespec {
     libc::timespec { tv_sec: time.as_secs().min(i32::MAX as u64) as _, tv_nsec: time.subsec_nanos() as _ }
 }
 
+/// Has the current Tokio runtime watch `descriptor` for something to read. It stays open until the result is dropped.
+///
+/// # Panics
+///
+/// Outside a runtime with an I/O driver.
 #[cfg(feature = "tokio")]
-impl Socket {
-    /// Has the current Tokio runtime watch for something to read. The socket stays open until the result is dropped.
-    ///
-    /// # Panics
-    ///
-    /// Outside a runtime with an I/O driver.
-    pub fn watch_with_tokio(&self) -> io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
-        let copy = self.as_fd().try_clone_to_owned()?;
-        // SAFETY: it owns `copy`, which so stays open and stands for the same socket.
-        Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
-    }
+pub fn watch_with_tokio(
+    descriptor: BorrowedFd<'_>,
+) -> io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
+    let copy = descriptor.try_clone_to_owned()?;
+    // SAFETY: it owns `copy`, which so stays open and stands for the same file.
+    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
 }
 
 fn poll(watched: &mut [libc::pollfd], timeout: Option<Duration>) {

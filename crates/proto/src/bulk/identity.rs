@@ -2,7 +2,6 @@
 
 use derive_more::Deref;
 
-use crate::bulk_address;
 use crate::crypto::{Cipher, Purpose};
 use crate::handoff::LongMessage;
 use crate::path::Path;
@@ -32,7 +31,7 @@ impl Identity {
 
     /// A send to the other end of one packet without data.
     pub fn control(&self, path: Path, bytes: usize) -> Transmit {
-        Transmit::control(self.local, bulk_address(self.peer), path, bytes)
+        Transmit::control(self.local, self.flows.destination(path), path, bytes)
     }
 
     /// Whether a packet for this message, by this `path`, goes the same way as those of a `run`.

@@ -12,7 +12,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::units::Time;
-use crate::wire::Transmit;
 
 /// A peer's tally is kept for this long after it was last asked for.
 const KEPT_FOR: Duration = Duration::from_secs(20);
@@ -70,13 +69,6 @@ impl Ledger {
         *until = now + KEPT_FOR;
         self.open_until.fetch_max(until.0, Relaxed);
         Some(Tally { finished: pages.finished, ..*tally })
-    }
-
-    /// Learns that a run of `grants` has left.
-    pub fn handle_grants(&self, now: Time, grants: &Transmit) {
-        let mut peer = grants.to;
-        peer.set_port(peer.port().wrapping_sub(1));
-        self.enter(now, peer, false, |tally| tally.grants_sent += grants.packets() as u64);
     }
 
     pub(super) fn enter(&self, at: Time, peer: SocketAddr, is_finished: bool, add: impl FnOnce(&mut Tally)) {

@@ -1,7 +1,7 @@
 //! One thread's share of the bulk lane: the bytes of its messages, in both directions.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,14 +9,17 @@ use super::identity::Identity;
 use super::reassembler::Reassembler;
 use super::scheduler::ACTIVE_FLOWS;
 use super::sender::Sender;
+use super::validation::{Addresses, Validator};
 use super::{Egress, Feedback};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::handoff::{Order, Report, ToBulk, ToExpress};
 use crate::memory::Memory;
+use crate::path::Path;
 use crate::units::{Tag, Time};
-use crate::wire::bulk::Packet;
-use crate::wire::{Dropped, Transmit, kind};
+use crate::wire::bulk::{Grant, Packet};
+use crate::wire::challenge::{BULK_CHALLENGE_BYTES, BulkChallenge};
+use crate::wire::{Dropped, Sealed, Transmit, kind};
 use crate::{MAX_BATCH_BYTES, Stall};
 
 /// The byte of a bulk packet that says which partition it is for: the first of its tag (rule K3).
@@ -40,6 +43,9 @@ pub struct Partition {
     reassembler: Reassembler,
     /// One for each outlet, so that a full one holds up no other.
     senders: Vec<Sender>,
+    validator: Validator,
+    /// The message, path and source of the latest packet that came by a known flow, and when. The rest of its batch is not looked up.
+    known_flow: Option<(Tag, Path, SocketAddr, Time)>,
     outlet_of: OutletOf,
     config: Config,
     egress: Arc<Egress>,
@@ -70,6 +76,8 @@ impl Partition {
         Self {
             reassembler: Reassembler::new(config, egress.ledger.clone()),
             senders: vec![Sender::new(config, egress.clone())],
+            validator: Validator::default(),
+            known_flow: None,
             outlet_of: Box::new(|_, _, _| 0),
             config: config.clone(),
             egress,
@@ -106,37 +114,130 @@ impl Partition {
             Order::Refuse(id, retry_after) => {
                 self.reassembler.stop(now, id, Some(Report::Refused { retry_after }), context);
             }
+            Order::Relay((peer, id), packet) => {
+                context.handoffs.push_back(ToExpress { peer, id, report: Report::Relay(packet) });
+            }
+            Order::Relayed { packet, arrived_at, .. } => {
+                // A server relays only what a receiver sends.
+                let handled = Packet::parse(&packet).and_then(|packet| match packet.header.kind {
+                    kind::GRANT | kind::DONE => self.take(now, now - arrived_at, &packet, false),
+                    _ => Err(Dropped::Malformed),
+                });
+                self.count(handled);
+            }
             Order::Discard(message) => context.memory.release(message),
         }
     }
 
     /// Takes one UDP payload, which has `waited` in the socket. `marked` is whether a switch set its ECN field to
     /// "congestion experienced".
-    pub fn handle_packet(&mut self, now: Time, waited: Duration, packet: &[u8], marked: bool) {
-        let context = &mut self.context;
-        context.counters.packets_received += 1;
-        let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
-            kind::DATA => self.reassembler.handle_data(now, waited, &packet, marked, context),
-            kind::MARKER => self.reassembler.handle_marker(&packet),
-            kind::GRANT => {
-                sender_of(&mut self.senders, packet.header.tag()).handle_grant(now - waited, &packet)
-            }
-            kind::DONE => sender_of(&mut self.senders, packet.header.tag()).handle_done(&packet, context),
-            _ => Err(Dropped::Malformed),
-        });
+    pub fn handle_packet(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        addresses: Addresses,
+        packet: &[u8],
+        marked: bool,
+    ) {
+        self.context.counters.packets_received += 1;
+        let handled = match packet.first().copied() {
+            Some(kind::BULK_CHALLENGE) => self.handle_challenge(now, addresses.to, packet),
+            Some(kind::BULK_ECHO) => self.handle_echo(now, addresses.from, packet),
+            _ => self.handle_sealed(now, waited, addresses.from, packet, marked),
+        };
+        self.count(handled);
+    }
+
+    fn count(&mut self, handled: Result<(), Dropped>) {
         if let Err(dropped) = handled {
-            dropped.count(&mut context.counters);
+            dropped.count(&mut self.context.counters);
         }
+    }
+
+    /// Takes a packet, and has its source validated if that is new (rule V4).
+    fn handle_sealed(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        from: SocketAddr,
+        bytes: &[u8],
+        marked: bool,
+    ) -> Result<(), Dropped> {
+        let packet = Packet::parse(bytes)?;
+        let (kind, tag, path) = (packet.header.kind, packet.header.tag(), packet.header.path());
+        if self.known_flow == Some((tag, path, from, now)) && kind == kind::DATA {
+            return self.take(now, waited, &packet, marked);
+        }
+        let message = match kind {
+            kind::DATA | kind::MARKER => self.reassembler.identity(tag),
+            kind::GRANT | kind::DONE => sender_of(&mut self.senders, tag).identity(tag),
+            _ => return Err(Dropped::Malformed),
+        };
+        let message = message.ok_or(Dropped::Stray)?;
+        if message.flows.is_known(path, from) {
+            let flows = message.flows.clone();
+            self.take(now, waited, &packet, marked)?;
+            flows.on_packet(now, path);
+            self.known_flow = Some((tag, path, from, now));
+            return Ok(());
+        }
+        let message = message.clone();
+        let grant = (kind == kind::GRANT).then(|| (now - waited, bytes.into()));
+        match grant {
+            Some(_) => _ = Grant::open(&packet, &message.grants, message.layout)?,
+            None => self.take(now, waited, &packet, marked)?,
+        }
+        if bytes.len() >= BULK_CHALLENGE_BYTES && kind != kind::DONE {
+            self.context.counters.challenges_sent +=
+                u64::from(self.validator.challenge(now, &message, (path, from), grant));
+        }
+        Ok(())
+    }
+
+    /// Gives a packet to its message.
+    fn take(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        packet: &Packet<'_>,
+        marked: bool,
+    ) -> Result<(), Dropped> {
+        let (tag, context) = (packet.header.tag(), &mut self.context);
+        match packet.header.kind {
+            kind::DATA => self.reassembler.handle_data(now, waited, packet, marked, context),
+            kind::MARKER => self.reassembler.handle_marker(packet),
+            kind::GRANT => sender_of(&mut self.senders, tag).handle_grant(now - waited, packet),
+            kind::DONE => sender_of(&mut self.senders, tag).handle_done(packet, context),
+            _ => Err(Dropped::Malformed),
+        }
+    }
+
+    fn handle_challenge(&mut self, now: Time, to: SocketAddr, packet: &[u8]) -> Result<(), Dropped> {
+        let tag = Tag(Sealed::<BulkChallenge>::parse(packet)?.header.tag.get());
+        // An endpoint that calls itself has both ends of the message.
+        let mut ends =
+            [self.reassembler.identity(tag), sender_of(&mut self.senders, tag).identity(tag)].into_iter();
+        let message = ends.find_map(|end| end.filter(|message| message.local.is_none()));
+        self.validator.handle_challenge(now, to, packet, message.ok_or(Dropped::Stray)?)
+    }
+
+    fn handle_echo(&mut self, now: Time, from: SocketAddr, packet: &[u8]) -> Result<(), Dropped> {
+        for (since, grant) in self.validator.handle_echo(now, from, packet)? {
+            let handled = Packet::parse(&grant).and_then(|grant| self.take(now, now - since, &grant, false));
+            self.count(handled);
+        }
+        Ok(())
     }
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.senders.iter_mut().for_each(|sender| sender.handle_timeout(now, &mut self.context));
+        self.validator.handle_timeout(now);
     }
 
     /// When something will next be due, sending included.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.senders.iter().filter_map(Sender::next_timeout).min()
+        self.senders.iter().filter_map(Sender::next_timeout).chain(self.validator.next_timeout()).min()
     }
 
     /// Whether a message that it sends is running out of time while grants wait here (rule B5).
@@ -164,10 +265,11 @@ impl Partition {
         self.context.stalls.pop_front()
     }
 
-    /// Writes the next `DONE`, or run of them. Like a grant, it should not wait behind data.
+    /// Writes the next challenge, echo or run of `DONE`s. Like a grant, it should not wait behind data.
     pub fn poll_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        self.reassembler
-            .write_done(buffer)
+        self.validator
+            .poll_transmit(buffer)
+            .or_else(|| self.reassembler.write_done(buffer))
             .inspect(|run| self.context.counters.packets_sent += run.packets() as u64)
     }
 
@@ -210,12 +312,12 @@ impl Partition {
 
     /// Whether nothing is under way and nothing is left over.
     pub fn is_empty(&self) -> bool {
-        self.reassembler.is_empty() && self.senders.iter().all(Sender::is_empty)
+        self.reassembler.is_empty() && self.validator.is_empty() && self.senders.iter().all(Sender::is_empty)
     }
 }
 
 /// The first, unless another has the message.
 fn sender_of(senders: &mut [Sender], tag: Tag) -> &mut Sender {
-    let outlet = (1..senders.len()).find(|&outlet| senders[outlet].has(tag));
+    let outlet = (1..senders.len()).find(|&outlet| senders[outlet].identity(tag).is_some());
     &mut senders[outlet.unwrap_or(0)]
 }

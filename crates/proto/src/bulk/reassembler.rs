@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use crate::handoff::{PeersMessage, Report};
 use crate::memory::{Buffer, Memory, ahead_of};
 use crate::path::Path;
 use crate::units::{Chunk, Chunks, Tag, Time};
-use crate::wire::bulk::{Header, Packet};
+use crate::wire::bulk::{BARE_BYTES, Header, Packet};
 use crate::wire::{Dropped, Transmit};
 
 pub(super) struct Reassembler {
@@ -88,6 +89,10 @@ impl Reassembler {
         self.messages.insert(tag, message.into());
     }
 
+    pub fn identity(&self, tag: Tag) -> Option<&Identity> {
+        self.messages.get(&tag).map(|message| &message.identity)
+    }
+
     /// Gives a message up, unless it has ended already.
     pub fn stop(&mut self, now: Time, id: PeersMessage, report: Option<Report>, context: &mut Context) {
         let Some(message) = self.tags.get(&id).copied().and_then(|tag| self.remove(tag)) else { return };
@@ -101,8 +106,10 @@ impl Reassembler {
         let message = self.messages.remove(&tag)?;
         self.tags.remove(&(message.identity.peer, message.identity.id));
         self.feedback.push(Feedback(tag, Event::Ended));
+        let grants_sent = message.identity.flows.grants_sent.swap(0, Relaxed);
         self.ledger.enter(message.identity.began, message.identity.peer, message.missing == 0, |tally| {
             tally.announced += 1;
+            tally.grants_sent += grants_sent;
             tally.chunks_received += u64::from(message.full_chunks());
         });
         Some(*message)
@@ -131,7 +138,13 @@ impl Reassembler {
         self.tell_of_chunk(now - waited, packet.header, marked);
         if is_whole && let Some(Message { identity, storage, .. }) = self.remove(tag) {
             context.report(&identity, Report::Received(storage.finish(identity.layout.length)));
-            self.done.push_back((identity, packet.header.path()));
+            if identity.flows.address(packet.header.path()).is_some() {
+                self.done.push_back((identity, packet.header.path()));
+            } else {
+                let mut done = vec![0; BARE_BYTES];
+                Header::done(tag).seal(&identity.grants, &[], &mut done);
+                context.report(&identity, Report::Relay(done.into()));
+            }
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Seals and opens packets: AEGIS-128L (RFC 10032) with a key, CRC32C without. The layout is the same for both.
 
 use aegis::aegis128l::{Aegis128L, Key, Nonce};
+use aws_lc_rs::constant_time;
 use crc_fast::crc32_iscsi as crc32c;
 
 use super::expand;
@@ -48,6 +49,17 @@ impl Secret {
         let mut tag = self.derive(b"tag", number(message));
         tag[0] = message.partition_byte();
         Tag(u64::from_be_bytes(tag))
+    }
+
+    /// Makes a packet of `header` and a trailer that authenticates it.
+    pub fn sign(&self, header: &[u8]) -> Vec<u8> {
+        [header, &expand::<TRAILER_BYTES>(&self.bytes, &[b"signed", header])].concat()
+    }
+
+    /// Whether the trailer of such a packet authenticates all before it.
+    pub fn verify(&self, packet: &[u8]) -> bool {
+        let signed = &packet[..packet.len().saturating_sub(TRAILER_BYTES)];
+        constant_time::verify_slices_are_equal(&self.sign(signed), packet).is_ok()
     }
 
     fn derive<const N: usize>(&self, label: &[u8], number: u64) -> [u8; N] {

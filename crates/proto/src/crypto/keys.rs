@@ -1,6 +1,5 @@
 //! Cluster keys: what makes a host a member.
 
-use std::net::IpAddr;
 use std::str::FromStr;
 
 use aws_lc_rs::{constant_time, hmac};
@@ -11,7 +10,7 @@ use zerocopy::network_endian::U32;
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
-use crate::units::{ServerAddress, mapped};
+use crate::units::WireAddress;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, derive_more::Debug, PartialEq, Eq, From, Into)]
@@ -123,23 +122,10 @@ impl Credential {
         })
     }
 
-    /// The trailer of a welcome that holds only at the IP address `to` (rule S8). That goes first: after the packet it could
-    /// be passed off as an extension.
-    pub fn sign_for(&self, packet: &[u8], to: IpAddr) -> Trailer {
-        self.sign(&[b"tied", &mapped(to)[..], packet].concat())
-    }
-
-    /// Like [`Self::verify`], for such a welcome.
-    pub fn verify_for(&self, packet: &[u8], to: IpAddr) -> bool {
-        packet.split_last_chunk().is_some_and(|(signed, trailer): (_, &Trailer)| {
-            constant_time::verify_slices_are_equal(&self.sign_for(signed, to), trailer).is_ok()
-        })
-    }
-
     /// The secret of the session that these four values name (rule K2).
     pub fn secret(
         &self,
-        server: ServerAddress,
+        server: WireAddress,
         nonce: &[u8; 16],
         incarnation: &[u8; 16],
         session: u64,

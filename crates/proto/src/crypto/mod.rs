@@ -6,12 +6,14 @@
 mod cipher;
 mod keys;
 mod replay;
+mod tokens;
 mod unguessable;
 
 pub(crate) use cipher::{Cipher, Purpose, Secret, TRAILER_BYTES, Trailer};
 pub(crate) use keys::KeyId;
 pub use keys::{Key, Keys, ParseKeyError};
 pub(crate) use replay::ReplayWindow;
+pub(crate) use tokens::TokenKey;
 pub(crate) use unguessable::Unguessable;
 
 use aws_lc_rs::hkdf;

@@ -4,11 +4,10 @@
 
 use bytes::{Buf, Bytes};
 
-use super::channel::{Channel, Side};
+use super::channel::Channel;
 use crate::crypto::TRAILER_BYTES;
 use crate::units::Priority;
-use crate::wire::frame::{Frame, MAX_FRAME_BYTES};
-use crate::wire::handshake::HELLO_BYTES;
+use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
 use crate::wire::{SessionHeader, Transmit};
 
 pub(super) struct Batch<'a> {
@@ -32,8 +31,10 @@ impl<'a> Batch<'a> {
 
     /// Writes a frame. Data that does not fit in the open packet goes on in further frames and packets.
     pub fn add(&mut self, mut frame: Frame, mut data: Bytes) {
+        // A relayed packet cannot be cut.
+        let least_room = MAX_FRAME_BYTES + if frame.says == Says::Relay { data.len() } else { 0 };
         loop {
-            if self.limit() - self.end <= MAX_FRAME_BYTES {
+            if self.limit() - self.end <= least_room {
                 self.next_packet();
             }
             let room = self.end..self.limit();
@@ -63,13 +64,11 @@ impl<'a> Batch<'a> {
 
     /// Seals the last packet.
     pub fn finish(self, priority: Priority) -> Transmit {
-        // A caller's packet may be answered by a reset, which must not be longer than it (rule K7).
-        let least_bytes = if self.channel.side == Side::Caller { HELLO_BYTES } else { 0 };
-        let bytes = (self.end + TRAILER_BYTES).max(self.start + least_bytes);
+        let bytes = (self.end + TRAILER_BYTES).max(self.start + self.channel.least_packet_bytes());
         self.buffer[self.end..bytes - TRAILER_BYTES].fill(0);
         self.channel.seal(&mut self.buffer[self.start..bytes]);
         let segment_bytes = bytes.min(self.channel.packet_bytes());
-        let Channel { peer: to, local: from, path, .. } = *self.channel;
+        let (to, from, path) = (self.channel.destination(), self.channel.local, self.channel.path);
         Transmit { to, path, from, priority, bytes, segment_bytes, ecn_capable: false }
     }
 }

@@ -27,6 +27,7 @@ use crate::path::Path;
 use crate::timers::Timers;
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Reading, Says};
+use crate::wire::handshake::HELLO_BYTES;
 use crate::wire::{self, Dropped, Transmit};
 
 /// How many frames of other sessions to look past, in search of more frames for the session being sent to.
@@ -121,7 +122,7 @@ pub(super) struct Outbox {
     backlog: Backlog,
     held: FxHashMap<SessionId, Held>,
     releases: Timers<SessionId>,
-    handshakes: VecDeque<(Transmit, SmallVec<[u8; 96]>)>,
+    handshakes: VecDeque<(Transmit, SmallVec<[u8; HELLO_BYTES.next_power_of_two()]>)>,
 }
 
 impl Outbox {

@@ -63,10 +63,10 @@ fn serve(seed: u64, calls_per_s: u32) -> Vec<Outcome> {
         // One packet may bring several requests.
         while network.executed.is_empty()
             && !PAUSE_MS.contains(&ms)
-            && let Some((arrived_at, Packet { from, path, to, bytes, .. })) = socket.pop_front()
+            && let Some((arrived_at, packet)) = socket.pop_front()
         {
-            let (now, from) = (network.now, path.source(from).unwrap());
-            network.hosts[0].express.handle_stale_packet(now, now - arrived_at, from, to, &bytes);
+            let (now, Addresses { from, to }) = (network.now, packet.addresses());
+            network.hosts[0].express.handle_stale_packet(now, now - arrived_at, from, to, &packet.bytes);
             network.run(Duration::ZERO);
         }
         if let Some((_, request)) = network.executed.pop() {

@@ -33,18 +33,22 @@ impl Bulk {
     }
 
     /// Takes one UDP payload. `marked` is whether a switch set its ECN field to "congestion experienced".
-    pub fn handle_packet(&mut self, now: Time, packet: &[u8], marked: bool) {
-        self.partition.handle_packet(now, Duration::ZERO, packet, marked);
+    pub fn handle_packet(&mut self, now: Time, addresses: Addresses, packet: &[u8], marked: bool) {
+        self.partition.handle_packet(now, Duration::ZERO, addresses, packet, marked);
     }
 
     /// Does a bounded amount of what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.tell_scheduler(now);
         self.scheduler.handle_timeout(now);
+        self.pass_on_refusals(now);
+        self.partition.handle_timeout(now);
+    }
+
+    fn pass_on_refusals(&mut self, now: Time) {
         while let Some(refusal) = self.scheduler.poll_refusal() {
             self.handle_handoff(now, refusal);
         }
-        self.partition.handle_timeout(now);
     }
 
     fn tell_scheduler(&mut self, now: Time) {
@@ -70,6 +74,7 @@ impl Bulk {
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
         self.tell_scheduler(now);
         let control = self.partition.poll_done(buffer).or_else(|| self.scheduler.poll_transmit(now, buffer));
+        self.pass_on_refusals(now);
         control
             .inspect(|control| self.egress.handle_control_traffic(now, control.wire_bytes()))
             .or_else(|| self.partition.poll_transmit(now, buffer))

@@ -54,7 +54,7 @@ fn a_member_cannot_guess_the_name_of_a_session_from_its_own_to_reset_it() {
     for guess in known - 100..known + 100 {
         let bytes = Reset::new(guess.into()).as_bytes().to_vec();
         let (from, to) = (address(MEMBER), address(1));
-        network.inject(Packet { from, to, path: Path::FIRST, priority: Priority::TOP, bytes }, network.now);
+        network.inject(Packet::new(from, to, bytes), network.now);
     }
     network.run(MS);
     assert_eq!(network.hosts[1].express.counters().dropped_stray, 200);

@@ -73,7 +73,9 @@ fn a_sender_that_wakes_from_a_pause_answers_only_the_last_fairness_grant() {
 
     let waiting = network.sent.split_off(asleep_from);
     assert!(waiting.len() > 10);
-    waiting.iter().for_each(|grant| network.hosts[1].bulk.handle_packet(network.now, &grant.bytes, false));
+    waiting.iter().for_each(|grant| {
+        network.hosts[1].bulk.handle_packet(network.now, grant.addresses(), &grant.bytes, false)
+    });
     network.hosts[1].frozen = false;
     network.run(US);
     let answers = network.sent[asleep_from..].iter().filter(|packet| packet.bytes[0] == wire::kind::DATA);

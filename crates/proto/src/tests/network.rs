@@ -18,12 +18,30 @@ const ONE_WAY_DELAY: Duration = Duration::from_micros(10);
 
 #[derive(Clone, Debug)]
 pub struct Packet {
-    /// Where its sender listens. Its source port also depends on its path.
+    /// Where its sender listens.
     pub from: SocketAddr,
+    /// Which of the caller's ports it leaves from or goes to. Here, that of path `k` is `2k` above the first.
     pub path: Path,
+    pub is_callers: bool,
+    /// Where its receiver listens.
     pub to: SocketAddr,
     pub priority: Priority,
     pub bytes: Vec<u8>,
+}
+
+impl Packet {
+    /// A packet from a caller's first port, or to it.
+    pub fn new(from: SocketAddr, to: SocketAddr, bytes: Vec<u8>) -> Self {
+        Self { from, path: Path::FIRST, is_callers: true, to, priority: Priority::TOP, bytes }
+    }
+
+    /// What its IP and UDP headers say.
+    pub fn addresses(&self) -> Addresses {
+        let mut both = Addresses { from: self.from, to: self.to };
+        let callers = if self.is_callers { &mut both.from } else { &mut both.to };
+        callers.set_port(callers.port() + 2 * self.path.index() as u16);
+        both
+    }
 }
 
 /// How late each copy of a packet arrives. None is a loss.
@@ -112,7 +130,7 @@ impl Network {
         self.serial += 1;
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&(self.serial as u64).to_be_bytes());
-        let express = Express::new(self.config.clone(), keys, seed);
+        let express = Express::new(Config { ports: [7400, 7401], ..self.config.clone() }, keys, seed);
         Host {
             express,
             bulk: Bulk::new(self.config.clone(), Box::new(Heap)),
@@ -229,15 +247,16 @@ impl Network {
             let next = timers.chain(self.in_flight.keys().next().map(|&(at, _)| at)).min();
             self.now = next.unwrap_or(end).clamp(self.now, end);
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
-                let Packet { from, path, to, bytes, .. } = entry.remove();
-                let from = path.source(from).unwrap();
-                match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
-                    Some(host) if to.port() == 7400 => {
-                        let to = if host.knows_its_address { to } else { ([0; 4], to.port()).into() };
-                        host.express.handle_packet(self.now + host.ahead, from, to, &bytes)
-                    }
-                    Some(host) => host.bulk.handle_packet(self.now + host.ahead, &bytes, false),
-                    None => {}
+                let packet = entry.remove();
+                let Some(host) = self.hosts.get_mut(host_at(packet.to)).filter(|host| !host.frozen) else {
+                    continue;
+                };
+                let (now, Addresses { from, to }) = (self.now + host.ahead, packet.addresses());
+                let to = if host.knows_its_address { to } else { ([0; 4], to.port()).into() };
+                match packet.to.port() {
+                    7400 => host.express.handle_packet(now, from, to, &packet.bytes),
+                    7401 => host.bulk.handle_packet(now, Addresses { from, to }, &packet.bytes, false),
+                    _ => {}
                 }
             }
         }
@@ -287,18 +306,23 @@ impl Network {
         while let Some(transmit) = self.hosts[index].bulk.poll_transmit(now, buffer) {
             self.send(bulk_address(address(index)), transmit, buffer);
         }
+        // The bulk lane may have left grants for the express lane to carry.
+        if let Some(handoff) = self.hosts[index].bulk.poll_handoff() {
+            self.hosts[index].express.handle_handoff(now, handoff);
+            self.turn(index, buffer);
+        }
     }
 
     fn send(&mut self, from: SocketAddr, transmit: Transmit, buffer: &[u8]) {
         for bytes in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
             assert!(bytes.len() + 28 <= self.config.mtu);
-            let mut packet = Packet {
-                from,
-                path: transmit.path,
-                to: transmit.to,
-                priority: transmit.priority,
-                bytes: bytes.to_vec(),
-            };
+            let (is_callers, mut path, mut to) = (transmit.from.is_none(), transmit.source(), transmit.to);
+            if !is_callers && let Some(above @ 0..16) = to.port().checked_sub(7400) {
+                path = Path::from_low_bits(above as u8 / 2);
+                to.set_port(7400 + above % 2);
+            }
+            let mut packet =
+                Packet { from, path, is_callers, to, priority: transmit.priority, bytes: bytes.to_vec() };
             self.sent.push(packet.clone());
             let Some(host) = self.hosts.get_mut(host_at(packet.to)) else { continue };
             host.port_idle_at = host.port_idle_at.max(self.now) + self.port_rate.time_for(bytes.len() + 66);

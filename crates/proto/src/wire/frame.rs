@@ -28,7 +28,8 @@ const VERDICT: u8 = 9;
 const FETCH: u8 = 10;
 const CLOCK: u8 = 11;
 const CLOSED: u8 = 12;
-const KNOWN: RangeInclusive<u8> = REQUEST..=CLOSED;
+const RELAY: u8 = 13;
+const KNOWN: RangeInclusive<u8> = REQUEST..=RELAY;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -87,6 +88,8 @@ pub(crate) enum Says {
     Clock(Reading),
     /// Server: I am going. No call from this one on has run, or ever will.
     Closed,
+    /// Server: my data is a packet for your bulk lane, to which I have no open flow (rule V5).
+    Relay,
 }
 
 impl Says {
@@ -299,6 +302,7 @@ impl Frame {
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
             Says::Clock(reading) => (CLOCK, put(fields, &reading), None),
             Says::Closed => (CLOSED, 0, None),
+            Says::Relay => (RELAY, 0, None),
         };
         let (mut end, mut taken) = (size_of::<RawStart>() + field_bytes, 0);
         if let Some((piece, flag)) = piece {
@@ -308,6 +312,8 @@ impl Frame {
                 offset: (piece.offset as u16).into(),
             };
             end += put(&mut out[end..], &raw);
+        }
+        if piece.is_some() || kind == RELAY {
             taken = data.len().min(out.len() - end);
             end += put(&mut out[end..], &data[..taken]);
         }
@@ -374,6 +380,10 @@ impl Frame {
                 )
             }
             CLOSED => Says::Closed,
+            RELAY => {
+                data = std::mem::take(body);
+                Says::Relay
+            }
             CLOCK => Says::Clock(take(body)?),
             _ => return Err(Dropped::Malformed),
         };

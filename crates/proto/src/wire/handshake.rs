@@ -2,15 +2,14 @@
 //!
 //! No answer is longer than the packet that provokes it (rule K7).
 
-use std::time::Duration;
-
-use zerocopy::network_endian::{U32, U64};
+use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::challenge::Sighting;
 use super::frame::Reading;
-use super::{Features, Parameters, from_micros, kind, to_micros};
+use super::{Features, Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
-use crate::units::ServerAddress;
+use crate::units::WireAddress;
 
 /// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer
 /// them.
@@ -37,27 +36,12 @@ pub(crate) struct Hello {
     /// Zero for none.
     pub previous: U64,
     pub parameters: Parameters,
-    /// How long the caller has been sending hellos, with [`UNTIED`] in its top bit.
-    pub waited_us: U32,
-    pub server: ServerAddress,
+    pub server: WireAddress,
     pub features: Features,
-}
-
-/// Asks for a welcome that holds at any address (rule S8).
-const UNTIED: u32 = 1 << 31;
-
-impl Hello {
-    pub fn pack_waited(waited: Duration, wants_untied: bool) -> U32 {
-        (to_micros(waited).get().min(!UNTIED) | if wants_untied { UNTIED } else { 0 }).into()
-    }
-
-    pub fn waited(&self) -> Duration {
-        from_micros((self.waited_us.get() & !UNTIED).into())
-    }
-
-    pub fn wants_untied(&self) -> bool {
-        self.waited_us.get() & UNTIED != 0
-    }
+    /// The caller's own ports on the first path, in the express lane and the bulk lane. Zero if it does not say.
+    pub ports: [U16; 2],
+    /// Makes room for a welcome.
+    pub padding: [u8; 16],
 }
 
 /// Names the session to use: the previous one if it is live, else a new one. Signed.
@@ -72,6 +56,8 @@ pub(crate) struct Welcome {
     pub clock: Reading,
     /// Those of the hello's that the server has too.
     pub features: Features,
+    /// Where the hello came from.
+    pub sighting: Sighting,
 }
 
 /// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as

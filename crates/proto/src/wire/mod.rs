@@ -3,6 +3,7 @@
 //! Everything is parsed once, here, into types that the rest of the crate can trust.
 
 pub(crate) mod bulk;
+pub(crate) mod challenge;
 pub(crate) mod frame;
 pub(crate) mod handshake;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use self::challenge::Token;
 pub(crate) use crate::VERSION;
 use crate::counters::Counters;
 use crate::crypto::Trailer;
@@ -37,10 +39,13 @@ pub(crate) mod kind {
     pub const FROM_CALLER: u8 = 0x05;
     pub const FROM_SERVER: u8 = 0x06;
     pub const MISDIRECTED: u8 = 0x07;
+    pub const CHALLENGE: u8 = 0x08;
     pub const GRANT: u8 = 0x10;
     pub const DONE: u8 = 0x11;
     pub const DATA: u8 = 0x12;
     pub const MARKER: u8 = 0x13;
+    pub const BULK_CHALLENGE: u8 = 0x14;
+    pub const BULK_ECHO: u8 = 0x15;
 }
 
 pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {
@@ -52,7 +57,7 @@ pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {
 pub struct Transmit {
     /// Where to send it.
     pub to: SocketAddr,
-    /// Which of the lane's ports to send it from.
+    /// The flow that it belongs to. [`Self::source`] says which port it leaves from.
     pub path: Path,
     /// The local address that the peer dialled, which a socket on a wildcard must send it from. `None` where
     /// this end is the caller.
@@ -71,6 +76,11 @@ impl Transmit {
     /// A single packet that carries no message.
     pub(crate) fn control(from: Option<IpAddr>, to: SocketAddr, path: Path, bytes: usize) -> Self {
         Self { to, path, from, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
+    }
+
+    /// Which of the lane's ports to send it from. A server always answers from the one that was called.
+    pub fn source(&self) -> Path {
+        if self.from.is_some() { Path::FIRST } else { self.path }
     }
 
     /// How many packets it holds.
@@ -131,6 +141,8 @@ pub(crate) struct SessionHeader {
     pub number: U64,
     /// The low bits of how many of the other end's packets this end has missed (rule W10).
     pub missed: U16,
+    /// A caller's proof that it gets what is sent to this packet's source (rule V2). A server sends none.
+    pub token: Token,
 }
 
 /// Optional parts of the protocol, one bit each. A session has those that both of its ends offer (rule W11).

@@ -109,7 +109,13 @@ impl BulkThread {
         self.orders.drain(..).for_each(|order| self.partition.handle_handoff(now, order));
         for Arrival { packet, at_ns } in self.arrivals.drain(..) {
             let waited = Duration::from_nanos(now_ns - at_ns);
-            self.partition.handle_packet(now, waited, packet.cargo.bytes(), packet.ecn == Ecn::Ce);
+            self.partition.handle_packet(
+                now,
+                waited,
+                packet.cargo.addresses(),
+                packet.cargo.bytes(),
+                packet.ecn == Ecn::Ce,
+            );
         }
         self.partition.handle_timeout(now);
     }

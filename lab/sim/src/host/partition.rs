@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use lanebreak_proto::driver::{CallerLoad, takeover_delay};
 use lanebreak_proto::{
-    Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Reserve, Route, Sink, Time, ToBulk,
-    ToExpress, Verdict,
+    Addresses, Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Reserve, Route, Sink,
+    Time, ToBulk, ToExpress, Verdict,
 };
 
 use super::Context;
 use super::application::{Application, Task, Token, has_handler};
 use super::costs::{LOCKED_CALL_NS, SEND_NS};
 use super::socket::{Arrival, Socket};
-use crate::network::{Batch, LaneKind, Packet, address_of};
+use crate::network::{Batch, LaneKind, PORTS, Packet};
 use crate::script::{HostScript, Script};
 
 pub(super) struct ExpressLane {
@@ -70,7 +70,12 @@ impl ExpressLane {
         let each = host.express_partitions(&script.workload.topology);
         let reserve = Reserve::default();
         let partition = |index| {
-            let config = Config { partition: (index % each) as u8, partitions: each, ..host.config.clone() };
+            let config = Config {
+                ports: PORTS,
+                partition: (index % each) as u8,
+                partitions: each,
+                ..host.config.clone()
+            };
             let mut protocol = Express::new(config, script.keys.clone(), seed(index));
             protocol.share_reserve(&reserve);
             let (mail, shared, due_ns, is_attended, answered_ns) = Default::default();
@@ -136,7 +141,8 @@ impl ExpressLane {
         mail.drain(..).for_each(|report| protocol.handle_handoff(now, report));
         for Arrival { packet: Packet { cargo, .. }, at_ns } in arrivals.drain(..) {
             let waited = Duration::from_nanos(context.now_ns - at_ns);
-            protocol.handle_stale_packet(now, waited, cargo.source(), address_of(cargo.to), cargo.bytes());
+            let Addresses { from, to } = cargo.addresses();
+            protocol.handle_stale_packet(now, waited, from, to, cargo.bytes());
         }
         let mut sends = context.sends.take().expect("one turn is taken at a time");
         let mut events = Events {

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 
-use lanebreak_proto::{Path, Transmit, bulk_address};
+use lanebreak_proto::{Addresses, Transmit, bulk_address};
 use lanebreak_switch::model::{self, BitFlip, Ecn, Flow, Priority};
 use lanebreak_workload::Host;
 
@@ -12,8 +12,9 @@ use super::StreamId;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const EXPRESS_PORT: u16 = 7400;
-/// The first bytes of a reject and of a reset, which answer packets that are not known to be authentic.
-const HINTS: [u8; 2] = [0x03, 0x04];
+
+/// Where the two lanes of every endpoint listen.
+pub(crate) const PORTS: [u16; 2] = [EXPRESS_PORT, EXPRESS_PORT + 1];
 
 /// The address of a host's endpoint.
 pub(crate) fn address_of(host: Host) -> SocketAddr {
@@ -49,7 +50,8 @@ pub(crate) struct Datagram {
     pub from: Host,
     pub to: Host,
     pub lane: LaneKind,
-    pub path: Path,
+    /// How far above their lanes' own its two ports are. Only a caller has others, and that of path `k` is `2k` above.
+    port_offsets: [u8; 2],
     /// A receiver pays for a batch once, with its first packet.
     pub opens_batch: bool,
     /// For a neighbour's segment, its stream and its number.
@@ -66,7 +68,7 @@ impl Datagram {
             from: to,
             to,
             lane,
-            path: Path::FIRST,
+            port_offsets: [0; 2],
             opens_batch: false,
             segment,
             batch: Arc::default(),
@@ -75,14 +77,19 @@ impl Datagram {
         Packet { ip_bytes, priority: Priority::of_dscp(0), ecn: Ecn::NotEct, cargo }
     }
 
-    pub fn source(&self) -> SocketAddr {
-        self.path.source(self.lane.address_at(self.from)).expect("the ports are far from the last")
+    pub fn addresses(&self) -> Addresses {
+        let [from, to] =
+            [(self.from, self.port_offsets[0]), (self.to, self.port_offsets[1])].map(|(host, offset)| {
+                let first = self.lane.address_at(host);
+                SocketAddr::new(first.ip(), first.port() + u16::from(offset))
+            });
+        Addresses { from, to }
     }
 
     /// What chooses this packet's path.
     pub fn flow(&self) -> Flow {
-        let [source_port, destination_port] =
-            [self.source(), self.lane.address_at(self.to)].map(|address| address.port() - EXPRESS_PORT);
+        let Addresses { from, to } = self.addresses();
+        let [source_port, destination_port] = [from, to].map(|address| address.port() - EXPRESS_PORT);
         Flow { source: self.from.index(), destination: self.to.index(), source_port, destination_port }
     }
 
@@ -107,10 +114,9 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(from: Host, lane: LaneKind, transmit: Transmit, buffer: &[u8]) -> Self {
-        // A hint that answers a packet with damaged path bits goes to a port where nobody listens.
-        let is_hint = lane == LaneKind::Express && HINTS.contains(&buffer[0]);
-        assert!(
-            is_hint || transmit.to == lane.address_at(host_at(transmit.to)),
+        assert_eq!(
+            transmit.to.port() % 2,
+            lane.address_at(from).port() % 2,
             "a lane talks only to its own kind"
         );
         Self { from, lane, transmit, bytes: buffer[..transmit.bytes].into() }
@@ -121,16 +127,16 @@ impl Batch {
     }
 
     pub fn packets(&self) -> impl Iterator<Item = Packet> {
-        let Transmit { to, path, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
+        let Transmit { to, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
         let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
-        let is_heard = to == self.lane.address_at(host_at(to));
-        (0..if is_heard { bytes } else { 0 }).step_by(segment_bytes).map(move |start| {
+        let port_offsets = [2 * self.transmit.source().index() as u8, (to.port() - EXPRESS_PORT) as u8 & !1];
+        (0..bytes).step_by(segment_bytes).map(move |start| {
             let end = bytes.min(start + segment_bytes);
             let datagram = Datagram {
                 from: self.from,
                 to: host_at(to),
                 lane: self.lane,
-                path,
+                port_offsets,
                 opens_batch: start == 0,
                 segment: None,
                 batch: self.bytes.clone(),

@@ -17,7 +17,7 @@ use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Fo
 use lanebreak_workload::{Counters, Delivery, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
-pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
+pub(crate) use self::datagram::{Batch, LaneKind, PORTS, Packet, address_of, host_at};
 use self::depths::Depths;
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::{SLOT_NS, StreamId};

@@ -1,4 +1,4 @@
-//! What the answers of a flow's sender say about its path (rules P2 and P5).
+//! Which way grants go, and what the answers of a flow's sender say about its path (rules P2, P5 and V5).
 //!
 //! Probes and fairness grants try the paths that timeouts draw. Scheduled grants keep to the settled one.
 
@@ -6,13 +6,46 @@ use std::net::SocketAddr;
 
 use super::{FlowKey, Scheduler};
 use crate::bulk::feedback::Arrival;
+use crate::handoff::{Order, ToBulk};
 use crate::path::Path;
 use crate::units::{Priority, Tag, Time};
+use crate::wire::Transmit;
+use crate::wire::bulk::{GRANT_BYTES, Packet};
 
 /// With so many senders off the first path, all are forgotten. Each then costs one timeout again.
 const MAX_KEPT_PATHS: usize = 16_384;
 
 impl Scheduler {
+    /// Writes the next grant, or run of them, of at most [`GRANTS_BYTES`](crate::GRANTS_BYTES). Those for which a server has
+    /// no open flow are left for [`Self::poll_refusal`].
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        loop {
+            let run = self.write_grants(now, buffer)?;
+            let bytes = self.route_grants(now, &run, buffer);
+            if bytes > 0 {
+                return Some(Transmit { bytes, ..run });
+            }
+        }
+    }
+
+    /// Counts the grants of a `run`, and takes out those that have no open flow. Returns the length of the rest.
+    fn route_grants(&mut self, now: Time, run: &Transmit, buffer: &mut [u8]) -> usize {
+        let mut kept = 0;
+        for start in (0..run.bytes).step_by(GRANT_BYTES) {
+            let grant = &buffer[start..][..GRANT_BYTES];
+            let header = Packet::parse(grant).expect("a grant has a header").header;
+            let message = &self.messages[&header.tag()].identity;
+            if message.flows.on_grant(now, header.path()) == Some(run.to) {
+                buffer.copy_within(start..start + GRANT_BYTES, kept);
+                kept += GRANT_BYTES;
+            } else {
+                let order = Order::Relay((message.peer, message.id), grant.to_vec().into());
+                self.refusals.push_back(ToBulk(order));
+            }
+        }
+        kept
+    }
+
     pub(super) fn first_path(&self, sender: SocketAddr) -> Path {
         self.kept_paths.get(&sender).copied().unwrap_or(self.paths.first())
     }

@@ -12,10 +12,12 @@ use super::session::Session;
 use super::{FORGET_AFTER, Server};
 use crate::CALL_LIFETIME;
 use crate::express::Shared;
-use crate::express::channel::{Channel, Side};
+use crate::express::channel::{Addressing, Channel};
+use crate::express::return_address::ReturnAddress;
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::{SessionId, Time};
+use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, kind};
@@ -23,16 +25,12 @@ use crate::wire::{Dropped, Sealed, VERSION, kind};
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
 /// call that was sent to it just then would end in doubt.
 const VALID_FOR: Duration = Duration::from_secs(50);
-/// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to
-/// a new session would make the real caller give up the old one's calls. So such a hello is ignored until its
-/// caller has been sending hellos for this long, which happens only if the caller really has moved.
-const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.
 const MAX_HELLOS: usize = 16_384;
 const MAX_SESSIONS: usize = 1 << 18;
 
-/// A hello's nonce and the address that it came from, which its caller's copies of it have in common.
-pub(super) type HelloId = ([u8; 16], SocketAddr);
+/// A hello's nonce, which all copies of it have in common.
+pub(super) type HelloId = [u8; 16];
 
 impl Server {
     /// Welcomes a hello to the session that it names, or that a copy of it opened, or else to a new one.
@@ -43,23 +41,17 @@ impl Server {
         packet: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        let (from, path) = origin(from, packet);
+        let path = path_of(packet);
         let hello = hello_for_us((from, to), path, packet, shared)?;
-        let named = self.sessions.get(&SessionId(hello.previous.get()));
-        if named.is_some_and(|session| session.channel.peer != from) && hello.waited() < MOVED_AFTER {
-            return Err(Dropped::Replayed);
-        }
         let is_valid = |id: &SessionId| {
             self.sessions.get(id).is_some_and(|session| {
-                let channel = &session.channel;
-                channel.peer == from
-                    && channel.key.0 == hello.key.get()
+                session.channel.key.0 == hello.key.get()
                     && now < session.heard_at + VALID_FOR
                     && session.is_usable(now + FORGET_AFTER)
             })
         };
         let previous = Some(SessionId(hello.previous.get())).filter(is_valid);
-        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(is_valid);
+        let opened = self.hellos.get(&hello.preamble.nonce).copied().filter(is_valid);
         if opened.is_some_and(|id| self.sessions[&id].is_confirmed) {
             // This is a copy of a hello whose caller has had its welcome. After a rush of hellos, most of
             // those still in the socket are such copies, and answering them would be wasted work.
@@ -70,20 +62,6 @@ impl Server {
             None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
-        // A hello to an alias has come through a relay, from an address that its caller does not know.
-        let is_tied = previous.is_none() && hello.server == to.into() && !hello.wants_untied();
-        self.welcome(now, (id, is_tied), hello, path, shared)
-    }
-
-    /// A welcome that `is_tied` to the address that its hello came from is of no use at any other (rule S8).
-    fn welcome<T>(
-        &self,
-        now: Time,
-        (id, is_tied): (SessionId, bool),
-        hello: &Hello,
-        path: Path,
-        shared: &mut Shared<T>,
-    ) -> Result<(), Dropped> {
         let channel = &self.sessions[&id].channel;
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
@@ -93,12 +71,10 @@ impl Server {
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
+            sighting: Sighting { address: from.into(), token: self.tokens.token(id.0, from) },
         };
-        let signed = welcome.as_bytes();
-        let credential = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?;
-        let trailer =
-            if is_tied { credential.sign_for(signed, channel.peer.ip()) } else { credential.sign(signed) };
-        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[signed, &trailer])
+        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
+        shared.outbox.push_handshake(Some(to.ip()), (from, path), &[welcome.as_bytes(), &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).
@@ -109,7 +85,7 @@ impl Server {
         hello: &Hello,
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
-        let hello_id = (hello.preamble.nonce, from);
+        let hello_id = hello.preamble.nonce;
         if self.hello_order.len() >= MAX_HELLOS / shared.config.partitions
             && let Some(oldest) = self.hello_order.pop_front().and_then(|id| self.hellos.remove(&id))
             && self.sessions.get(&oldest).is_some_and(|session| !session.is_confirmed)
@@ -121,10 +97,16 @@ impl Server {
         }
         let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
         let id = Route(hello.preamble.nonce[0]).name(self.names.serial());
-        let keyed = (credential.id, credential.secret(hello.server, &hello_id.0, &self.incarnation, id.0));
+        let keyed = (credential.id, credential.secret(hello.server, &hello_id, &self.incarnation, id.0));
         let ours = shared.config.parameters_for(from);
-        let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.parameters);
-        let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
+        let [express_port, bulk_port] = hello.ports.map(u16::from);
+        let back = ReturnAddress::new(self.tokens.clone(), from);
+        let addressing = Addressing::Server { back, bulk_port, keeps_ports: false };
+        // A caller keeps this name on every path and in every session, though routers change its ports.
+        let mut peer = from;
+        peer.set_port(if express_port == 0 { from.port() } else { express_port });
+        let channel = Channel::new(addressing, id, (Some(to.ip()), peer), keyed, ours, hello.parameters);
+        let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id)));
         self.timers.set(id, &mut session.due, now + CALL_LIFETIME);
         self.hellos.insert(hello_id, id);
         self.hello_order.push_back(hello_id);
@@ -133,12 +115,10 @@ impl Server {
     }
 }
 
-/// Where the sender of a hello listens, and the path that the hello took. A session is tied to that address, whichever
-/// port its packets come from (rule P1). Another version's hello is taken to have come by the first path.
-fn origin(source: SocketAddr, packet: &[u8]) -> (SocketAddr, Path) {
+/// Another version's hello is taken to have come by the first path.
+fn path_of(packet: &[u8]) -> Path {
     let hello = Hello::ref_from_prefix(packet).ok().filter(|(hello, _)| hello.preamble.version == VERSION);
-    let path = hello.map_or(Path::FIRST, |(hello, _)| Path::unpack(hello.sent_at.get()).0);
-    (path.listener(source), path)
+    hello.map_or(Path::FIRST, |(hello, _)| Path::unpack(hello.sent_at.get()).0)
 }
 
 /// Parses and checks a hello. One with another version, an unknown key or another server's address is answered

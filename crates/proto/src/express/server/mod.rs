@@ -1,8 +1,9 @@
 //! The serving half of the express lane: the one owner of the duplicate tables, and so of every verdict.
 //!
 //! This file keeps the table of sessions, and brings each packet, answer and timer to its session. `handshake`
-//! opens sessions, and `session` serves the calls of one.
+//! opens sessions, `addresses` follows their callers, and `session` serves the calls of one.
 
+mod addresses;
 mod calls;
 mod duplicates;
 mod handshake;
@@ -16,16 +17,17 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
+use self::addresses::open_from_caller;
 use self::handshake::HelloId;
 use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
-use crate::crypto::{Unguessable, expand};
+use crate::crypto::{TokenKey, Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_TURN, Timers};
-use crate::units::{Seq, SessionId, Time};
+use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader};
@@ -67,10 +69,11 @@ struct FullSpell {
 pub(super) struct Server {
     incarnation: [u8; 16],
     names: Unguessable,
+    tokens: TokenKey,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// The session that each recent hello opened, so that a copy of the hello does not open another. Whoever
-    /// replays a hello chooses its address, so the hash is keyed.
+    /// The session that each recent hello opened, so that a copy of the hello does not open another. A member
+    /// chooses its nonces, so the hash is keyed.
     hellos: HashMap<HelloId, SessionId>,
     /// Those hellos, oldest first. It also still names some whose sessions have been forgotten.
     hello_order: VecDeque<HelloId>,
@@ -83,6 +86,7 @@ impl Server {
         Self {
             incarnation: expand(seed, &[b"incarnation"]),
             names: Unguessable::new(expand(seed, &[b"names"])),
+            tokens: TokenKey::new(seed),
             sessions: FxHashMap::default(),
             hellos: HashMap::new(),
             hello_order: VecDeque::new(),
@@ -101,25 +105,18 @@ impl Server {
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
         // An answer to an outsider must be no longer than the outsider's packet (rule K7).
-        let may_reset = packet.len() >= size_of::<Reset>();
+        let (bytes, may_reset) = (packet.len(), packet.len() >= size_of::<Reset>());
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
-        // Whoever outran the hello chose the session's address. The caller's own packets must bear it out (rule K7).
-        let is_from_peer = |session: &Session| session.is_confirmed || session.channel.peer.ip() == from.ip();
-        let Some(session) = self.sessions.get_mut(&id).filter(|it| is_from_peer(it) && it.is_usable(now))
-        else {
+        let Some(session) = self.sessions.get_mut(&id).filter(|it| it.is_usable(now)) else {
             if may_reset {
                 let reset = Reset::new(packet.header.session);
                 let (path, _) = Path::unpack(packet.header.number.get());
-                shared.outbox.push_handshake(
-                    Some(to.ip()),
-                    (path.listener(from), path),
-                    &[reset.as_bytes()],
-                )?;
+                shared.outbox.push_handshake(Some(to.ip()), (from, path), &[reset.as_bytes()])?;
             }
             return Err(Dropped::Stray);
         };
-        let mut body = session.channel.open(&packet, scratch)?;
+        let mut body = open_from_caller(&mut session.channel, (from, to), (&packet, bytes), scratch, shared)?;
         if !std::mem::replace(&mut session.is_confirmed, true) {
             // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
@@ -152,11 +149,16 @@ impl Server {
     }
 
     pub fn handle_report<T>(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
-        let unused = match self.sessions.get_mut(&id.session) {
-            Some(session) => {
+        let unused = match (self.sessions.get_mut(&id.session), report) {
+            (Some(session), Report::Relay(packet)) => {
+                shared.counters.packets_relayed += 1;
+                let frame = Frame { seq: id.seq, says: Says::Relay };
+                return shared.outbox.push(&session.channel, frame, packet, Priority::TOP, None);
+            }
+            (Some(session), report) => {
                 session.handle_report(id.seq, report, &mut Turn { now, shared, common: &mut self.common })
             }
-            None => Some(report),
+            (None, report) => Some(report),
         };
         if let Some(Report::Received(request)) = unused {
             shared.discard(request);
@@ -196,9 +198,8 @@ impl Server {
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         session.rest(&mut Turn { now, shared, common: &mut self.common });
-        let hello_id = (session.hello_nonce, session.channel.peer);
-        if self.hellos.get(&hello_id) == Some(&id) {
-            self.hellos.remove(&hello_id);
+        if self.hellos.get(&session.hello_nonce) == Some(&id) {
+            self.hellos.remove(&session.hello_nonce);
         }
         shared.counters.sessions_forgotten += 1;
     }
@@ -228,14 +229,19 @@ impl Server {
     pub fn close<T>(&mut self, now: Time, shared: &mut Shared<T>) {
         // This is what makes "never" true.
         self.drain();
-        let in_use = self.sessions.values().filter(|session| {
-            session.is_confirmed && (session.is_awaited || now < session.heard_at + CALL_LIFETIME)
-        });
-        for session in std::iter::repeat_n(in_use, GOODBYE_COPIES).flatten() {
-            shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
-            let Channel { id, local, peer, path, .. } = session.channel;
-            // A full queue loses the hint as the network might.
-            let _ = shared.outbox.push_handshake(local, (peer, path), &[Reset::new(id.0.into()).as_bytes()]);
+        for _ in 0..GOODBYE_COPIES {
+            for session in self.sessions.values_mut().filter(|session| {
+                session.is_confirmed && (session.is_awaited || now < session.heard_at + CALL_LIFETIME)
+            }) {
+                shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
+                let channel = &mut session.channel;
+                if channel.try_send(size_of::<Reset>()) {
+                    let (to, reset) =
+                        ((channel.destination(), channel.path), Reset::new(channel.id.0.into()));
+                    // A full queue loses the hint as the network might.
+                    let _ = shared.outbox.push_handshake(channel.local, to, &[reset.as_bytes()]);
+                }
+            }
         }
     }
 

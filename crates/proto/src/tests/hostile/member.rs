@@ -6,8 +6,9 @@ use crate::config::Config;
 use crate::crypto::{Keys, Purpose, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
 use crate::tests::network::{MS, Network, Packet, US, address, key};
-use crate::units::{Priority, Seq, SessionId, Tag, Time};
+use crate::units::{Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
+use crate::wire::challenge::{Sighting, Token};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
 use crate::wire::handshake::{Hello, Preamble, Welcome};
 use crate::wire::{Features, Parameters, Sealed, SessionHeader, VERSION, kind};
@@ -34,8 +35,9 @@ pub struct Member {
     pub next_number: u64,
     /// How many packets it claims to have missed.
     pub missed: u16,
+    pub token: Token,
     is_caller: bool,
-    secret: Secret,
+    pub secret: Secret,
 }
 
 impl Member {
@@ -48,7 +50,8 @@ impl Member {
             sent_at: 0.into(),
             previous: 0.into(),
             parameters,
-            waited_us: 0.into(),
+            ports: [7400, 7401].map(Into::into),
+            padding: [0; _],
             server: address(0).into(),
             features: Features::default(),
         };
@@ -69,6 +72,7 @@ impl Member {
             incarnation: [7; 16],
             parameters,
             clock: Reading::ZERO,
+            sighting: Sighting { address: address(0).into(), token: Token(1.into()) },
             features: Features::default(),
         };
         send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
@@ -84,7 +88,7 @@ impl Member {
         let (id, server) = (SessionId(welcome.session.get()), address(server).into());
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
-        Self { id, parameters, next_number: 0, missed: 0, is_caller, secret }
+        Self { id, parameters, next_number: 0, missed: 0, token: welcome.sighting.token, is_caller, secret }
     }
 
     pub fn is_caller(&self) -> bool {
@@ -129,6 +133,7 @@ impl Member {
             session: self.id.0.into(),
             number: number.into(),
             missed: self.missed.into(),
+            token: self.token,
         };
         let mut packet = [header.as_bytes(), body, &[0; TRAILER_BYTES]].concat();
         self.secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
@@ -185,9 +190,7 @@ pub fn latest(network: &Network, kind: u8) -> impl Iterator<Item = &[u8]> {
 /// Sends to the lane of host 0 that the packet's kind belongs in.
 pub fn send(network: &mut Network, bytes: Vec<u8>) {
     assert!(bytes.len() <= MAX_BATCH_BYTES);
-    let to = if bytes[0] < kind::GRANT { address(0) } else { bulk_address(address(0)) };
-    network.inject(
-        Packet { from: address(MEMBER), path: crate::Path::FIRST, to, priority: Priority::TOP, bytes },
-        network.now,
-    );
+    let [from, to] =
+        [MEMBER, 0].map(address).map(|it| if bytes[0] < kind::GRANT { it } else { bulk_address(it) });
+    network.inject(Packet::new(from, to, bytes), network.now);
 }

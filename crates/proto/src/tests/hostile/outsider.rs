@@ -1,16 +1,9 @@
 //! An attacker with no key, who sees every packet and sends anything to either lane, from any address.
 
-use std::time::Duration;
-
-use zerocopy::FromBytes;
-
 use super::input::Input;
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::bulk_address;
 use crate::tests::network::{MS, Network, Packet, address, host_at};
-use crate::units::Priority;
-use crate::wire::handshake::Hello;
-use crate::wire::kind;
 
 /// Hosts from this one on do not exist, so what is sent to them goes to the outsider.
 const OUTSIDER: usize = 2;
@@ -27,9 +20,8 @@ pub fn attack_without_key(bytes: &[u8]) {
             1 => wait(&mut network, input),
             _ => {
                 let packet = forge(&network, input);
-                let delay = if poses_as_a_router(&packet) { MS } else { Duration::ZERO };
                 sent_bytes += if host_at(packet.from) >= OUTSIDER { packet.bytes.len() } else { 0 };
-                network.inject(packet, network.now + delay);
+                network.inject(packet, network.now);
             }
         }
     }
@@ -42,25 +34,10 @@ pub fn attack_without_key(bytes: &[u8]) {
     network.assert_nothing_is_left();
 }
 
-/// Whether it is a first hello to the right server, from the wrong address. Whoever outruns the real hello with
-/// that cannot be told from a router that rewrites addresses, and may then drop the session's packets.
-fn poses_as_a_router(packet: &Packet) -> bool {
-    Hello::ref_from_prefix(&packet.bytes).is_ok_and(|(hello, _)| {
-        (hello.preamble.kind, hello.previous.get(), hello.server) == (kind::HELLO, 0, packet.to.into())
-            && packet.from != address(1 - host_at(packet.to))
-    })
-}
-
 /// A packet that was seen, or none, changed in up to three ways.
 fn forge(network: &Network, input: &mut Input<'_>) -> Packet {
     let seen = network.sent.iter().rev().nth(input.number(10) as usize).cloned();
-    let blank = Packet {
-        from: address(OUTSIDER),
-        path: crate::Path::FIRST,
-        to: address(0),
-        priority: Priority::TOP,
-        bytes: Vec::new(),
-    };
+    let blank = Packet::new(address(OUTSIDER), address(0), Vec::new());
     let mut packet = seen.unwrap_or(blank);
     for _ in 0..input.below(4) {
         let at = usize::from(input.byte()).min(packet.bytes.len());

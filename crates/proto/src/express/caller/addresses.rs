@@ -1,0 +1,90 @@
+//! Takes the tokens that servers send for this caller's addresses, if it believes in those (rules V2 and V3).
+
+use std::net::SocketAddr;
+
+use super::{Caller, Stage};
+use crate::MAX_TIMEOUT;
+use crate::express::Shared;
+use crate::express::channel::Addressing;
+use crate::own_addresses::{Evidence, is_out_of_patience};
+use crate::path::Path;
+use crate::units::{SessionId, Time};
+use crate::wire::challenge::{Challenge, Sighting};
+use crate::wire::{Dropped, Sealed};
+
+/// So many calls are asked after as soon as their server can answer again. The rest have their timeouts.
+const MAX_PROMPT_PROBES: usize = 64;
+
+impl<T> Caller<T> {
+    /// Takes a challenge that has arrived at our address `to`.
+    pub fn handle_challenge(
+        &mut self,
+        now: Time,
+        to: SocketAddr,
+        packet: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let challenge = Sealed::<Challenge>::parse(packet)?.header;
+        let (id, (path, number)) = (SessionId(challenge.session.get()), Path::unpack(challenge.number.get()));
+        let channel = &self.sessions.get(&id).ok_or(Dropped::Stray)?.channel;
+        if !channel.secret.verify(packet) {
+            return Err(Dropped::Unauthentic);
+        }
+        if matches!(&channel.addressing, Addressing::Caller(tokens) if tokens.is_stale(path, number)) {
+            return Err(Dropped::Replayed);
+        }
+        self.paths.on_packet(path);
+        if self.take_token(now, (id, path), challenge.sighting, to) {
+            self.resume(now, id, path, shared);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the session has a new token for `path`.
+    pub(super) fn take_token(
+        &mut self,
+        now: Time,
+        (id, path): (SessionId, Path),
+        Sighting { address, token }: Sighting,
+        arrived_at: SocketAddr,
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(&id) else { return false };
+        let oldest = session.calls().next().map(|handle| &self.calls[handle]);
+        let (next_number, channel) = (session.channel.next_number(), &mut session.channel);
+        let Addressing::Caller(tokens) = &mut channel.addressing else { return false };
+        let has_waited = match oldest.map(|call| (&call.stage, call.deadline)) {
+            Some((Stage::Sent(flight), deadline)) if !tokens.is_empty() => {
+                is_out_of_patience(now, tokens.heard_at.max(now - flight.age(now)), deadline)
+            }
+            // Only an idle session that works has nothing to wait for.
+            call => {
+                let deadline = call.map_or(now + MAX_TIMEOUT, |(_, deadline)| deadline);
+                tokens.is_empty() && is_out_of_patience(now, tokens.heard_at, deadline)
+            }
+        };
+        let evidence = Evidence { arrived_at, keeps_ports: tokens.keeps_ports, has_waited };
+        if tokens.by_path[path.index()] == token || !tokens.own_addresses.believes(address, evidence) {
+            return false;
+        }
+        (tokens.by_path[path.index()], tokens.since[path.index()]) = (token, next_number as u32);
+        (tokens.keeps_ports, tokens.heard_at) = (address == arrived_at.into(), now);
+        channel.flows.get().inspect(|flows| flows.set_keeps_ports(tokens.keeps_ports));
+        true
+    }
+
+    /// If the calls are still trying `path`, their answers have gone to an address that no longer works.
+    fn resume(&mut self, now: Time, id: SessionId, path: Path, shared: &mut Shared<T>) {
+        let Some(session) = self.sessions.get_mut(&id).filter(|it| it.channel.path == path) else { return };
+        if let Some(peer) = self.peers.find(session.channel.peer) {
+            let steering = &mut self.peers[peer].steering;
+            shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
+            session.channel.path = steering.current();
+        }
+        for handle in Vec::from_iter(session.calls().take(MAX_PROMPT_PROBES)) {
+            if let Stage::Sent(flight) = &mut self.calls[handle].stage {
+                flight.probe(now, &self.sessions[&id], shared);
+            }
+            self.set_timer(handle);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Where a server sends a session's express packets (rules V1 and V2).
+//!
+//! Frames are taken from any address. But an outsider can copy a packet with a forged source, so answers move only to an
+//! address whose token the caller has shown. Until it has shown one, they go to the latest source, which gets no more
+//! bytes than it has sent.
+
+use std::net::SocketAddr;
+
+use crate::crypto::TokenKey;
+use crate::units::SessionId;
+use crate::wire::challenge::{CHALLENGE_BYTES, Token};
+
+/// A caller without a token pads its packets to this length, which any IPv6 path carries. It is also all that its server
+/// saves up for it.
+pub(super) const UNVALIDATED_BYTES: usize = 1_200;
+
+pub(super) struct ReturnAddress {
+    key: TokenKey,
+    pub address: SocketAddr,
+    proof: Proof,
+}
+
+#[derive(Clone, Copy)]
+enum Proof {
+    /// So many bytes may still go to the address.
+    None { allowance: u16 },
+    /// `newest` is the highest packet that has come with its source's token.
+    Shown { token: Token, newest: u64 },
+}
+
+/// What an authentic packet's source turns out to be.
+pub(super) enum Source {
+    /// Answers go there.
+    Current,
+    /// It is the caller's, but a newer packet has come from another.
+    Earlier,
+    /// It has to be sent this token. Answers go there meanwhile if the session has no better address.
+    Unproven(Token),
+}
+
+impl ReturnAddress {
+    pub fn new(key: TokenKey, address: SocketAddr) -> Self {
+        Self { key, address, proof: Proof::None { allowance: 0 } }
+    }
+
+    pub fn key(&self) -> &TokenKey {
+        &self.key
+    }
+
+    pub fn is_validated(&self) -> bool {
+        matches!(self.proof, Proof::Shown { .. })
+    }
+
+    /// Whether the session has no validated address, and a packet shows a token that is not its source's.
+    pub fn is_first_proof_misplaced(&self, id: SessionId, from: SocketAddr, shown: Token) -> bool {
+        !self.is_validated() && shown != Token::NONE && shown != self.key.token(id.0, from)
+    }
+
+    /// Takes an authentic packet of so many `bytes`, which may be a copy of an earlier one.
+    pub fn on_packet(
+        &mut self,
+        id: SessionId,
+        from: SocketAddr,
+        (number, shown): (u64, Token),
+        bytes: usize,
+    ) -> Source {
+        let token = match self.proof {
+            Proof::Shown { token, .. } if from == self.address => token,
+            _ => self.key.token(id.0, from),
+        };
+        match self.proof {
+            Proof::Shown { newest, .. } if shown == token && number <= newest => return Source::Earlier,
+            _ if shown == token => {
+                (self.address, self.proof) = (from, Proof::Shown { token, newest: number });
+                return Source::Current;
+            }
+            Proof::Shown { .. } => {}
+            Proof::None { allowance } => {
+                let kept = if from == self.address { allowance.into() } else { 0 };
+                let allowance = UNVALIDATED_BYTES.min(kept + bytes.saturating_sub(CHALLENGE_BYTES)) as u16;
+                (self.address, self.proof) = (from, Proof::None { allowance });
+            }
+        }
+        Source::Unproven(token)
+    }
+
+    /// Whether so many `bytes` may go to the address. If so, they are counted.
+    pub fn try_send(&mut self, bytes: usize) -> bool {
+        let Proof::None { allowance } = &mut self.proof else { return true };
+        let left = usize::from(*allowance).checked_sub(bytes);
+        left.inspect(|&left| *allowance = left as u16).is_some()
+    }
+}

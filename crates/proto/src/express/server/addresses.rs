@@ -1,0 +1,74 @@
+//! Follows a caller to each address that it proves to be its own, and challenges any other (rules V1 and V2).
+
+use std::net::SocketAddr;
+
+use zerocopy::IntoBytes;
+
+use crate::express::Shared;
+use crate::express::channel::{Addressing, Channel};
+use crate::express::return_address::Source;
+use crate::path::Path;
+use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
+use crate::wire::{Dropped, Sealed, SessionHeader, kind};
+
+/// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed.
+pub(super) fn open_from_caller<'a, T>(
+    channel: &mut Channel,
+    (from, to): (SocketAddr, SocketAddr),
+    (packet, bytes): (&Sealed<'_, SessionHeader>, usize),
+    scratch: &'a mut [u8],
+    shared: &mut Shared<T>,
+) -> Result<&'a [u8], Dropped> {
+    let is_copy = channel.is_copy(packet);
+    if is_copy && from == channel.destination() {
+        return Err(Dropped::Replayed);
+    }
+    // If an outsider's copy came first, the later one is what shows where the caller is. And a session's first request
+    // must not be taken in the name of a forged address, while the true packet is about to prove another.
+    let is_misplaced = matches!(&channel.addressing,
+        Addressing::Server { back, .. } if back.is_first_proof_misplaced(channel.id, from, packet.header.token));
+    let body = if is_copy || is_misplaced {
+        channel.decrypt(packet, scratch)
+    } else {
+        channel.open(packet, scratch)
+    }?;
+    follow_caller(channel, (from, to), (packet.header, bytes), shared);
+    if is_copy || is_misplaced { Err(Dropped::Replayed) } else { Ok(body) }
+}
+
+/// Takes the addresses of an authentic packet.
+fn follow_caller<T>(
+    channel: &mut Channel,
+    (from, to): (SocketAddr, SocketAddr),
+    (header, bytes): (&SessionHeader, usize),
+    shared: &mut Shared<T>,
+) {
+    let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
+    let (path, number) = Path::unpack(header.number.get());
+    let was_validated = back.is_validated();
+    let source = back.on_packet(channel.id, from, (number, header.token), bytes);
+    // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
+    if back.is_validated() && !was_validated && channel.flows.get().is_none() {
+        let port = std::mem::replace(&mut channel.peer, from).port();
+        channel.peer.set_port(port);
+    }
+    if matches!(source, Source::Current) || !back.is_validated() {
+        (channel.path, channel.local) = (path, Some(to.ip()));
+    }
+    match source {
+        Source::Current | Source::Earlier => *keeps_ports |= from == channel.peer,
+        Source::Unproven(token) if bytes >= CHALLENGE_BYTES => {
+            let sighting = Sighting { address: from.into(), token };
+            let challenge =
+                Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };
+            shared.counters.challenges_sent += 1;
+            // A full queue loses it as the network might.
+            _ = shared.outbox.push_handshake(
+                Some(to.ip()),
+                (from, path),
+                &[&channel.secret.sign(challenge.as_bytes())],
+            );
+        }
+        Source::Unproven(_) => {}
+    }
+}

@@ -1,0 +1,115 @@
+//! What the two lanes share of one session: where its bulk packets may go (rules V4 and V5).
+//!
+//! A *flow* is the packets between one of a caller's ports and the port that it calls. Only the caller opens one. A server
+//! sends on it only to an address that has been validated, and speaks first only while firewalls are sure to remember it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use crate::crypto::TokenKey;
+use crate::own_addresses::OwnAddresses;
+use crate::path::Path;
+use crate::units::Time;
+
+/// A third of the time for which Linux tracks an idle UDP flow, and the least that other firewalls do.
+const OPEN_FOR: Duration = Duration::from_secs(10);
+/// A flow that leaves grants unanswered for this long may have been rebound. It is over the longest that a grant is held.
+const UNANSWERED_FOR: Duration = Duration::from_millis(100);
+
+/// One session's flows in the bulk lane. They last from its first long message to its end.
+#[derive(Debug)]
+pub(crate) struct Flows {
+    pub end: End,
+    /// The grants that this end has sent, and that are in no [tally](crate::Tally) yet.
+    pub grants_sent: AtomicU64,
+    by_path: Mutex<[Flow; Path::COUNT]>,
+}
+
+/// Which end of the session this is, and what that end validates addresses with.
+#[derive(Debug)]
+pub(crate) enum End {
+    Caller {
+        /// The server's bulk port.
+        server: SocketAddr,
+        own_addresses: Arc<OwnAddresses>,
+        /// Whether the server sees our ports as they are.
+        keeps_ports: AtomicBool,
+    },
+    Server(TokenKey),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Flow {
+    /// At a server, the caller's validated address.
+    address: Option<SocketAddr>,
+    heard_at: Option<Time>,
+    /// When the first grant since then left.
+    asked_at: Option<Time>,
+}
+
+impl Flows {
+    /// At a server, `first` is the caller's address on the first path, if the handshake has validated that.
+    pub fn new(end: End, first: Option<SocketAddr>) -> Self {
+        let mut by_path = [Flow::default(); Path::COUNT];
+        by_path[Path::FIRST.index()].address = first;
+        Self { end, grants_sent: 0.into(), by_path: by_path.into() }
+    }
+
+    /// Where packets on `path` go, if anywhere yet.
+    pub fn address(&self, path: Path) -> Option<SocketAddr> {
+        match self.end {
+            End::Caller { server, .. } => Some(server),
+            End::Server(_) => self.by_path()[path.index()].address,
+        }
+    }
+
+    /// The same, or an address that leads nowhere.
+    pub fn destination(&self, path: Path) -> SocketAddr {
+        self.address(path).unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into())
+    }
+
+    /// Whether a packet from `source` needs no validation. A caller answers only the address that it dialled.
+    pub fn is_known(&self, path: Path, source: SocketAddr) -> bool {
+        matches!(self.end, End::Caller { .. }) || self.address(path) == Some(source)
+    }
+
+    /// Takes an authentic packet from a known source.
+    pub fn on_packet(&self, now: Time, path: Path) {
+        let flow = &mut self.by_path()[path.index()];
+        (flow.heard_at, flow.asked_at) = (Some(now), None);
+    }
+
+    pub fn on_validated(&self, now: Time, path: Path, address: SocketAddr) {
+        self.by_path()[path.index()] = Flow { address: Some(address), heard_at: Some(now), asked_at: None };
+    }
+
+    /// When a packet last came by any path.
+    pub fn heard_at(&self) -> Option<Time> {
+        self.by_path().iter().filter_map(|flow| flow.heard_at).max()
+    }
+
+    /// Notes that this end is about to grant on `path`. Returns where to, if that flow is open or this end may open it.
+    pub fn on_grant(&self, now: Time, path: Path) -> Option<SocketAddr> {
+        self.grants_sent.fetch_add(1, Relaxed);
+        if let End::Caller { server, .. } = self.end {
+            return Some(server);
+        }
+        let flow = &mut self.by_path()[path.index()];
+        let is_open =
+            now < flow.heard_at? + OPEN_FOR && now < *flow.asked_at.get_or_insert(now) + UNANSWERED_FOR;
+        flow.address.filter(|_| is_open)
+    }
+
+    pub fn set_keeps_ports(&self, does: bool) {
+        if let End::Caller { keeps_ports, .. } = &self.end {
+            keeps_ports.store(does, Relaxed);
+        }
+    }
+
+    fn by_path(&self) -> MutexGuard<'_, [Flow; Path::COUNT]> {
+        self.by_path.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

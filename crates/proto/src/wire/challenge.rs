@@ -1,0 +1,55 @@
+//! The packets by which a server finds out that a caller is at the address that it seems to be (section V).
+//!
+//! They are signed with the session's secret, and not sealed. So they take no packet number, and an outsider who provokes them
+//! uses nothing up.
+
+use zerocopy::network_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::bulk::GRANT_BYTES;
+use super::handshake::HELLO_BYTES;
+use crate::crypto::TRAILER_BYTES;
+use crate::units::WireAddress;
+
+pub(crate) const CHALLENGE_BYTES: usize = size_of::<Challenge>() + TRAILER_BYTES;
+pub(crate) const BULK_CHALLENGE_BYTES: usize = size_of::<BulkChallenge>() + TRAILER_BYTES;
+
+/// What a server sends to an address. Only whoever is there can know it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Token(pub U32);
+
+impl Token {
+    pub const NONE: Self = Self(U32::ZERO);
+}
+
+/// Where a server saw a packet come from, and the token for that address.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Sighting {
+    pub address: WireAddress,
+    pub token: Token,
+}
+
+/// Answers an express packet that lacked the token for its source.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Challenge {
+    pub kind: u8,
+    pub session: U64,
+    /// That packet's, with its path.
+    pub number: U64,
+    pub sighting: Sighting,
+}
+
+/// Answers a bulk packet from a new address. The caller sends it back as a `BULK_ECHO`.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct BulkChallenge {
+    pub kind: u8,
+    pub path: u8,
+    pub tag: U64,
+    pub sighting: Sighting,
+}
+
+const _: () = assert!(CHALLENGE_BYTES <= HELLO_BYTES && BULK_CHALLENGE_BYTES <= GRANT_BYTES);
