@@ -36,7 +36,7 @@ async def respond(requests, context):
         if run.plan.ending == "oddly":
             # As when it passes on the status of a call of its own, to a server that is draining.
             await context.abort(
-                grpc.StatusCode.UNAVAILABLE, "another is draining", [(OUTCOME, "not-executed")]
+                grpc.StatusCode.UNAVAILABLE, "another is draining", ((OUTCOME, "not-executed"),)
             )
         context.set_trailing_metadata([("echo-bin", metadata["echo-bin"])])
 
