@@ -67,10 +67,14 @@ Uploads of 1 MB messages through test builds of the proxies moved 300 to 350 MB/
 - **A reset does not overtake a held request.** That keeps two earlier fixes ([one](../bugs/fixed/bug-a-cancelled-short-upload-reached-grpcio-as-an-empty-one.md), [two](../bugs/fixed/bug-grpcio-lost-the-tail-of-a-finished-upload.md))
   for uploads of one message, without following the frames that h2 writes: the proxy waits until the server has answered its `SETTINGS`, and 0.1 s more. The cancellation is that much late.
 
+Each rule has a test that failed without it. Eight of `test_proxies.py` fail with the old proxy, and 19 with an interceptor that only answers the probe. The audit's scene `proxies` held with two seeds.
+
 ## What is left
 
-- **An upload of one message to a server without the interceptor passes**, as it must if unary calls do. If the server fails that read, as for its size, or the proxy dies in the middle, the handler sees an empty upload, as it would without Lanebreak.
+- **An upload of one message to a server without the interceptor passes**, as it must if unary calls do. If the server fails that read, as for its size or by its own timer, or the proxy dies in the middle, the handler sees an empty upload, as it would without Lanebreak.
   Only refusing every call to such a server would close that, also where it has no streamed requests at all. So the interceptor is a stated precondition, and the refusal only catches its absence.
+  Such uploads were ended within 6 ms of their start, on calm cores, with and without a server whose loop stalls for 40 ms. None of 7,715 that were cancelled looked empty, nor any of 3,615 through the old proxy.
+  Of 4,962 that timed out, 1 did, and none of 3,787 through the old proxy, whose reset came before the server's timer. On overloaded cores 2 of 195 did. A later timer would hide that, and was the fault that this change removes.
 - A C core behind another HTTP/2 proxy, or with `grpc.http2.true_binary` off, is not recognised.
 - The proxies' other two open bugs do not come from the standby, and stay: [a failure in a long response](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) is `proxy in`'s,
   and [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) come from a lack of descriptors. An upload now takes one descriptor in the proxy, where it took five.

@@ -38,3 +38,4 @@ The design is in [its own entry](../decisions/grpcio-is-cured-in-its-server.md).
 ## The audits
 
 The grpcio servers of `lab/audit/programs` and `lab/blackbox` have the interceptor. The black box's handler used to sleep and ask `is_active` if its requests were short. It now trusts the end, which is stricter.
+The audit's handler that passes on `UNAVAILABLE` with a false outcome gave grpcio a list for a tuple, and so raised `TypeError` instead. It now sends that status.
