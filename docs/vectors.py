@@ -14,7 +14,7 @@ SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
 TOKEN = bytes([10, 11, 12, 13])
 SIGHTING = CALLER + TOKEN
-PARAMETERS = pack(">6H", 1472, 8192, 1395, 2048, 8192, 65535)
+PARAMETERS = pack(">6H", 1472, 8192, 1391, 2048, 8192, 65535)
 
 
 def expand(key, info, length):

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock, Weak};
 
-use lanebreak_proto::{Keys, Payload, ToExpress};
+use lanebreak_proto::{Keys, Payload, ToExpress, bulk_address};
 use lanebreak_udp::Inert;
 
 use crate::builder::Settings;
@@ -17,11 +17,10 @@ use crate::express::{Command, ExpressLane, Port};
 use crate::names::out_of_reach;
 use crate::serve::{Accounting, Queue, Routes};
 use crate::slot::Ending;
-use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Fallback, Handler, Stats, callbacks};
 
-/// How many free ports to try for one that has room around it, and then for one that has at least the next free.
+/// How many free ports to try for one that has the next free too.
 const BIND_TRIES: usize = 64;
 
 /// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
@@ -33,7 +32,6 @@ pub(crate) struct Lanes {
     pub crew: Crew,
     pub express: ExpressLane,
     pub bulk: BulkLane,
-    pub source_ports: Arc<SourcePorts>,
     /// Takes the place of each socket at the close.
     pub inert: Closable<Inert>,
     pub workers: Workers,
@@ -49,13 +47,14 @@ impl Lanes {
     /// Binds the ports and starts the threads, which run until [`Self::close`].
     pub fn start(
         address: SocketAddr,
-        settings: Settings,
+        mut settings: Settings,
         keys: &Keys,
         routes: &Routes,
     ) -> Result<Arc<Self>, BindError> {
         let (ports, bulk_port) =
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].address, Clock::start());
+        settings.config.ports = [address, bulk_address(address)].map(|lane| lane.port());
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
@@ -63,16 +62,9 @@ impl Lanes {
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock);
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
-        let source_ports = Arc::new(SourcePorts::new(address, settings.offloads));
-        let bulk = BulkLane::start(
-            bulk_port,
-            source_ports.clone(),
-            &settings,
-            clock,
-            crew,
-            workers.clone(),
-            move |report| reports.pass_on(report),
-        )?;
+        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |report| {
+            reports.pass_on(report)
+        })?;
         let lanes = Arc::new(Self {
             address,
             settings,
@@ -80,7 +72,6 @@ impl Lanes {
             crew,
             express,
             bulk,
-            source_ports,
             inert,
             workers,
             queue: Arc::default(),
@@ -156,7 +147,6 @@ impl Lanes {
         if !has_joined {
             self.bulk.ask_to_stop();
         }
-        self.source_ports.close(&self.inert);
         if has_joined {
             self.inert.close();
         }
@@ -174,11 +164,8 @@ pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
     peer
 }
 
-/// Chooses the ports. On a host too crowded to leave room for every path, any pair will do.
 fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
-    let pairs = || (0..BIND_TRIES).filter_map(|_| bind(address, settings).ok());
-    let roomy = pairs().find(|(ports, _)| SourcePorts::have_room(ports[0].address));
-    roomy.or_else(|| pairs().next()).map_or_else(|| bind(address, settings), Ok)
+    (1..BIND_TRIES).find_map(|_| bind(address, settings).ok()).map_or_else(|| bind(address, settings), Ok)
 }
 
 fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {

@@ -1,168 +1,193 @@
-//! The ports above an endpoint's two, from which it sends on paths other than the first.
+//! The further ports from which an endpoint calls, on paths other than the first. The kernel chooses them.
 //!
-//! Each is opened when it is first needed, only sends, and is shared by all threads. It is only borrowed: an endpoint
-//! that binds it later gets it, and everything that arrives there. One that cannot be had costs a path, and only
-//! until it is free: any program may hold a port for a moment.
+//! Each is opened when it is first needed, for all peers, and gets the answers to what it sends. One that gets none for long
+//! is replaced, since a router may have tied its flows to a server that has gone (rule P6).
 
+use std::io;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
-use std::time::{Duration, Instant};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Once, OnceLock, PoisonError, RwLock};
+use std::time::Duration;
 
-use lanebreak_proto::{Express, Path, bulk_address};
-use lanebreak_udp::{Inert, Options, Socket};
+use lanebreak_proto::{PARTITION_BYTE, Path, Time};
+use lanebreak_udp::{Inert, Options, Socket, Sorting};
+use rustix::event::{Timespec, epoll};
 
 use crate::bulk::MAX_OUTLETS;
 use crate::closable::Closable;
 
-/// How often a port that is taken is tried again. A try costs some ten system calls.
-const RETRY_EVERY: Duration = Duration::from_secs(1);
+/// Longer than any ordinary round trip or pause. A port that could not be opened is tried again after as long.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
 
-/// Finding out whether its holders are only borrowers costs a millisecond, which short calls would wait for. So the
-/// express lane does that only once in so many tries.
-const LIST_HOLDERS_EVERY: u8 = 32;
-
-/// What a socket sends. Grants have their own on each port, so that they never wait for room behind data.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Traffic {
-    Express,
-    /// What finds the express socket full of packets for dead neighbours.
-    Reserve,
-    Grants,
-    /// By an outlet.
-    Data(usize),
-}
-
-impl Traffic {
-    const COUNT: usize = Self::Data(MAX_OUTLETS).index();
-
-    const fn index(self) -> usize {
-        match self {
-            Self::Express => 0,
-            Self::Reserve => 1,
-            Self::Grants => 2,
-            Self::Data(outlet) => 3 + outlet,
-        }
-    }
+/// Those of one calling partition, or of the bulk lane.
+pub(crate) struct SourcePorts {
+    /// With port 0.
+    address: SocketAddr,
+    options: Options,
+    /// For each reader, a descriptor that is readable while any of its sockets is.
+    readiness: Vec<Closable<OwnedFd>>,
+    slots: [RwLock<Slot>; Path::COUNT],
+    has_opened: AtomicBool,
+    told_of_failure: Once,
 }
 
 #[derive(Default)]
 struct Slot {
-    socket: OnceLock<Closable<Socket>>,
-    /// When the port was last found taken. Whoever sets `socket` holds this.
-    failed_at: Mutex<Option<Instant>>,
-    tries: AtomicU8,
+    port: Option<Arc<SourcePort>>,
+    /// No port is opened before this.
+    open_at: Time,
 }
 
-pub(crate) struct SourcePorts {
-    address: SocketAddr,
-    offloads: bool,
-    /// By traffic, then by path.
-    slots: [[Slot; Path::COUNT]; Traffic::COUNT],
-    /// A bit for each path whose express port could not be had.
-    lacking: AtomicU8,
-    told_of_taken: Once,
-    told_of_closed: Once,
+/// One of the ports.
+pub(crate) struct SourcePort {
+    /// One for each reader, among which the kernel sorts bulk packets. Then one that only sends.
+    sockets: Vec<Socket>,
+    /// For the bulk lane's interfaces other than the first.
+    outlets: [OnceLock<Option<Socket>>; MAX_OUTLETS],
+    /// Whether the latest send has had no answer. One alone may have needed none.
+    is_unanswered: AtomicBool,
+    /// When the port is to be replaced, unless something arrives first.
+    renew_at: AtomicU64,
 }
 
 impl SourcePorts {
-    /// Those of the endpoint at `address`.
-    pub fn new(address: SocketAddr, offloads: bool) -> Self {
-        let (slots, lacking) = Default::default();
-        Self { address, offloads, slots, lacking, told_of_taken: Once::new(), told_of_closed: Once::new() }
-    }
-
-    /// Whether the endpoint that has bound `address` can have all its source ports, and is on none of a neighbour's.
-    ///
-    /// Of two that bind side by side at the same moment, at least one sees the other.
-    pub fn have_room(address: SocketAddr) -> bool {
-        let (port, span) = (address.port(), 2 * Path::COUNT as u16);
-        let (Some(below), Some(end)) = (port.checked_sub(span), port.checked_add(span)) else { return false };
-        (below + 1..port).chain(port + 2..end).all(|port| {
-            let mut nearby = address;
-            nearby.set_port(port);
-            Socket::borrow_port(nearby, &Options::default()).is_ok()
+    /// Ports on the IP address of the endpoint at `address`, for so many `readers`.
+    pub fn new(mut address: SocketAddr, options: Options, readers: usize) -> io::Result<Self> {
+        address.set_port(0);
+        let readiness = (0..readers).map(|_| Ok(Closable::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)));
+        let (readiness, slots) = (readiness.collect::<io::Result<_>>()?, Default::default());
+        Ok(Self {
+            address,
+            options,
+            readiness,
+            slots,
+            has_opened: false.into(),
+            told_of_failure: Once::new(),
         })
     }
 
-    /// The socket for `path`, unless that is the first path or its port cannot be had.
-    pub fn get(&self, traffic: Traffic, path: Path) -> Option<Arc<Socket>> {
+    /// The port to send by on `path`. There is none for the first path, or if the kernel refuses one: the lane's own then serves.
+    pub fn for_sending(&self, now: Time, path: Path) -> Option<Arc<SourcePort>> {
         if path == Path::FIRST {
             return None;
         }
-        let slot = &self.slots[traffic.index()][path.index()];
-        slot.socket.get().map_or_else(|| self.open_if_due(traffic, path, Instant::now()), Closable::get)
+        let port = self
+            .current(path)
+            .filter(|port| now.0 < port.renew_at.load(Relaxed))
+            .or_else(|| self.renew(now, path))?;
+        if port.is_unanswered.swap(true, Relaxed) {
+            port.renew_at.fetch_min((now + RENEW_AFTER).0, Relaxed);
+        }
+        Some(port)
     }
 
-    fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<Arc<Socket>> {
-        let Slot { socket, failed_at, tries } = &self.slots[traffic.index()][path.index()];
-        let mut failed_at = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
-        if socket.get().is_none() && failed_at.is_none_or(|at| now >= at + RETRY_EVERY) {
-            let lists_holders =
-                traffic != Traffic::Express || tries.fetch_add(1, Relaxed).is_multiple_of(LIST_HOLDERS_EVERY);
-            match self.open(traffic, path, lists_holders) {
-                Some(opened) => _ = socket.set(Closable::new(opened)),
-                None => *failed_at = Some(now),
+    /// The port that `path` has now, if any.
+    pub fn current(&self, path: Path) -> Option<Arc<SourcePort>> {
+        self.slots[path.index()].read().unwrap_or_else(PoisonError::into_inner).port.clone()
+    }
+
+    fn renew(&self, now: Time, path: Path) -> Option<Arc<SourcePort>> {
+        let mut slot = self.slots[path.index()].write().unwrap_or_else(PoisonError::into_inner);
+        if now >= slot.open_at {
+            slot.open_at = now + RENEW_AFTER;
+            match self.open(path) {
+                Ok(port) => slot.port.replace(port.into()).into_iter().for_each(|old| self.unwatch(&old)),
+                Err(reason) => self.told_of_failure.call_once(|| {
+                    tracing::warn!(%reason, "a source port cannot be opened, which leaves fewer ways round a dead path");
+                }),
             }
         }
-        socket.get()?.get()
+        slot.port.clone()
     }
 
-    fn open(&self, traffic: Traffic, path: Path, lists_holders: bool) -> Option<Socket> {
-        let lane = if matches!(traffic, Traffic::Express | Traffic::Reserve) {
-            self.address
-        } else {
-            bulk_address(self.address)
-        };
-        let options = Options { offloads: self.offloads, ..Options::default() };
-        let source = path.source(lane).ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into());
-        let borrow = if lists_holders { Socket::borrow_port } else { Socket::borrow_free_port };
-        let opened = source.and_then(|source| borrow(source, &options));
-        let bit = u8::from(traffic == Traffic::Express) << path.index();
-        if let Err(reason) = &opened {
-            self.lacking.fetch_or(bit, Relaxed);
-            self.told_of_taken.call_once(|| {
-                tracing::warn!(
-                    endpoint = %self.address, path = path.index(), %reason,
-                    "a source port cannot be opened, which leaves fewer ways round a dead path: keep the 16 ports \
-                     from the endpoint's own free"
-                );
-            });
-        } else {
-            self.lacking.fetch_and(!bit, Relaxed);
-        }
-        opened.ok()
-    }
-
-    /// Tells a partition which paths not to draw, and returns whether the rest seem closed to it.
-    pub fn confer<T>(&self, express: &mut Express<T>) -> bool {
-        let lacking = self.lacking.load(Relaxed);
-        if lacking != 0 {
-            // Nothing else would ask for a path that is not drawn.
-            let paths = Path::all().filter(|path| lacking & 1 << path.index() != 0);
-            paths.for_each(|path| _ = self.get(Traffic::Express, path));
-        }
-        express.exclude_paths(lacking);
-        express.other_paths_seem_closed()
-    }
-
-    pub fn warn_of_closed_paths(&self) {
-        self.told_of_closed.call_once(|| {
-            tracing::warn!(
-                endpoint = %self.address,
-                "peers seem to get nothing from any but the first two ports, which leaves no way round a dead path: \
-                 have firewalls admit 16 source ports, and check with `lanebreak doctor`"
-            );
+    fn open(&self, path: Path) -> io::Result<SourcePort> {
+        let readers = self.readiness.len();
+        // The first rule takes every packet, so the socket of the second gets none.
+        let rules = [0..readers, readers..readers + 1].map(|sockets| Sorting {
+            first_byte: None,
+            offset: PARTITION_BYTE,
+            shift: 0,
+            sockets,
         });
+        let sockets = Socket::bind_sorted(self.address, &self.options, &rules)?;
+        for (readiness, socket) in self.readiness.iter().zip(&sockets) {
+            // A refusal is among the fallbacks of the lane's own port.
+            let _ = socket.stamp_arrivals();
+            let (readiness, data) = (readiness.get(), epoll::EventData::new_u64(path.index() as u64));
+            epoll::add(readiness.ok_or(io::ErrorKind::NotConnected)?, socket, data, epoll::EventFlags::IN)?;
+        }
+        self.has_opened.store(true, Release);
+        Ok(SourcePort {
+            sockets,
+            outlets: Default::default(),
+            is_unanswered: false.into(),
+            renew_at: u64::MAX.into(),
+        })
+    }
+
+    /// Closing the sockets would not do that while a forked child still has them.
+    fn unwatch(&self, port: &SourcePort) {
+        for (readiness, socket) in self.readiness.iter().zip(&port.sockets) {
+            readiness.get().map(|readiness| epoll::delete(readiness, socket));
+        }
+    }
+
+    /// What `reader` waits on. `None` once the ports are closed.
+    pub fn readiness(&self, reader: usize) -> Option<Arc<OwnedFd>> {
+        self.readiness[reader].get()
+    }
+
+    /// A port that has something for `reader`. Such ports come in turn. Until a port has been opened, this asks the kernel nothing.
+    pub fn next_readable(&self, reader: usize) -> Option<Arc<SourcePort>> {
+        let readiness = self.has_opened.load(Acquire).then(|| self.readiness(reader))??;
+        let mut event = [MaybeUninit::uninit()];
+        let (events, _) = epoll::wait(readiness, &mut event, Some(&Timespec::default())).ok()?;
+        let port = self.current(Path::all().nth(events.first()?.data.u64() as usize)?)?;
+        port.is_unanswered.store(false, Relaxed);
+        port.renew_at.store(u64::MAX, Relaxed);
+        Some(port)
+    }
+
+    /// How often the kernel has dropped something for the ports that are open now.
+    pub fn kernel_drops(&self) -> u64 {
+        let ports = Path::all().filter_map(|path| self.current(path));
+        ports
+            .map(|port| port.sockets[..self.readiness.len()].iter().map(Socket::kernel_drops).sum::<u64>())
+            .sum()
     }
 
     /// Frees the ports, and opens no more.
     pub fn close(&self, inert: &Closable<Inert>) {
-        for Slot { socket, failed_at, .. } in self.slots.iter().flatten() {
-            let _not_opening = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
-            socket.get_or_init(Closable::closed).release(inert);
+        for slot in &self.slots {
+            let closed = Slot { port: None, open_at: Time::NEVER };
+            let old = std::mem::replace(&mut *slot.write().unwrap_or_else(PoisonError::into_inner), closed);
+            if let Some((port, inert)) = old.port.zip(inert.get()) {
+                let outlets = port.outlets.iter().filter_map(|outlet| outlet.get()?.as_ref());
+                port.sockets.iter().chain(outlets).for_each(|socket| socket.release_to(&inert));
+            }
         }
+        self.readiness.iter().for_each(Closable::close);
+    }
+
+    /// The socket by which the bulk thread `reader` sends data to an `outlet`.
+    pub fn data_socket<'a>(&self, port: &'a SourcePort, reader: usize, outlet: usize) -> &'a Socket {
+        let own = (outlet > 0)
+            .then(|| port.outlets[outlet].get_or_init(|| port.spare().bind_beside(&self.options).ok()));
+        own.and_then(Option::as_ref).unwrap_or(port.socket(reader))
+    }
+}
+
+impl SourcePort {
+    pub fn socket(&self, reader: usize) -> &Socket {
+        &self.sockets[reader]
+    }
+
+    /// A socket with a send buffer of its own, for what must not wait for room behind the readers' packets.
+    pub fn spare(&self) -> &Socket {
+        &self.sockets[self.sockets.len() - 1]
     }
 }
 

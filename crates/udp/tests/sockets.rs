@@ -231,98 +231,20 @@ fn loopback_has_an_mtu_and_no_speed() {
 }
 
 #[test]
-fn a_borrowed_port_goes_to_whoever_binds_it_with_all_that_arrives_and_can_still_be_sent_from() {
-    let options = Options::default();
-    let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
-    let mut cases = vec![("127.0.0.1", ["127.0.0.1", "0.0.0.0"]), ("0.0.0.0", ["127.0.0.1", "0.0.0.0"])];
-    if has_ipv6() {
-        cases.extend([
-            ("[::]", ["127.0.0.1", "0.0.0.0"]),
-            ("[::]", ["[::]", "[::1]"]),
-            ("[::1]", ["[::]", "[::1]"]),
-        ]);
-        cases.push(("0.0.0.0", ["[::]"; 2]));
-    }
-    for (borrower_ip, owner_ip) in
-        cases.into_iter().flat_map(|(one, owners)| owners.map(|owner| (one, owner)))
-    {
-        let borrower = Socket::borrow_port(format!("{borrower_ip}:0").parse().unwrap(), &options).unwrap();
-        let port = borrower.local_addr().port();
-        eprintln!("{owner_ip} after {borrower_ip}");
-        let address = format!("{owner_ip}:{port}").parse().unwrap();
-        let owner = Socket::bind_sorted(address, &options, &rules).unwrap();
-        assert!(
-            Socket::bind_sorted(address, &options, &rules).is_err()
-                && Socket::borrow_port(address, &options).is_err()
-        );
-
-        let loopback = if [borrower_ip, owner_ip].contains(&"[::1]") { "[::1]" } else { "127.0.0.1" };
-        let peer = bind(&format!("{loopback}:0"), &options);
-        for (byte, socket) in (0..).zip(&owner) {
-            peer.send(&envelope(format!("{loopback}:{port}").parse().unwrap()), &[byte]).unwrap();
-            assert_eq!(receive(socket, 1)[0].bytes, [byte]);
-        }
-        borrower.send(&envelope(peer.local_addr()), &[0]).unwrap();
-        assert_eq!(receive(&peer, 1)[0].from.port(), port);
-    }
-}
-
-#[test]
-fn a_port_borrowed_on_a_wildcard_sends_from_the_address_that_any_other_socket_would() {
-    // Connecting sends nothing. Without a route, the host has only its loopback address to tell by.
-    let probe = UdpSocket::bind("0.0.0.0:0").unwrap();
-    let ip = probe
-        .connect("192.0.2.1:9")
-        .and_then(|()| probe.local_addr())
-        .map_or([127, 0, 0, 1].into(), |local| local.ip());
-    let peer = Socket::bind((ip, 0).into(), &Options::default()).unwrap();
-    let borrower = Socket::borrow_port("0.0.0.0:0".parse().unwrap(), &Options::default()).unwrap();
-    borrower.send(&envelope(peer.local_addr()), &[0]).unwrap();
-    assert_eq!(receive(&peer, 1)[0].from.ip(), ip);
-}
-
-#[test]
-fn a_port_that_another_program_holds_is_neither_claimed_nor_borrowed_though_it_allows_reuse() {
+fn a_port_that_another_program_holds_is_not_bound_though_it_allows_reuse() {
     let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
     let mut cases = vec![("127.0.0.1", "127.0.0.1"), ("0.0.0.0", "127.0.0.1"), ("127.0.0.1", "0.0.0.0")];
     if has_ipv6() {
         cases.extend([("[::]", "[::]"), ("[::]", "127.0.0.1"), ("0.0.0.0", "[::]"), ("[::1]", "[::]")]);
     }
-    for ((theirs, ours), was_borrowed) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+    for (theirs, ours) in cases {
         let at = |ip, port| format!("{ip}:{port}").parse::<SocketAddr>().unwrap();
-        let borrower = Socket::borrow_port(at(ours, 0), &Options::default()).unwrap();
-        let port = borrower.local_addr().port();
-        let _borrower = was_borrowed.then_some(borrower);
-        let domain = socket2::Domain::for_address(at(theirs, port));
-        let holder = socket2::Socket::new(domain, socket2::Type::DGRAM, None).unwrap();
-        holder.set_reuse_address(true).and_then(|()| holder.bind(&at(theirs, port).into())).unwrap();
-        let claimed = Socket::bind_sorted(at(ours, port), &Options::default(), &rules).map(drop);
-        let borrowed = Socket::borrow_port(at(ours, port), &Options::default()).map(drop);
-        for taken in [claimed, borrowed] {
-            assert_eq!(
-                taken.map_err(|error| error.kind()),
-                Err(ErrorKind::AddrInUse),
-                "{ours} after {theirs}"
-            );
-        }
+        let holder =
+            socket2::Socket::new(socket2::Domain::for_address(at(theirs, 0)), socket2::Type::DGRAM, None)
+                .unwrap();
+        holder.set_reuse_address(true).and_then(|()| holder.bind(&at(theirs, 0).into())).unwrap();
+        let port = holder.local_addr().unwrap().as_socket().unwrap().port();
+        let bound = Socket::bind_sorted(at(ours, port), &Options::default(), &rules).map(drop);
+        assert_eq!(bound.map_err(|error| error.kind()), Err(ErrorKind::AddrInUse), "{ours} after {theirs}");
     }
-}
-
-#[test]
-fn a_port_is_claimed_though_its_borrowers_come_and_go() {
-    let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
-    let (address, is_over) = (address::own_address(), std::sync::atomic::AtomicBool::new(false));
-    let failures = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(std::sync::atomic::Ordering::SeqCst) {
-                drop(Socket::borrow_port(address, &Options::default()));
-                std::thread::sleep(Duration::from_micros(50));
-            }
-        });
-        let claim = |_| Socket::bind_sorted(address, &Options::default(), &rules).err();
-        let failures = Vec::from_iter((0..200).filter_map(claim));
-        is_over.store(true, std::sync::atomic::Ordering::SeqCst);
-        failures
-    });
-    assert!(failures.is_empty(), "{failures:?}");
 }

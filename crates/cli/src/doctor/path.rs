@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanebreak::internal::{BuilderExt, EndpointExt, Inspection, Path, Tuning};
+use lanebreak::internal::{BuilderExt, Inspection, Path, Tuning};
 use lanebreak::{CallError, Failure, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor, Unclear};
@@ -39,8 +39,8 @@ pub fn ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
         Good(format!("UDP passes both ways on {express} and {bulk}."))
     } else {
         Broken(format!(
-            "Short calls work and long ones do not. Open UDP port {bulk} as well as {express}, and here the port \
-             after our own. There must be no NAT between."
+            "Short calls work and long ones do not. Open UDP port {bulk} as well as {express}, from any source port, and \
+             admit the replies."
         ))
     })
 }
@@ -67,38 +67,23 @@ pub fn mtu(patient: &Patient<'_>, settings: &Inspection) -> anyhow::Result<(Find
     Ok((Broken(text), passes))
 }
 
-/// Keeps to each path in turn, and sees whether both lanes answer from its ports.
+/// Keeps to each path in turn, and sees whether a call gets through in both lanes.
 pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
-    let (peer, mut lost, mut taken) = (patient.peer, Vec::new(), Vec::new());
+    let mut working = 1;
     for path in Path::all().skip(1) {
         let tuning = Tuning { fixed_path: Some(path), ..Tuning::default() };
         let endpoint = patient.endpoint(|builder| builder.tuning(tuning))?.with_timeout(PATH_TIMEOUT);
-        let port = usize::from(peer.port()) + 2 * path.index();
-        match endpoint.inspect(peer, || endpoint.ping(peer, vec![0; LONG_BYTES]).wait().map(drop)) {
-            Ok(Inspection { ours, .. }) if ours.express.paths & ours.bulk.paths & 1 << path.index() != 0 => {}
-            Ok(_) => taken.push(format!("{port}-{}", port + 1)),
-            Err(_) => lost.push(format!("{port}-{}", port + 1)),
-        }
+        working += usize::from(endpoint.ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok());
     }
-    let (count, working) = (Path::COUNT, Path::COUNT - lost.len() - taken.len());
-    let range = format!("{} to {}", peer.port(), usize::from(peer.port()) + 2 * count - 1);
-    if working == count {
-        return Ok(Good(format!(
-            "All {count} work: the peer's packets arrive from ports {range}, and ours reach it."
-        )));
-    }
-    let mut text = format!("Only {working} of {count} work, which leaves fewer ways round a dead path.");
-    if !lost.is_empty() {
-        text += &format!(
-            " Nothing returns by {}: admit the source ports {range}, and here the 16 from our own, which must be \
-             free. Otherwise a path of the network is dead now.",
-            lost.join(", ")
-        );
-    }
-    if !taken.is_empty() {
-        text += &format!(" On the peer, something else holds {}: keep {range} free.", taken.join(", "));
-    }
-    Ok(Poor(text))
+    let count = Path::COUNT;
+    Ok(if working == count {
+        Good(format!("All {count} work: the peer answers each source port that was tried."))
+    } else {
+        Poor(format!(
+            "Only {working} of {count} work, which leaves fewer ways round a dead path. Have firewalls admit any source \
+             port, and the replies to it. Otherwise a path of the network is dead now."
+        ))
+    })
 }
 
 fn carries(patient: &Patient<'_>, mtu: usize) -> anyhow::Result<bool> {

@@ -1,13 +1,13 @@
 //! How work reaches a bulk thread: a queue with no lock, and a doorbell that rings only if the thread sleeps.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
-use lanebreak_proto::{Time, ToBulk};
+use lanebreak_proto::{Addresses, Time, ToBulk};
 use lanebreak_udp::{Doorbell, Socket};
 
 use crate::closable::Closable;
@@ -20,6 +20,7 @@ pub(super) enum Mail {
     /// The kernel joined it to a packet of another partition's.
     Packet {
         bytes: Box<[u8]>,
+        addresses: Addresses,
         arrived: Time,
         marked: bool,
     },
@@ -67,7 +68,7 @@ impl Mailbox {
     /// passes.
     pub fn sleep<'a>(
         &self,
-        sockets: &'a [Socket],
+        sockets: impl Iterator<Item = BorrowedFd<'a>>,
         full: impl Iterator<Item = &'a Socket>,
         timeout: Option<Duration>,
     ) {
@@ -77,7 +78,7 @@ impl Mailbox {
             && !self.is_closed()
             && let Some(doorbell) = self.doorbell.get()
         {
-            lanebreak_udp::wait(sockets.iter().map(AsFd::as_fd), full, &doorbell, timeout);
+            lanebreak_udp::wait(sockets, full, &doorbell, timeout);
         }
         self.asleep.store(false, Relaxed);
     }

@@ -47,6 +47,7 @@ pub(crate) struct BulkPort {
     sockets: Vec<Vec<Socket>>,
     /// It only sends.
     control: Socket,
+    source_ports: SourcePorts,
 }
 
 /// The running lane. It stops when it is closed or dropped, or if one of its threads fails.
@@ -61,7 +62,7 @@ struct Shared {
     clock: Clock,
     memory: BulkMemory,
     shards: Vec<Shard>,
-    source_ports: Arc<SourcePorts>,
+    source_ports: SourcePorts,
     outlets: Arc<Outlets>,
     scheduler: Mutex<Scheduler>,
     /// Set only while the scheduler is held.
@@ -97,7 +98,11 @@ impl BulkPort {
     /// Binds the port after that of the express lane's `address`.
     pub fn bind(address: SocketAddr, settings: &Settings) -> Result<Self, BindError> {
         let (address, threads) = (bulk_address(address), settings.bulk_threads);
-        let options = Options { offloads: settings.offloads, ..Options::default() };
+        let options = Options {
+            offloads: settings.offloads,
+            local_addresses: address.ip().is_unspecified(),
+            ..Options::default()
+        };
         let is_small = lanebreak_udp::receive_buffer_limit() < options.receive_buffer_bytes;
         let each = if is_small && lanebreak_udp::can_sort() { SMALL_SOCKETS.div_ceil(threads) } else { 1 };
         let count = each * threads;
@@ -108,14 +113,14 @@ impl BulkPort {
             shift: 0,
             sockets,
         });
-        let bound = Socket::bind_sorted(address, &options, &rules).map(|mut all| {
+        let bound = Socket::bind_sorted(address, &options, &rules).and_then(|mut all| {
             let (control, mut sockets) =
                 (all.remove(count), Vec::from_iter((0..threads).map(|_| Vec::new())));
             for (index, socket) in all.into_iter().enumerate() {
                 _ = socket.stamp_arrivals();
                 sockets[index % threads].push(socket);
             }
-            Self { sockets, control }
+            Ok(Self { sockets, control, source_ports: SourcePorts::new(address, options, threads)? })
         });
         bound.map_err(|reason| BindError::Socket { address, reason })
     }
@@ -124,8 +129,7 @@ impl BulkPort {
 impl BulkLane {
     /// Starts the threads. They call `report` with all that is for the express lane, and drop it when they have ended.
     pub fn start(
-        BulkPort { sockets, control }: BulkPort,
-        source_ports: Arc<SourcePorts>,
+        BulkPort { sockets, control, source_ports }: BulkPort,
         settings: &Settings,
         clock: Clock,
         crew: Crew,
@@ -231,6 +235,7 @@ impl BulkLane {
     pub fn stats(&self) -> Stats {
         let mut sum = Stats {
             failed_sends: self.shared.failed_sends.load(Relaxed),
+            kernel_drops: self.shared.source_ports.kernel_drops(),
             ..self.shared.scheduler_stats.get()
         };
         for shard in &self.shared.shards {
@@ -252,6 +257,7 @@ impl BulkLane {
     /// Returns once the threads have ended and the port is free. None of them may call this.
     pub fn close(&self, inert: &Closable<Inert>) {
         self.stop();
+        self.shared.source_ports.close(inert);
         // A thread that reads the lane's figures holds its sockets for a moment.
         let held = self.shared.shards.iter().filter_map(|shard| shard.sockets.upgrade().zip(inert.get()));
         held.for_each(|(sockets, inert)| sockets.iter().for_each(|socket| socket.release_to(&inert)));

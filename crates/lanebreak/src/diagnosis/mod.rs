@@ -39,8 +39,6 @@ pub struct SocketView {
     pub dscps: u64,
     /// One bit for each value of the ECN field that they had.
     pub ecns: u64,
-    /// One bit for each [`Path`](crate::internal::Path) whose port they came from.
-    pub paths: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
     pub largest_batch: u64,
     /// Whether the socket's own segmentation offload works.
@@ -111,7 +109,6 @@ impl View {
             [
                 seen.dscps,
                 seen.ecns,
-                seen.paths,
                 seen.largest_batch,
                 seen.sends_batches.into(),
                 seen.receive_buffer_bytes,
@@ -134,7 +131,6 @@ impl View {
             Some(SocketView {
                 dscps: word()?,
                 ecns: word()?,
-                paths: word()?,
                 largest_batch: word()?,
                 sends_batches: word()? != 0,
                 receive_buffer_bytes: word()?,

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use lanebreak_proto::Path;
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
 
@@ -24,7 +23,7 @@ pub(crate) struct Watch {
     sockets: [Mutex<ByPath>; 2],
 }
 
-/// Any path's port but the first's may be a neighbour's as well, so those count only if the peer never used the first.
+/// Any other port of the peer's IP address may be a neighbour's, so those count only if nothing came from the peer's own.
 #[derive(Default)]
 struct ByPath {
     /// What arrived before this and is only read now may come from an earlier endpoint at the peer's address.
@@ -35,8 +34,7 @@ struct ByPath {
 
 impl ByPath {
     fn best(self) -> SocketView {
-        let paths = self.first.paths | self.others.paths;
-        SocketView { paths, ..if self.first.paths == 0 { self.others } else { self.first } }
+        if self.first.dscps == 0 { self.others } else { self.first }
     }
 }
 
@@ -57,13 +55,12 @@ impl Watch {
     pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
         let watched = self.peer.load(Relaxed);
         if watched != NOBODY
-            && let port_offset = fingerprint(batch.from, lane).wrapping_sub(watched)
-            && let Some(path) = Path::all().find(|path| 2 * path.index() as u64 == port_offset)
+            && let from = fingerprint(batch.from, lane)
+            && from >> u16::BITS == watched >> u16::BITS
             && let Ok(mut seen) = self.sockets[lane as usize].try_lock()
             && batch.arrived.is_none_or(|arrived| Some(arrived) >= seen.since)
         {
-            let socket_view = if path == Path::FIRST { &mut seen.first } else { &mut seen.others };
-            socket_view.paths |= 1 << path.index();
+            let socket_view = if from == watched { &mut seen.first } else { &mut seen.others };
             socket_view.add(socket, batch);
         }
     }

@@ -52,7 +52,9 @@ impl Reader {
         watch(reader.event_loop.doorbell.as_fd(), DOORBELL)?;
         reader.partitions.iter().for_each(|partition| event_loops(partition).push(reader.event_loop.clone()));
         for (position, partition) in (0..).zip(reader.to_read()) {
-            partition.shared().port.socket.get().map_or(Ok(()), |socket| watch(socket.as_fd(), position))?;
+            let port = &partition.shared().port;
+            port.socket.get().map_or(Ok(()), |socket| watch(socket.as_fd(), position))?;
+            port.other_readiness().map_or(Ok(()), |others| watch(others.as_fd(), position))?;
         }
         Ok(reader)
     }
@@ -74,7 +76,7 @@ impl Reader {
     }
 
     fn read_within(&self, timeout: Option<&Timespec>) -> bool {
-        let mut events = [MaybeUninit::uninit(); MAX_EXPRESS_PARTITIONS + 1];
+        let mut events = [MaybeUninit::uninit(); 2 * MAX_EXPRESS_PARTITIONS + 1];
         // Only a signal makes it fail.
         let events = epoll::wait(&self.epoll, &mut events, timeout).map_or(&[][..], |(events, _)| events);
         let is_ready = |position| events.iter().any(|event| [position, DOORBELL].contains(&event.data.u64()));

@@ -6,18 +6,20 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::{Destination, Route, Time};
-use lanebreak_udp::{Inbox, Options, Socket, Sorting};
+use lanebreak_udp::{Inbox, Inert, Options, Socket, Sorting};
 
 use super::state::Arrival;
 use crate::Lane;
 use crate::closable::Closable;
 use crate::lanes::Lanes;
+use crate::source_ports::{SourcePort, SourcePorts};
 
 /// The wall clock counts as stepped once it has lost or gained this much against the monotonic one.
 const MIN_STEP: Duration = Duration::from_millis(1);
@@ -26,6 +28,10 @@ const MIN_STEP: Duration = Duration::from_millis(1);
 pub(crate) struct Port {
     pub address: SocketAddr,
     pub socket: Closable<Socket>,
+    /// A calling partition's ports for the other paths. They are read with the socket, and count as part of it.
+    pub source_ports: Option<SourcePorts>,
+    /// The last read was of one of those, so the socket has the next.
+    has_read_other: AtomicBool,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
     /// How far the wall clock was ahead of ours then, at least and at most, in nanoseconds.
@@ -42,6 +48,10 @@ pub(super) struct Arrivals<'a> {
     port: &'a Port,
     /// `None` if it has been closed, and then `inbox` holds nothing new.
     socket: Option<Arc<Socket>>,
+    /// The port that was read in its place.
+    other: Option<Arc<SourcePort>>,
+    /// Whether nothing is left in any of them.
+    has_emptied: bool,
     inbox: &'a mut Inbox,
     /// Between these two times.
     since: Time,
@@ -67,18 +77,43 @@ impl Port {
             by_route(Some(Route::FROM_CALLER), Route::BITS, each),
             by_route(None, 0, 0),
         ];
-        let open = |socket: Socket| {
+        let open = |(index, socket): (usize, Socket)| {
             // A refusal is among the socket's fallbacks.
             let _ = socket.stamp_arrivals();
             let (address, socket) = (socket.local_addr(), Closable::new(socket));
             let (emptied_at, wall_ahead, read_at, stepped_at, stepped_to) = Default::default();
-            Self { address, socket, emptied_at, wall_ahead, read_at, stepped_at, stepped_to }
+            let source_ports =
+                (index < each).then(|| SourcePorts::new(address, options.clone(), 1)).transpose()?;
+            let has_read_other = false.into();
+            Ok(Self {
+                address,
+                socket,
+                source_ports,
+                has_read_other,
+                emptied_at,
+                wall_ahead,
+                read_at,
+                stepped_at,
+                stepped_to,
+            })
         };
-        Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
+        Socket::bind_sorted(address, &options, &sorting)?.into_iter().enumerate().map(open).collect()
     }
 
     pub(super) fn kernel_drops(&self) -> u64 {
         self.socket.get().map_or(0, |socket| socket.kernel_drops())
+            + self.source_ports.as_ref().map_or(0, SourcePorts::kernel_drops)
+    }
+
+    /// What to wait on beside the socket.
+    pub(super) fn other_readiness(&self) -> Option<Arc<OwnedFd>> {
+        self.source_ports.as_ref()?.readiness(0)
+    }
+
+    /// Frees the ports.
+    pub(super) fn close(&self, inert: &Closable<Inert>) {
+        self.socket.release(inert);
+        self.source_ports.iter().for_each(|ports| ports.close(inert));
     }
 
     /// When the socket was last read.
@@ -94,15 +129,22 @@ impl Port {
         let wall_clock = SystemTime::now();
         let ahead = [lanes.clock.now(), now].map(|ours| wall_ahead(wall_clock, ours));
         self.read_at.store(now.0, Relaxed);
+        let readable = self.source_ports.as_ref().and_then(|ports| ports.next_readable(0));
+        let has_others = readable.is_some();
+        let other = readable.filter(|_| !self.has_read_other.fetch_not(Relaxed));
+        let socket = self.socket.get();
         // An error leaves the inbox empty.
-        let socket = self.socket.get().inspect(|socket| _ = socket.receive(inbox));
-        if inbox.emptied_socket() {
+        socket
+            .as_ref()
+            .inspect(|socket| _ = other.as_ref().map_or(&***socket, |port| port.socket(0)).receive(inbox));
+        let has_emptied = inbox.emptied_socket() && !has_others;
+        if has_emptied {
             self.emptied_at.store(now.0, Relaxed);
             for (bound, ahead) in self.wall_ahead.iter().zip(ahead) {
                 bound.store(ahead.as_nanos() as u64, Relaxed);
             }
         }
-        Arrivals { lanes, port: self, socket, inbox, since, now, wall_was_ahead }
+        Arrivals { lanes, port: self, socket, other, has_emptied, inbox, since, now, wall_was_ahead }
     }
 
     /// The wall clock has stepped forward `since` the socket was last empty, and is `now` so far `ahead`. Returns how long
@@ -125,12 +167,13 @@ impl Arrivals<'_> {
     }
 
     pub fn emptied_socket(&self) -> bool {
-        self.socket.is_none() || self.inbox.emptied_socket()
+        self.socket.is_none() || self.has_emptied
     }
 
     /// Gives each packet to `take`, with the partition that it is for.
     pub fn for_each(&mut self, mut take: impl FnMut(usize, Arrival, &[u8])) {
         let Some(socket) = self.socket.as_ref().filter(|_| !self.inbox.is_empty()) else { return };
+        let socket = self.other.as_ref().map_or(&**socket, |port| port.socket(0));
         let before = self.lanes.clock.now();
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
         let [least, most] = self.wall_was_ahead;
@@ -143,7 +186,7 @@ impl Arrivals<'_> {
         }
         for batch in self.inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, socket, &batch);
-            // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule S8).
+            // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule V3).
             if batch.to.is_some_and(|to| to.is_unspecified()) {
                 continue;
             }

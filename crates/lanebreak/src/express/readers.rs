@@ -146,7 +146,9 @@ impl Leader<'_> {
         self.0.leave_signs(ATTENDED | VISITED);
         // What is due already is waiting for the lock, so there is no use in hurrying.
         let timeout = timeout.min((shared.read_due().max(now) - now).max(POLL_FOR));
-        lanebreak_udp::wait_to_read(shared.port.socket.get().iter().map(AsFd::as_fd), &self.1, Some(timeout));
+        let (socket, others) = (shared.port.socket.get(), shared.port.other_readiness());
+        let descriptors = socket.iter().map(AsFd::as_fd).chain(others.iter().map(AsFd::as_fd));
+        lanebreak_udp::wait_to_read(descriptors, &self.1, Some(timeout));
     }
 
     pub fn read(&self) {

@@ -28,7 +28,7 @@ pub(super) struct RuntimeReader {
     /// Mail has been left for that task.
     is_corked: AtomicBool,
     /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
-    readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
+    readiness: Mutex<Vec<AsyncFd<OwnedFd>>>,
 }
 
 impl RuntimeReader {
@@ -42,10 +42,10 @@ impl RuntimeReader {
 
     /// The task ends when it is next recalled.
     pub fn dismiss(&self) {
-        *self.readiness() = None;
+        self.readiness().clear();
     }
 
-    fn readiness(&self) -> MutexGuard<'_, Option<AsyncFd<OwnedFd>>> {
+    fn readiness(&self) -> MutexGuard<'_, Vec<AsyncFd<OwnedFd>>> {
         self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -120,11 +120,20 @@ impl ReadingTask {
             readers.runtime.task.register(context.waker());
             partition.leave_signs(ATTENDED | VISITED);
             let readiness = readers.runtime.readiness();
-            let Some(socket) = &*readiness else { return Poll::Ready(false) };
+            if readiness.is_empty() {
+                return Poll::Ready(false);
+            }
             if readers.runtime.is_corked.load(SeqCst) {
                 return Poll::Ready(true);
             }
-            socket.poll_read_ready(context).map(|ready| ready.map(|mut ready| ready.clear_ready()).is_ok())
+            let poll = |descriptor: &AsyncFd<_>| {
+                descriptor.poll_read_ready(context).map_ok(|mut ready| ready.clear_ready())
+            };
+            readiness
+                .iter()
+                .map(poll)
+                .find(Poll::is_ready)
+                .map_or(Poll::Pending, |ready| ready.map(|ready| ready.is_ok()))
         };
         while poll_fn(&mut poll_packets).await {
             if readers.runtime.is_corked.load(SeqCst) {
@@ -155,8 +164,13 @@ impl ReadingTask {
         let (shared, _entered) = (self.0.shared(), runtime.enter());
         let mut readiness = shared.readers.runtime.readiness();
         self.0.lanes().is_closed() || {
-            *readiness = shared.port.socket.get().and_then(|socket| socket.watch_with_tokio().ok());
-            readiness.is_some()
+            let (socket, others) = (shared.port.socket.get(), shared.port.other_readiness());
+            let descriptors = socket.iter().map(AsFd::as_fd).chain(others.iter().map(AsFd::as_fd));
+            *readiness = descriptors
+                .map(lanebreak_udp::watch_with_tokio)
+                .collect::<Result<_, _>>()
+                .unwrap_or_default();
+            !readiness.is_empty()
         }
     }
 }
@@ -164,7 +178,7 @@ impl ReadingTask {
 impl Drop for ReadingTask {
     fn drop(&mut self) {
         let readers = &self.0.shared().readers;
-        *readers.runtime.readiness() = None;
+        readers.runtime.readiness().clear();
         // A waker keeps its runtime's descriptors open.
         readers.runtime.task.take();
         readers.runtime.hash.store(NO_RUNTIME, SeqCst);

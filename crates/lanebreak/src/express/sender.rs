@@ -9,18 +9,18 @@
 //! worker waits, Tokio wakes no other, and all further steps queue for this thread though other cores are idle.
 
 use std::io::ErrorKind;
+use std::sync::Once;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::driver::{SHARE_ABOVE, shares_sends};
-use lanebreak_proto::{Path, Sends, Transmit};
+use lanebreak_proto::{Sends, Transmit};
 use lanebreak_udp::{Ecn, Envelope};
 
 use super::Partition;
 use super::presence::WANTED;
-use crate::source_ports::Traffic;
 use crate::yield_budget::YieldBudget;
 
 /// On busy cores a step that gives way is late by a time slice. That must happen to far fewer than one in a hundred.
@@ -82,17 +82,25 @@ impl Partition {
         }
     }
 
+    pub(super) fn warn_of_closed_paths(&self) {
+        static WARNED: Once = Once::new();
+        WARNED.call_once(|| {
+            tracing::warn!(
+                endpoint = %self.lanes().address,
+                "peers seem to get nothing from any but this endpoint's own ports, which leaves no way round a dead path: \
+                 have firewalls admit any source port, and check with `lanebreak doctor`"
+            );
+        });
+    }
+
     /// If the socket is full the packets are lost, unless they [may take its reserve](super::neighbours). Megabytes are
     /// then waiting to leave, and the next hop would drop them too.
     fn send(&self, transmit: &Transmit, bytes: &[u8]) {
         let (lanes, shared) = (self.lanes(), self.shared());
-        let socket = match lanes.source_ports.get(Traffic::Express, transmit.path) {
-            Some(socket) => Some(socket),
-            // A server works out where its caller listens from the path, so a caller's packet can take no other.
-            None if transmit.path != Path::FIRST && transmit.from.is_none() => return,
-            None => shared.port.socket.get(),
-        };
-        let Some(socket) = socket else { return };
+        let (began, Some(first)) = (lanes.clock.now(), shared.port.socket.get()) else { return };
+        let other =
+            shared.port.source_ports.as_ref().and_then(|ports| ports.for_sending(began, transmit.source()));
+        let socket = other.as_ref().map_or(&*first, |port| port.socket(0));
         let envelope = Envelope {
             to: transmit.to,
             from: transmit.from.filter(|_| lanes.address.ip().is_unspecified()),
@@ -100,15 +108,14 @@ impl Partition {
             dscp: lanes.settings.dscp[transmit.priority.level()],
             ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
         };
-        let began = lanes.clock.now();
         let sent = socket.send(&envelope, bytes).or_else(|error| {
             let may_pass = error.kind() == ErrorKind::WouldBlock
                 && lanes.express.neighbours.may_pass(began, transmit.to.ip());
-            let reserve = may_pass.then(|| match transmit.path {
-                Path::FIRST => lanes.express.hellos.socket.get(),
-                path => lanes.source_ports.get(Traffic::Reserve, path),
-            });
-            reserve.flatten().ok_or(error)?.send(&envelope, bytes)
+            match &other {
+                _ if !may_pass => Err(error),
+                Some(port) => port.spare().send(&envelope, bytes),
+                None => lanes.express.hellos.socket.get().ok_or(error)?.send(&envelope, bytes),
+            }
         });
         if sent.is_err() {
             shared.sender.failed_sends.fetch_add(1, Relaxed);

@@ -144,7 +144,7 @@ impl State {
         }
         let Self { express, dispatcher, meter, drain, .. } = self;
         let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;
-        *other_paths_seem_closed = partition.lanes().source_ports.confer(express);
+        *other_paths_seem_closed = express.other_paths_seem_closed();
         let failed_legs = Vec::new();
         let mut events =
             Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted, failed_legs };

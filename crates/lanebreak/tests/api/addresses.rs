@@ -54,31 +54,19 @@ fn a_call_to_the_wildcard_itself_goes_to_this_host() {
     assert_eq!(bind(builder()).call(server.address(), "echo", "hello").wait().unwrap(), "hello");
 }
 
-/// Rule S8. The forger has seen a hello's nonce, and has no key.
+/// Rule V3. A caller that cannot tell where a packet arrived believes any address, so a forger must not make it seem so.
 #[test]
-fn a_forged_welcome_to_the_wildcard_does_not_make_a_caller_ask_for_untied_ones() {
-    /// The top bit of a hello's `waited`.
-    const UNTIED_AT: usize = 50;
+fn what_is_sent_to_the_wildcard_reaches_neither_lane() {
     in_own_network(|| {
         let client = builder().bind("0.0.0.0:0").unwrap();
-        let first_hello = || {
-            let (socket, peer) = silent_peer();
-            let (call, mut hello) = (client.call(peer, "echo", "hello"), [0; 200]);
-            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-            socket.recv(&mut hello).unwrap();
-            (hello, (socket, call))
-        };
-        let (hello, _open) = first_hello();
-        let mut welcome = [0; 86];
-        welcome[..18].copy_from_slice(&hello[..18]);
-        welcome[0] = 2;
-        let port = client.address().port();
-        send_to_the_wildcard(port, &welcome);
-        // One with another nonce follows it into the same socket, and is counted.
-        welcome[17] ^= 1;
-        silent_peer().0.send_to(&welcome, ("127.0.0.1", port)).unwrap();
-        eventually("both were read", || client.stats().counters.dropped_stray > 0);
-        assert_eq!(first_hello().0[UNTIED_AT] >> 7, 0);
+        for port in [client.address().port(), client.address().port() + 1] {
+            send_to_the_wildcard(port, &[0xff; 100]);
+            // This follows it into the same socket.
+            silent_peer().0.send_to(&[0xff; 100], ("127.0.0.1", port)).unwrap();
+        }
+        eventually("both lanes have read", || client.stats().counters.dropped_malformed >= 2);
+        client.close();
+        assert_eq!(client.stats().counters.packets_received, 2);
     });
 }
 

@@ -5,9 +5,10 @@
 //! bytes than it has sent.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use crate::crypto::TokenKey;
-use crate::units::SessionId;
+use crate::units::{SessionId, Time};
 use crate::wire::challenge::{CHALLENGE_BYTES, Token};
 
 /// A caller without a token pads its packets to this length, which any IPv6 path carries. It is also all that its server
@@ -18,6 +19,7 @@ pub(super) struct ReturnAddress {
     key: TokenKey,
     pub address: SocketAddr,
     proof: Proof,
+    challenged_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -40,7 +42,7 @@ pub(super) enum Source {
 
 impl ReturnAddress {
     pub fn new(key: TokenKey, address: SocketAddr) -> Self {
-        Self { key, address, proof: Proof::None { allowance: 0 } }
+        Self { key, address, proof: Proof::None { allowance: 0 }, challenged_at: Time(0) }
     }
 
     pub fn key(&self) -> &TokenKey {
@@ -82,6 +84,17 @@ impl ReturnAddress {
             }
         }
         Source::Unproven(token)
+    }
+
+    /// Whether to challenge an unproven packet that has `waited` in the socket. If so, that is noted.
+    ///
+    /// A caller tries path after path while its server is behind. To challenge each would put the server further behind.
+    pub fn try_challenge(&mut self, now: Time, waited: Duration, shown: Token) -> bool {
+        let is_backlog = self.is_validated() && shown == Token::NONE && now - waited < self.challenged_at;
+        if !is_backlog {
+            self.challenged_at = now;
+        }
+        !is_backlog
     }
 
     /// Whether so many `bytes` may go to the address. If so, they are counted.

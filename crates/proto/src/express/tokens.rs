@@ -19,6 +19,8 @@ pub(super) struct Tokens {
     pub keeps_ports: bool,
     /// When the session was opened or, once it has a token, when it last brought a packet.
     pub heard_at: Time,
+    /// The number of the first packet that left after the server's latest came.
+    pub unanswered_from: u64,
 }
 
 impl Tokens {
@@ -29,6 +31,7 @@ impl Tokens {
             since: Default::default(),
             keeps_ports: false,
             heard_at: now,
+            unanswered_from: 0,
         }
     }
 
@@ -38,7 +41,8 @@ impl Tokens {
     }
 
     /// Takes a sealed packet. One that comes without a token shows nothing, since a little is sent to any address.
-    pub fn on_packet(&mut self, now: Time) {
+    pub fn on_packet(&mut self, now: Time, next_number: u64) {
+        self.unanswered_from = next_number;
         if !self.is_empty() {
             self.heard_at = now;
         }

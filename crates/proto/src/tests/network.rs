@@ -64,10 +64,20 @@ pub struct Host {
     port_idle_at: Time,
 }
 
+impl Host {
+    fn take_report(&mut self, now: Time, handoff: ToExpress, loses_relayed: bool) {
+        if !(loses_relayed && matches!(handoff.report, handoff::Report::Relay(_))) {
+            self.express.handle_handoff(now, handoff);
+        }
+    }
+}
+
 pub struct Network {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub script: Box<dyn FnMut(&mut Packet) -> Fate>,
+    /// Servers lose the bulk packets that their express lanes would carry. A script sees only the others as such.
+    pub loses_relayed: bool,
     /// What every port really carries, whatever the endpoints were told.
     pub port_rate: Rate,
     /// Every packet that has been sent.
@@ -111,6 +121,7 @@ impl Network {
             now: Time(1_000_000_000),
             hosts: Vec::new(),
             script: Box::new(|_| on_time()),
+            loses_relayed: false,
             port_rate: Rate::from_gbps(10.0),
             sent: Vec::new(),
             executed: Vec::new(),
@@ -269,7 +280,7 @@ impl Network {
         }
         host.bulk.handle_timeout(now);
         while let Some(handoff) = host.bulk.poll_handoff() {
-            host.express.handle_handoff(now, handoff);
+            host.take_report(now, handoff, self.loses_relayed);
         }
         host.express.handle_timeout(now);
         while let Some(event) = host.express.poll_event() {
@@ -308,7 +319,7 @@ impl Network {
         }
         // The bulk lane may have left grants for the express lane to carry.
         if let Some(handoff) = self.hosts[index].bulk.poll_handoff() {
-            self.hosts[index].express.handle_handoff(now, handoff);
+            self.hosts[index].take_report(now, handoff, self.loses_relayed);
             self.turn(index, buffer);
         }
     }

@@ -139,7 +139,7 @@ fn a_dead_host_draws_no_more_packets_than_on_one_path_and_is_not_taken_for_a_fir
     let [drawing, fixed] = [None, Some(Path::FIRST)].map(|fixed_path| {
         let mut network = Network::with(
             2,
-            Config { tuning: Tuning { fixed_path, ..Tuning::default() }, ..Config::default() },
+            Config { tuning: Tuning { fixed_path, ..Tuning::default() }, ..Network::new(0).config },
         );
         network.echo(0, 1, 10);
         let mut calls = vec![network.call(0, 1, ECHO, payload(8_000_000))];

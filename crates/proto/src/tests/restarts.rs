@@ -122,6 +122,7 @@ fn a_long_request_that_waited_for_a_successor_is_withdrawn_as_early_as_any_other
     let call = network.call(0, 1, ECHO, payload(35_000));
     network.run(1_800 * MS);
     network.hosts[1].frozen = false;
+    network.loses_relayed = true;
     network.script = Box::new(|packet| match packet.bytes[0] {
         kind::FROM_SERVER => vec![5 * MS],
         kind::GRANT => vec![100 * MS],
@@ -218,6 +219,8 @@ fn wait_for_a_slow_successor(network: &mut Network, late: u8) -> Outcome {
     network.run(1_800 * MS);
     network.hosts[1].frozen = false;
     network.script = Box::new(move |packet| match packet.bytes[0] {
+        // These are the first grants, which the express lane carries.
+        kind::FROM_SERVER if late != kind::GRANT && packet.bytes.len() > 2 * GRANT_BYTES => on_time(),
         it if it == kind::FROM_SERVER || it == late => vec![100 * MS],
         _ => on_time(),
     });
@@ -245,6 +248,7 @@ fn a_long_request_that_waited_for_a_successor_and_whose_chunks_are_late_is_not_e
 /// server stands still from `alive_ms` on.
 fn run_out_of_time_in_a_long_request(rtt: Duration, timeout_ms: u32, alive_ms: u32) -> Failure {
     let mut network = Network::new(2);
+    network.loses_relayed = true;
     network.script =
         Box::new(move |packet| if packet.bytes[0] == kind::GRANT { vec![] } else { vec![rtt / 2] });
     (0..10).for_each(|_| network.echo(0, 1, 10));
@@ -283,7 +287,8 @@ fn no_long_request_that_its_caller_calls_not_executed_has_run() {
     let (mut cut_short, mut ran) = (0, 0);
     for seed in 0..200 {
         let (mut network, mut random) = (Network::new(2), fastrand::Rng::with_seed(seed));
-        network.echo(0, 1, 1);
+        // This opens the bulk lane's flow.
+        network.echo(0, 1, 8_500);
         let mut fates = random.fork();
         network.script = Box::new(move |packet| match packet.bytes[0] {
             kind::FROM_SERVER | kind::DONE => vec![],

@@ -30,11 +30,13 @@ impl<T> Caller<T> {
         if !channel.secret.verify(packet) {
             return Err(Dropped::Unauthentic);
         }
-        if matches!(&channel.addressing, Addressing::Caller(tokens) if tokens.is_stale(path, number)) {
+        let Addressing::Caller(tokens) = &channel.addressing else { return Err(Dropped::Stray) };
+        if tokens.is_stale(path, number) {
             return Err(Dropped::Replayed);
         }
+        let has_lost_answers = tokens.is_empty() || number >= tokens.unanswered_from;
         self.paths.on_packet(path);
-        if self.take_token(now, (id, path), challenge.sighting, to) {
+        if self.take_token(now, (id, path), challenge.sighting, to) && has_lost_answers {
             self.resume(now, id, path, shared);
         }
         Ok(())
@@ -72,9 +74,9 @@ impl<T> Caller<T> {
         true
     }
 
-    /// If the calls are still trying `path`, their answers have gone to an address that no longer works.
+    /// Keeps to a `path` that has just been validated, and asks for the answers that have gone elsewhere meanwhile.
     fn resume(&mut self, now: Time, id: SessionId, path: Path, shared: &mut Shared<T>) {
-        let Some(session) = self.sessions.get_mut(&id).filter(|it| it.channel.path == path) else { return };
+        let Some(session) = self.sessions.get_mut(&id) else { return };
         if let Some(peer) = self.peers.find(session.channel.peer) {
             let steering = &mut self.peers[peer].steering;
             shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));

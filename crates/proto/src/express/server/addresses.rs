@@ -1,6 +1,7 @@
 //! Follows a caller to each address that it proves to be its own, and challenges any other (rules V1 and V2).
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
@@ -8,12 +9,14 @@ use crate::express::Shared;
 use crate::express::channel::{Addressing, Channel};
 use crate::express::return_address::Source;
 use crate::path::Path;
+use crate::units::Time;
 use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
 use crate::wire::{Dropped, Sealed, SessionHeader, kind};
 
 /// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed.
 pub(super) fn open_from_caller<'a, T>(
     channel: &mut Channel,
+    (now, waited): (Time, Duration),
     (from, to): (SocketAddr, SocketAddr),
     (packet, bytes): (&Sealed<'_, SessionHeader>, usize),
     scratch: &'a mut [u8],
@@ -32,19 +35,23 @@ pub(super) fn open_from_caller<'a, T>(
     } else {
         channel.open(packet, scratch)
     }?;
-    follow_caller(channel, (from, to), (packet.header, bytes), shared);
+    follow_caller(channel, (now, waited), (from, to), (packet.header, bytes), shared);
     if is_copy || is_misplaced { Err(Dropped::Replayed) } else { Ok(body) }
 }
 
 /// Takes the addresses of an authentic packet.
 fn follow_caller<T>(
     channel: &mut Channel,
+    (now, waited): (Time, Duration),
     (from, to): (SocketAddr, SocketAddr),
     (header, bytes): (&SessionHeader, usize),
     shared: &mut Shared<T>,
 ) {
-    let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
     let (path, number) = Path::unpack(header.number.get());
+    if channel.is_latest(number.saturating_add(1)) {
+        channel.path = path;
+    }
+    let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
     let was_validated = back.is_validated();
     let source = back.on_packet(channel.id, from, (number, header.token), bytes);
     // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
@@ -53,11 +60,13 @@ fn follow_caller<T>(
         channel.peer.set_port(port);
     }
     if matches!(source, Source::Current) || !back.is_validated() {
-        (channel.path, channel.local) = (path, Some(to.ip()));
+        channel.local = Some(to.ip());
     }
     match source {
         Source::Current | Source::Earlier => *keeps_ports |= from == channel.peer,
-        Source::Unproven(token) if bytes >= CHALLENGE_BYTES => {
+        Source::Unproven(token)
+            if bytes >= CHALLENGE_BYTES && back.try_challenge(now, waited, header.token) =>
+        {
             let sighting = Sighting { address: from.into(), token };
             let challenge =
                 Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };

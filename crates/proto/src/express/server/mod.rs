@@ -116,7 +116,14 @@ impl Server {
             }
             return Err(Dropped::Stray);
         };
-        let mut body = open_from_caller(&mut session.channel, (from, to), (&packet, bytes), scratch, shared)?;
+        let mut body = open_from_caller(
+            &mut session.channel,
+            (now, waited),
+            (from, to),
+            (&packet, bytes),
+            scratch,
+            shared,
+        )?;
         if !std::mem::replace(&mut session.is_confirmed, true) {
             // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
