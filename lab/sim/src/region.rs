@@ -8,7 +8,7 @@ use lanebreak_workload::{Action, Fault, Host, Payloads, US};
 
 use crate::agenda::{Agenda, Event};
 use crate::host::{Machine, Scratch, Surroundings, Task};
-use crate::network::{Network, Packet};
+use crate::network::{Network, Packet, split};
 use crate::recorder::Recorder;
 use crate::script::Script;
 
@@ -104,8 +104,8 @@ impl<'a> Region<'a> {
     }
 
     fn deliver(&mut self, packet: Packet) {
-        self.machines[packet.cargo.to.index() - self.first_host]
-            .receive(packet, &mut self.surroundings.agenda);
+        let machine = &mut self.machines[packet.cargo.to.index() - self.first_host];
+        split(packet).for_each(|packet| machine.receive(packet, &mut self.surroundings.agenda));
     }
 
     /// Hands over every row that starts now, a step at a time.

@@ -59,8 +59,9 @@ impl Cubic {
         self.acks.push_back((at_ns, number));
     }
 
-    /// The number of a packet to send now, or else when to ask again at the latest.
-    pub fn poll_transmit(&mut self, now_ns: u64) -> Result<u64, u64> {
+    /// The first number and the count of up to `most` packets to send now, or else when to ask again at the latest.
+    /// As in Linux, a stream waits for room for a whole batch, or for a third of its window.
+    pub fn poll_transmit(&mut self, now_ns: u64, most: u16) -> Result<(u64, u16), u64> {
         while let Some(&(at_ns, number)) = self.acks.front().filter(|&&(at_ns, _)| at_ns <= now_ns) {
             self.acks.pop_front();
             self.handle_ack(at_ns, number);
@@ -71,11 +72,13 @@ impl Cubic {
             (self.cwnd, self.first_in_flight) = (1.0, self.next_number);
             (self.progress_ns, self.backoffs) = (now_ns, MAX_BACKOFFS.min(self.backoffs + 1));
         }
-        if (self.next_number - self.first_in_flight) as f64 + 1.0 > self.cwnd {
+        let packets =
+            most.min((self.cwnd as u64).saturating_sub(self.next_number - self.first_in_flight) as u16);
+        if packets < most.min((self.cwnd / 3.0) as u16).max(1) {
             return Err(self.acks.front().map_or(timeout_ns, |&(at_ns, _)| at_ns));
         }
-        self.next_number += 1;
-        Ok(self.next_number - 1)
+        self.next_number += u64::from(packets);
+        Ok((self.next_number - u64::from(packets), packets))
     }
 
     fn handle_ack(&mut self, now_ns: u64, number: u64) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanebreak_proto::{Path, Transmit, bulk_address};
-use lanebreak_switch::model::{self, BitFlip, Ecn, Flow, Priority};
+use lanebreak_switch::model::{self, BitFlip, ETHERNET_BYTES, Ecn, Flow, IPV4_UDP_HEADER_BYTES, Priority};
 use lanebreak_workload::Host;
 
 use super::StreamId;
@@ -52,15 +52,19 @@ pub(crate) struct Datagram {
     pub path: Path,
     /// A receiver pays for a batch once, with its first packet.
     pub opens_batch: bool,
-    /// For a neighbour's segment, its stream and its number.
+    /// For a neighbour's segment, its stream and its first number.
     pub segment: Option<(StreamId, u64)>,
+    /// How many packets it is. A kernel's port carries a batch whole.
+    pub packets: u16,
+    segment_bytes: u16,
     batch: Arc<[u8]>,
     range: Range<u16>,
 }
 
 impl Datagram {
-    /// A neighbour's segment, at DSCP 0 and without ECN, as Linux sends by default.
-    pub fn segment(to: Host, segment: (StreamId, u64), ip_bytes: u32) -> Packet {
+    /// A batch of a neighbour's segments, at DSCP 0 and without ECN, as Linux sends by default.
+    pub fn segments(to: Host, segment: (StreamId, u64), packets: u16, mtu: u32) -> Packet {
+        let ip_bytes = u32::from(packets) * (mtu + ETHERNET_BYTES) - ETHERNET_BYTES;
         let (lane, segment) = (LaneKind::Bulk, Some(segment));
         let cargo = Self {
             from: to,
@@ -69,6 +73,8 @@ impl Datagram {
             path: Path::FIRST,
             opens_batch: false,
             segment,
+            packets,
+            segment_bytes: 0,
             batch: Arc::default(),
             range: 0..0,
         };
@@ -120,23 +126,42 @@ impl Batch {
         self.transmit.wire_bytes()
     }
 
-    pub fn packets(&self) -> impl Iterator<Item = Packet> {
+    /// Of its longest packet.
+    pub fn ip_bytes(&self) -> u32 {
+        self.transmit.segment_bytes.min(self.transmit.bytes) as u32 + IPV4_UDP_HEADER_BYTES
+    }
+
+    /// All of it as one packet, which takes as much of a link as its packets do. `None` if nobody listens where it goes.
+    pub fn whole(&self) -> Option<Packet> {
         let Transmit { to, path, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
         let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
-        let is_heard = to == self.lane.address_at(host_at(to));
-        (0..if is_heard { bytes } else { 0 }).step_by(segment_bytes).map(move |start| {
-            let end = bytes.min(start + segment_bytes);
-            let datagram = Datagram {
-                from: self.from,
-                to: host_at(to),
-                lane: self.lane,
-                path,
-                opens_batch: start == 0,
-                segment: None,
-                batch: self.bytes.clone(),
-                range: start as u16..end as u16,
-            };
-            Packet::udp(end - start, dscp, ecn, datagram)
-        })
+        let packets = bytes.div_ceil(segment_bytes);
+        let datagram = Datagram {
+            from: self.from,
+            to: host_at(to),
+            lane: self.lane,
+            path,
+            opens_batch: true,
+            segment: None,
+            packets: packets as u16,
+            segment_bytes: segment_bytes as u16,
+            batch: self.bytes.clone(),
+            range: 0..bytes as u16,
+        };
+        let more_headers = (packets - 1) * (IPV4_UDP_HEADER_BYTES + ETHERNET_BYTES) as usize;
+        (to == self.lane.address_at(host_at(to)))
+            .then(|| Packet::udp(bytes + more_headers, dscp, ecn, datagram))
     }
+}
+
+/// The packets of a whole batch, or else the one packet.
+pub(crate) fn split(packet: Packet) -> impl Iterator<Item = Packet> {
+    let Datagram { packets, segment_bytes, range: Range { start: first, end: last }, .. } = packet.cargo;
+    std::iter::repeat_n(packet, packets.into()).zip(0..).map(move |(mut packet, nth)| {
+        let start = first + nth * segment_bytes;
+        let cargo = &mut packet.cargo;
+        (cargo.packets, cargo.range) = (1, start..last.min(start.saturating_add(segment_bytes)));
+        cargo.opens_batch &= nth == 0;
+        Packet { ip_bytes: cargo.range.len() as u32 + IPV4_UDP_HEADER_BYTES, ..packet }
+    })
 }

@@ -1,6 +1,6 @@
 //! A port's queues over time, for the report: the fullest moment of each interval in which a packet waited.
 
-use lanebreak_switch::model::Port;
+use lanebreak_switch::model::PRIORITIES;
 use lanebreak_workload::{MS, PortSamples, QueueSample};
 
 /// Finer than the report draws.
@@ -27,16 +27,17 @@ impl Depths {
         }
     }
 
-    pub fn observe<T>(&mut self, at_ns: u64, port: &Port<T>) {
+    pub fn observe(&mut self, at_ns: u64, by_priority: [u64; PRIORITIES]) {
+        let depth_bytes = by_priority.iter().sum();
         if at_ns >= self.end_ns {
             self.end_ns = (at_ns + 1).next_multiple_of(self.interval_ns);
-        } else if port.depth_bytes() > self.deepest_bytes {
+        } else if depth_bytes > self.deepest_bytes {
             self.samples.pop();
         } else {
             return;
         }
-        self.deepest_bytes = port.depth_bytes();
-        self.samples.push(QueueSample { at_ns, bytes: port.depth_by_priority().map(|bytes| bytes as u32) });
+        self.deepest_bytes = depth_bytes;
+        self.samples.push(QueueSample { at_ns, bytes: by_priority.map(|bytes| bytes as u32) });
     }
 
     pub fn into_samples(self, name: String) -> PortSamples {

@@ -1,24 +1,28 @@
 //! A region's racks: every port, the cables between them, and what faults do to packets on the way.
 //!
 //! A port has one event on the agenda while it holds packets, and none otherwise. That event is a packet's
-//! arrival at the far end of the cable, so a hop costs one event.
+//! arrival at the far end of the cable, so a hop costs one event. With `kernel_ports`, a batch crosses the network as one
+//! packet, and its cable is an event of its own.
 
 mod cubic;
 mod datagram;
 mod depths;
+mod line;
 mod neighbours;
+mod shaper;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
 use lanebreak_switch::DeliverySampler;
-use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Port};
+use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter};
 use lanebreak_workload::{Counters, Delivery, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
-pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
+pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at, split};
 use self::depths::Depths;
+use self::line::Line;
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::{SLOT_NS, StreamId};
 use crate::agenda::{Agenda, Event};
@@ -46,15 +50,12 @@ pub(crate) struct PortId(Hop, u32);
 /// What a held packet does next.
 #[derive(Clone, Copy)]
 enum Release {
-    /// It has left this port.
+    /// It has come down this port's cable.
+    Cable(PortId),
+    /// It has left this port, and met its faults.
     From(PortId),
     /// It has passed a forwarder, and joins this port.
     Into(PortId),
-}
-
-struct Line {
-    port: Port<datagram::Datagram>,
-    depths: Depths,
 }
 
 pub(crate) struct Network<'a> {
@@ -92,10 +93,10 @@ impl<'a> Network<'a> {
             (racks.start * fabric.hosts_per_rack as u32, racks.len() * fabric.hosts_per_rack);
         let (first_path, paths) = (racks.start * fabric.paths as u32, racks.len() * fabric.paths);
         let seed = script.options.seed ^ u64::from(racks.start) << 32;
+        let is_kernel = script.workload.topology.kernel_ports;
         let depths = Depths::new(script.workload.span_ns());
-        let lines = |count, config| {
-            (0..count).map(|_| Line { port: Port::new(config), depths: depths.clone() }).collect()
-        };
+        let lines =
+            |count, config| (0..count).map(|_| Line::new(config, is_kernel, depths.clone())).collect();
         Self {
             zero_ns: None,
             outbound: Vec::new(),
@@ -113,7 +114,7 @@ impl<'a> Network<'a> {
             jitters: vec![Default::default(); hosts],
             path_faults: vec![Faults::default(); fabric.racks],
             forwarders: vec![fabric.forwarder(); fabric.racks],
-            neighbours: Neighbours::new(fabric, seed),
+            neighbours: Neighbours::new(fabric, is_kernel, seed),
             switch_is_dead: vec![false; fabric.racks],
             held: SlotMap::with_key(),
             dice: Dice::new(seed),
@@ -166,25 +167,54 @@ impl<'a> Network<'a> {
     /// Puts a batch in its host's queue. Returns about when that will have been sent.
     pub fn send(&mut self, batch: &Batch, agenda: &mut Agenda) -> u64 {
         let port = PortId(Hop::FromHost, self.port_of(batch.from));
-        for packet in batch.packets() {
-            assert!(
-                packet.ip_bytes <= self.fabric.mtu,
-                "a packet of {} bytes exceeds the MTU",
-                packet.ip_bytes
-            );
-            self.enqueue(port, packet, agenda);
+        assert!(
+            batch.ip_bytes() <= self.fabric.mtu,
+            "a packet of {} bytes exceeds the MTU",
+            batch.ip_bytes()
+        );
+        match batch.whole() {
+            Some(whole) if self.has_kernel_ports() => self.enqueue(port, whole, agenda),
+            whole => whole.into_iter().flat_map(split).for_each(|packet| self.enqueue(port, packet, agenda)),
         }
-        let queued_bits = 8 * self.line(port).port.depth_bytes();
+        let queued_bits = 8 * self.line(port).depth_by_priority().iter().sum::<u64>();
         agenda.now_ns() + queued_bits * SECOND / self.fabric.link_bits_per_second
+    }
+
+    fn has_kernel_ports(&self) -> bool {
+        self.script.workload.topology.kernel_ports
     }
 
     /// Moves on the packet that has come down `port`'s cable. Returns it if it has reached its host.
     pub fn handle_arrival(&mut self, port: PortId, agenda: &mut Agenda) -> Option<Packet> {
-        let (delay_ns, line) = (self.delay_ns(port), self.line(port));
-        let packet = line.port.dequeue(agenda.now_ns() - delay_ns)?.packet;
-        if let Some(at_ns) = line.port.next_departure() {
-            agenda.add(at_ns + delay_ns, Event::Arrival(port));
+        let (now_ns, lag_ns, line) = (agenda.now_ns(), self.lag_ns(port), self.line(port));
+        line.planned_ns.take_if(|planned_ns| *planned_ns == now_ns)?;
+        let packet = line.dequeue(now_ns - lag_ns);
+        self.plan(port, agenda);
+        match self.delay_ns(port) - lag_ns {
+            0 => return self.arrive(port, packet?, agenda),
+            ns => agenda.add(now_ns + ns, Event::Release(self.held.insert((Release::Cable(port), packet?)))),
         }
+        None
+    }
+
+    /// Puts the port's next event on the agenda, unless it has one that is no later.
+    fn plan(&mut self, port: PortId, agenda: &mut Agenda) {
+        let (lag_ns, line) = (self.lag_ns(port), self.line(port));
+        let Some(at_ns) = line.next_departure().map(|at_ns| agenda.now_ns().max(at_ns + lag_ns)) else {
+            return;
+        };
+        if line.planned_ns.is_none_or(|planned_ns| at_ns < planned_ns) {
+            line.planned_ns = Some(at_ns);
+            agenda.add(at_ns, Event::Arrival(port));
+        }
+    }
+
+    /// From a packet's leaving `port` to the port's event.
+    fn lag_ns(&self, port: PortId) -> u64 {
+        if self.has_kernel_ports() { 0 } else { self.delay_ns(port) }
+    }
+
+    fn arrive(&mut self, port: PortId, packet: Packet, agenda: &mut Agenda) -> Option<Packet> {
         let packet = match port.0 {
             Hop::FromHost | Hop::ToHost => self.impair(port, packet, agenda)?,
             Hop::OutOfRack | Hop::IntoRack if self.loses(port) => return None,
@@ -215,7 +245,7 @@ impl<'a> Network<'a> {
         self.hold(port, packet, at_ns - agenda.now_ns(), agenda);
     }
 
-    /// From a packet's leaving `port` to its event. Another region must hear of it while it is still in the cable.
+    /// From a packet's leaving `port` to its arrival. Another region must hear of it while it is still in the cable.
     fn delay_ns(&self, port: PortId) -> u64 {
         if port.0 == Hop::OutOfRack && self.script.is_split() { 0 } else { self.fabric.delay_ns }
     }
@@ -223,6 +253,7 @@ impl<'a> Network<'a> {
     /// Like [`Self::handle_arrival`], for a packet that was held back.
     pub fn handle_release(&mut self, held: HeldPacket, agenda: &mut Agenda) -> Option<Packet> {
         match self.held.remove(held)? {
+            (Release::Cable(port), packet) => return self.arrive(port, packet, agenda),
             (Release::From(port), packet) => return self.forward(port, packet, agenda),
             (Release::Into(port), packet) => self.enqueue(port, packet, agenda),
         }
@@ -278,9 +309,12 @@ impl<'a> Network<'a> {
                 self.note_delivery(&packet, agenda.now_ns());
                 return Some(packet);
             }
-            (None, Some(segment)) => {
-                self.neighbours.receive(segment, agenda.now_ns() - self.zero_ns.unwrap_or(0), agenda)
-            }
+            (None, Some(segment)) => self.neighbours.receive(
+                segment,
+                packet.cargo.packets,
+                agenda.now_ns() - self.zero_ns.unwrap_or(0),
+                agenda,
+            ),
             (Some(next), _) if hop == Hop::OutOfRack => self.enqueue(next, packet, agenda),
             (Some(next), _) => self.cross_switch(switch, next, packet, agenda),
         }
@@ -315,19 +349,16 @@ impl<'a> Network<'a> {
     }
 
     fn enqueue(&mut self, port: PortId, packet: Packet, agenda: &mut Agenda) {
-        let (now_ns, zero_ns, delay_ns) = (agenda.now_ns(), self.zero_ns, self.delay_ns(port));
+        let (now_ns, zero_ns, packets) = (agenda.now_ns(), self.zero_ns, packet.cargo.packets);
         let line = self.line(port);
-        let was_idle = line.port.next_departure().is_none();
-        if line.port.enqueue(now_ns, packet).is_err() {
-            self.drops += 1;
-        } else if was_idle {
-            agenda.add(
-                line.port.next_departure().expect("it has just taken a packet") + delay_ns,
-                Event::Arrival(port),
-            );
-        } else if let Some(zero_ns) = zero_ns.filter(|_| port.0 != Hop::FromHost) {
-            line.depths.observe(now_ns - zero_ns, &line.port);
+        let was_idle = line.planned_ns.is_none();
+        if !line.enqueue(now_ns, packet) {
+            return self.drops += u64::from(packets);
         }
+        if let Some(zero_ns) = zero_ns.filter(|_| !was_idle && port.0 != Hop::FromHost) {
+            line.depths.observe(now_ns - zero_ns, line.depth_by_priority());
+        }
+        self.plan(port, agenda);
     }
 
     fn line(&mut self, PortId(hop, number): PortId) -> &mut Line {
@@ -336,7 +367,7 @@ impl<'a> Network<'a> {
 
     /// Adds what the switches counted to `counters`, and gives the depths of their ports over time.
     pub fn into_samples(self, counters: &mut Counters) -> Vec<PortSamples> {
-        let peak = |lines: &[Line]| lines.iter().map(|line| line.port.peak_bytes()).max().unwrap_or(0);
+        let peak = |lines: &[Line]| lines.iter().map(Line::peak_bytes).max().unwrap_or(0);
         let [from_host, out_of_rack, into_rack, to_host] = self.lines;
         counters.switch_drops += self.drops;
         counters.peak_port_buffer_bytes = counters.peak_port_buffer_bytes.max(peak(&to_host));

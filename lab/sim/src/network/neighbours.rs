@@ -41,6 +41,8 @@ struct Stream {
 
 pub(super) struct Neighbours {
     fabric: Fabric,
+    /// The most packets that a stream sends as one batch.
+    most_packets: u16,
     seed: u64,
     streams: SlotMap<StreamId, Stream>,
     /// Payload bytes, by slot of the trace's time.
@@ -48,8 +50,9 @@ pub(super) struct Neighbours {
 }
 
 impl Neighbours {
-    pub fn new(fabric: Fabric, seed: u64) -> Self {
-        Self { fabric, seed, streams: SlotMap::with_key(), delivered: BTreeMap::new() }
+    pub fn new(fabric: Fabric, has_kernel_ports: bool, seed: u64) -> Self {
+        let most_packets = if has_kernel_ports { (u32::from(u16::MAX) / fabric.mtu) as u16 } else { 1 };
+        Self { fabric, most_packets, seed, streams: SlotMap::with_key(), delivered: BTreeMap::new() }
     }
 
     /// Starts or stops streams until `count` of them go to `to`.
@@ -77,9 +80,9 @@ impl Neighbours {
     pub fn poll_transmit(&mut self, id: StreamId, agenda: &mut Agenda) -> Option<Packet> {
         let now_ns = agenda.now_ns();
         let stream = self.streams.get_mut(id).filter(|stream| stream.wake_ns == now_ns)?;
-        let number = stream.cubic.poll_transmit(now_ns);
-        if number.is_ok() {
-            let bits = 8 * u64::from(self.fabric.mtu + ETHERNET_BYTES);
+        let number = stream.cubic.poll_transmit(now_ns, self.most_packets);
+        if let Ok((_, packets)) = number {
+            let bits = 8 * u64::from(packets) * u64::from(self.fabric.mtu + ETHERNET_BYTES);
             let packet_ns = (bits * SECOND).div_ceil(self.fabric.link_bits_per_second);
             // Lateness does not add up, so the stream keeps its link's rate.
             stream.free_ns = now_ns.max(stream.free_ns + packet_ns);
@@ -87,16 +90,24 @@ impl Neighbours {
         }
         stream.wake_ns = number.err().unwrap_or(stream.ready_ns);
         agenda.add(stream.wake_ns, Event::Stream(id));
-        Some(Datagram::segment(stream.to, (id, number.ok()?), self.fabric.mtu))
+        let (first, packets) = number.ok()?;
+        Some(Datagram::segments(stream.to, (id, first), packets, self.fabric.mtu))
     }
 
     /// A stream's packet has reached its host, `trace_ns` after the trace's zero.
-    pub fn receive(&mut self, (id, number): (StreamId, u64), trace_ns: u64, agenda: &mut Agenda) {
+    pub fn receive(
+        &mut self,
+        (id, first): (StreamId, u64),
+        packets: u16,
+        trace_ns: u64,
+        agenda: &mut Agenda,
+    ) {
         let Some(stream) = self.streams.get_mut(id) else { return };
-        *self.delivered.entry(trace_ns / SLOT_NS).or_default() += u64::from(self.fabric.mtu - HEADER_BYTES);
+        *self.delivered.entry(trace_ns / SLOT_NS).or_default() +=
+            u64::from(packets) * u64::from(self.fabric.mtu - HEADER_BYTES);
         // The acknowledgement crosses two cables, and the packet that it lets out one more.
         let at_ns = agenda.now_ns() + HOSTS_NS + 3 * self.fabric.delay_ns;
-        stream.cubic.expect_ack(at_ns, number);
+        (first..first + u64::from(packets)).for_each(|number| stream.cubic.expect_ack(at_ns, number));
         if at_ns.max(stream.ready_ns) < stream.wake_ns {
             stream.wake_ns = at_ns.max(stream.ready_ns);
             agenda.add(stream.wake_ns, Event::Stream(id));

@@ -84,6 +84,9 @@ pub struct Topology {
     /// How many threads of each lane a tuned host has in the simulator.
     #[serde(default = "default::<2>")]
     pub lane_threads: u64,
+    /// Whether the simulator's ports are Linux's queues, which carry and drop a batch whole, as the kernel rack's are.
+    #[serde(default)]
+    pub kernel_ports: bool,
     /// How many cores a plain host has in the simulator.
     #[serde(default = "default::<4>")]
     pub host_cores: u64,
