@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Multiplies the links and the load [default: what this machine's cores can carry]
     #[arg(long, value_name = "FACTOR", value_parser = parse_scale)]
     scale: Option<f64>,
+    /// Run Lanebreak in the simulator, set up to be like the lab, to see whether the two agree
+    #[arg(long, conflicts_with = "transports")]
+    simulated: bool,
     /// Where to write the tables, the charts and each run's reports [default: a new folder under runs/]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -64,8 +67,12 @@ impl Arguments {
             out: make_out_dir(self.out.as_deref(), "figures")?,
             runs: self.runs,
             seed: self.seed,
-            scale: self.scale.map_or_else(|| Machine::claim().map(|machine| machine.scale()), Ok)?,
+            scale: self
+                .scale
+                .or(self.simulated.then_some(1.0))
+                .map_or_else(|| Machine::claim().map(|machine| machine.scale()), Ok)?,
             quick: self.quick,
+            simulated: self.simulated,
             resume: self.resume,
             flags: self.flags.clone(),
         };
@@ -95,7 +102,9 @@ impl Arguments {
             transports.push(lanebreak.clone());
             let rivals =
                 if self.against.is_some() { usize::from(experiment.has_musts()) } else { usize::MAX };
-            transports.extend(experiment.rivals.iter().take(rivals).map(ToString::to_string));
+            transports.extend(
+                experiment.rivals.iter().take(rivals).filter(|_| !self.simulated).map(ToString::to_string),
+            );
         }
         let own =
             |transport: String| Entrant { name: transport.clone(), program: program.clone(), transport };

@@ -18,6 +18,8 @@ use crate::measures::{Measure, Measures};
 use crate::results::Results;
 
 const MEASURES_FILE: &str = "measures.txt";
+/// What the lab gives its busiest host on ten cores, which is where the simulator's crowded cores were measured.
+const SIMULATED_CORES: u64 = 3;
 /// How much longer than its trace a run is expected to take, at most.
 const RUN_OVERHEAD: Duration = Duration::from_secs(8);
 
@@ -45,6 +47,8 @@ pub struct Series {
     pub scale: f64,
     /// Whether to run only the first round of a scenario that has several, or two waves of five.
     pub quick: bool,
+    /// Whether the simulator stands in for the lab, with crowded cores and the same kind of port.
+    pub simulated: bool,
     /// Whether to keep the runs in `out` that were asked the same.
     pub resume: bool,
     /// No run is begun that might not end by then.
@@ -62,22 +66,38 @@ impl Series {
         mut progress: impl FnMut(String),
     ) -> anyhow::Result<Results<'a>> {
         let folder = self.out.join(experiment.file_name());
-        let mut flags =
-            Vec::from_iter(["--rack", experiment.rack].into_iter().chain(experiment.flags.iter().copied()));
-        flags.extend(self.flags.iter().map(String::as_str));
         // TCP can cross the process rack only on TUN ports, and all get the same kind of port.
         let is_tcp = |entrant: &Entrant| entrant.transport.starts_with("tcp") || entrant.transport == "grpc";
-        flags.extend((experiment.rack == "process" && entrants.iter().any(is_tcp)).then_some("--tun"));
+        let mut flags = match experiment.rack {
+            _ if self.simulated => vec!["--stand-ins"],
+            "process" if entrants.iter().any(is_tcp) => vec!["--rack", "process", "--tun"],
+            rack => vec!["--rack", rack],
+        };
+        flags.extend(experiment.flags.iter().copied().chain(self.flags.iter().map(String::as_str)));
+        let command = if self.simulated { "sim" } else { "lab" };
 
         let mut runs = Vec::from_iter(entrants.iter().map(|entrant| (entrant.name.clone(), Vec::new())));
         let mut has_steps = false;
         'rounds: for (round, seed) in (1..=self.runs).zip(self.seed..) {
-            let (workload, case) =
+            let (mut workload, case) =
                 experiment.workload(Size { seed, scale: self.scale, quick: self.quick })?;
+            if self.simulated {
+                let topology = &mut workload.topology;
+                (topology.kernel_ports, topology.crowded_cores) = (experiment.rack == "kernel", true);
+                topology.host_cores = SIMULATED_CORES;
+            }
             has_steps = workload.trace.iter().any(|row| row.step.is_some());
             for (entrant, (_, runs)) in entrants.iter().zip(&mut runs) {
                 let dir = folder.join(format!("{}-{round}", entrant.name));
-                let run = Run { workload: &workload, case: case.as_ref(), entrant, flags: &flags, seed, dir };
+                let run = Run {
+                    workload: &workload,
+                    case: case.as_ref(),
+                    entrant,
+                    command,
+                    flags: &flags,
+                    seed,
+                    dir,
+                };
                 runs.push(match self.resume.then(|| run.earlier()).flatten() {
                     Some(measures) => measures,
                     None if !self.has_time_for(&workload) => break 'rounds,
@@ -103,6 +123,7 @@ struct Run<'a> {
     workload: &'a Workload,
     case: Option<&'a Case>,
     entrant: &'a Entrant,
+    command: &'a str,
     flags: &'a [&'a str],
     seed: u64,
     dir: PathBuf,
@@ -129,7 +150,7 @@ impl Run<'_> {
         self.workload.write(dir)?;
 
         let mut lab = Command::new(program);
-        lab.arg("lab").arg(dir).arg("--out").arg(dir).args(self.flags);
+        lab.arg(self.command).arg(dir).arg("--out").arg(dir).args(self.flags);
         lab.args(["--transport", transport, "--seed", &self.seed.to_string()]).stdin(Stdio::null());
         let before = Ticks::read()?;
         let output = lab.output().with_context(|| format!("cannot run {}", program.display()))?;

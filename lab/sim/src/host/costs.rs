@@ -15,7 +15,21 @@ pub(super) const WAKING_NS: [(f64, u64); 7] = [
     (0.999, 730 * US),
     (1.0, 4 * MS),
 ];
-/// The same on a core that another thread has kept from going idle. Measured.
+/// On crowded cores: all the time that a thread waits for a core between one sleep and the next. Measured with
+/// `perf sched`, over the bulk threads of `pullers-2` on ten cores (`journal/decisions/why-the-simulator-flattered-a-controller.md`).
+pub(super) const CROWDED_WAKING_NS: [(f64, u64); 8] = [
+    (0.0, 5 * US),
+    (0.1, 15 * US),
+    (0.5, 54 * US),
+    (0.9, 307 * US),
+    (0.98, 921 * US),
+    (0.99, 1_365 * US),
+    (0.999, 11 * MS),
+    (1.0, 42 * MS),
+];
+/// How many times as long all work takes there. The hosts of seven experiments used 2.3 to 4.3 times the simulator's time.
+pub(super) const CROWDED_SLOWDOWN: f64 = 3.5;
+/// A waking on a core that another thread has kept from going idle. Measured.
 pub(super) const WARM_WAKING_NS: u64 = 12 * US;
 /// What waking a thread costs its waker, and then the thread itself. The first is measured, and the second taken to
 /// be the same.

@@ -113,7 +113,12 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn new(host: Host, script: &Script) -> Self {
         let seed = script.options.seed.rotate_left(32) ^ u64::from(host.0);
-        let processor = || Processor::new(script.workload.topology.host_cores as usize, seed);
+        let topology = &script.workload.topology;
+        let processor = || {
+            let mut processor = Processor::new(topology.host_cores as usize, seed);
+            processor.is_crowded = topology.crowded_cores;
+            processor
+        };
         Self {
             host,
             process: Some(Process::new(host, 0, script)),

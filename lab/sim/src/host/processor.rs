@@ -1,6 +1,7 @@
 //! A plain host's cores, and what keeps a thread from running on them. A tuned host has no such thing.
 //!
 //! - A thread that has gone to sleep takes a while to wake.
+//! - On crowded cores that has a long tail, and all work is slower. A quota stops every thread at once.
 //! - A piece of work takes the core that is free first, and is not interrupted. A bulk thread gives way, so only other
 //!   bulk threads wait for it, and for as much longer as others have used its core meanwhile.
 //! - Beside the other threads of a `busy` fault, a thread gets its fair share as in Linux's EEVDF. Running makes its
@@ -10,12 +11,13 @@
 use fastrand::Rng;
 use lanebreak_workload::Quota;
 
-use super::costs::{TICK_NS, WAKE_UP_NS, WAKING_NS, WARM_WAKING_NS};
+use super::costs::{CROWDED_SLOWDOWN, CROWDED_WAKING_NS, TICK_NS, WAKE_UP_NS, WAKING_NS, WARM_WAKING_NS};
 
 pub(super) struct Processor {
     cores: Vec<Core>,
     /// How much of each core other threads want, from 0 to 1.
     pub busy_share: f64,
+    pub is_crowded: bool,
     pub quota: Option<Quota>,
     /// By the host's own threads.
     pub spent_ns: u64,
@@ -62,6 +64,7 @@ impl Processor {
         Self {
             cores: vec![Core::default(); cores],
             busy_share: 0.0,
+            is_crowded: false,
             quota: None,
             spent_ns: 0,
             tick_phase_ns: rng.u64(..TICK_NS),
@@ -91,6 +94,7 @@ impl Processor {
 
     /// The thread does a piece of work, once it has a core. Returns when it has finished.
     pub fn spend(&mut self, thread: &mut Schedule, now_ns: u64, work_ns: u64) -> u64 {
+        let work_ns = if self.is_crowded { (work_ns as f64 * CROWDED_SLOWDOWN) as u64 } else { work_ns };
         let wanted_ns = now_ns.max(thread.ready_ns);
         let start_ns =
             |core: &Core| wanted_ns.max(if thread.gives_way { core.free_ns } else { core.offered_ns });
@@ -136,8 +140,9 @@ impl Processor {
     /// Interpolates in logarithm between the measured quantiles.
     fn draw_waking_ns(&mut self) -> u64 {
         let quantile = self.rng.f64();
-        let above = WAKING_NS.partition_point(|&(at, _)| at <= quantile);
-        let [(from, least_ns), (to, most_ns)] = [WAKING_NS[above - 1], WAKING_NS[above]];
+        let table = if self.is_crowded { &CROWDED_WAKING_NS[..] } else { &WAKING_NS };
+        let above = table.partition_point(|&(at, _)| at <= quantile);
+        let [(from, least_ns), (to, most_ns)] = [table[above - 1], table[above]];
         (least_ns as f64 * (most_ns as f64 / least_ns as f64).powf((quantile - from) / (to - from))) as u64
     }
 }

@@ -65,3 +65,15 @@ fn a_thread_that_gives_way_delays_only_its_like() {
     let ends_ns = [true, false, true].map(|gives_way| processor.spend(&mut Schedule::new(gives_way), 0, 10));
     assert_eq!(ends_ns, [10, 10, 30]);
 }
+
+#[test]
+fn a_thread_that_always_has_work_gets_its_quota_and_no_more() {
+    let (mut processor, mut thread) = (Processor::new(2, 1), Schedule::default());
+    processor.quota = lanebreak_workload::Quota::new(25.0, 0, 0);
+    let mut now_ns = 0;
+    while now_ns < SECOND {
+        now_ns = start_ns(&mut processor, &mut thread, now_ns);
+        now_ns = processor.spend(&mut thread, now_ns, 20 * US);
+    }
+    assert_eq!(processor.spent_ns / MS, 250);
+}

@@ -68,3 +68,7 @@ impl Shaper {
         self.queues.iter().rposition(|queue| !queue.is_empty())
     }
 }
+
+#[cfg(test)]
+#[path = "shaper_tests.rs"]
+mod tests;

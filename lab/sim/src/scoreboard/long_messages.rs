@@ -17,9 +17,13 @@ const LEAST_BYTES: f64 = 17e3;
 /// What one core of a plain host receives.
 const CORE_GBPS: f64 = 6.0;
 
-/// One rack of `hosts`. A quarter of the seeds have tuned hosts, which know their link's rate.
+/// One rack of `hosts`. A quarter of the seeds have tuned hosts, which know their link's rate. Odd seeds
+/// are like the lab on a virtual machine: their ports are the kernel's, and their plain hosts' cores are crowded.
 fn rack(draw: &mut Draw, hosts: u32, link_gbps: f64) {
+    let is_virtual = draw.options.seed % 2 == 1;
     let topology = Topology {
+        kernel_ports: is_virtual,
+        crowded_cores: is_virtual,
         port_buffer_bytes: draw.pick(&[300_000, 1_000_000, 1_000_000, 4_000_000]),
         socket_buffer_bytes: draw.pick(&[212_992, 4 << 20, 4 << 20]),
         host_cores: draw.pick(&[1, 2, 4, 4]),
@@ -38,8 +42,13 @@ fn usual_rack(draw: &mut Draw, least_hosts: u32) -> u32 {
 
 /// What a receiver can take: its link's rate, or less if its cores have only this share of their time.
 fn usable_gbps(draw: &Draw, share_of_time: f64) -> f64 {
-    let Topology { link_gbps, host_cores, .. } = draw.workload.topology;
-    link_gbps.min(share_of_time * CORE_GBPS * host_cores.min(2) as f64)
+    draw.workload.topology.link_gbps.min(share_of_time * CORE_GBPS * useful_cores(draw))
+}
+
+/// What a host's cores are worth to its bulk lane, in cores that are not crowded.
+fn useful_cores(draw: &Draw) -> f64 {
+    let Topology { host_cores, crowded_cores, .. } = draw.workload.topology;
+    if crowded_cores { host_cores as f64 / 4.0 } else { host_cores.min(2) as f64 }
 }
 
 /// Steps of 12 calls from host 0, from the first long message on.
@@ -120,7 +129,8 @@ pub(super) fn shared_ports(draw: &mut Draw) {
     draw.workload.topology.endpoints_per_machine = vec![endpoints, 1];
     draw.workload.topology.private_memory = draw.options.seed % 3 == 2;
     let left = if draw.one_in(3) { draw.late_threads(0..endpoints, 3_300) } else { 1.0 };
-    waves(draw, endpoints..hosts, 0..endpoints, left * draw.workload.topology.link_gbps, 400);
+    let gbps = (f64::from(endpoints) * usable_gbps(draw, left)).min(left * draw.workload.topology.link_gbps);
+    waves(draw, endpoints..hosts, 0..endpoints, gbps, 400);
 }
 
 pub(super) fn shared_uplinks(draw: &mut Draw) {
@@ -148,9 +158,11 @@ fn stream(draw: &mut Draw, bytes: u32, batch: u32, share: f64) {
     let (hosts, link_gbps) = (2 + draw.count(2, 30), draw.pick(&[1.0, 3.0, 3.0, 10.0]));
     rack(draw, hosts, link_gbps);
     let left = if draw.one_in(2) { draw.late_threads(0..1, 3_600) } else { 1.0 };
-    // A core takes about 30,000 messages a second, and a link carries 92% of its rate as payload.
-    let gbps =
-        (0.92 * left * link_gbps).min(usable_gbps(draw, left)).min(left * 3e4 * 8e-9 * f64::from(bytes));
+    let messages_per_s = if draw.workload.topology.crowded_cores { 2e4 * useful_cores(draw) } else { 3e4 };
+    // A link carries 92% of its rate as payload.
+    let gbps = (0.92 * left * link_gbps)
+        .min(usable_gbps(draw, left))
+        .min(left * messages_per_s * 8e-9 * f64::from(bytes));
     let (gap_ns, is_pulled) = (8.0 * f64::from(bytes) * f64::from(batch) / (share * gbps), draw.one_in(2));
     let mut at_ns = START_MS * MS;
     while at_ns < START_MS * MS + 3 * SECOND / 2 {

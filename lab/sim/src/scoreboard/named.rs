@@ -24,7 +24,7 @@ const QUICK_SCENARIOS: usize = 8;
 const SCENARIOS: &str = "incast incast+tuned steps-few steps-few+fifo starve neighbours+fifo uplink+fifo backlog \
     incast+fifo incast+tuned+fifo incast-pull incast-25g incast-loss steps starve+tuned neighbours neighbours+tuned \
     uplink saturate overload overload-pull scatter shuffle cut frozen crash steps-path-cut uplink-path-cut \
-    uplink-path-loss barrier";
+    uplink-path-loss barrier incast+virtual steps-few+virtual steps-few+fifo+virtual starve+virtual";
 
 pub(super) fn recovery_cases() -> Vec<(String, bool)> {
     recovery::names().into_iter().map(|name| (name.clone(), QUICK_CASES.contains(&name.as_str()))).collect()
@@ -45,13 +45,16 @@ pub(super) fn scenarios() -> Vec<(String, bool)> {
     SCENARIOS.split_whitespace().zip(0..).map(|(name, nth)| (name.into(), nth < QUICK_SCENARIOS)).collect()
 }
 
-/// `+tuned` asks for tuned hosts, and `+fifo` for ports with no priorities and no ECN.
+/// `+tuned` asks for tuned hosts, `+fifo` for ports with no priorities and no ECN, and `+virtual` for the
+/// kernel's ports and crowded cores.
 pub(super) fn scenario(draw: &mut Draw, name: &str) {
     let scenario = name.split('+').next().and_then(scenarios::find).expect("the list has built-in scenarios");
     draw.workload = scenario.build(draw.options.seed, 1.0);
     draw.workload.keep_first_round();
     draw.options.hosts = if name.contains("+tuned") { Hosts::Tuned } else { Hosts::Plain };
     (draw.options.no_priorities, draw.options.no_ecn) = (name.contains("+fifo"), name.contains("+fifo"));
+    let topology = &mut draw.workload.topology;
+    (topology.kernel_ports, topology.crowded_cores) = (name.contains("+virtual"), name.contains("+virtual"));
     if scenario.tolerance != Tolerance::NoErrors {
         draw.is_exposed = Box::new(|row| !row.is_short());
     }

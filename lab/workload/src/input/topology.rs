@@ -87,6 +87,9 @@ pub struct Topology {
     /// Whether the simulator's ports are Linux's queues, which carry and drop a batch whole, as the kernel rack's are.
     #[serde(default)]
     pub kernel_ports: bool,
+    /// Whether the simulator's plain hosts share their cores with other processes, on a VM whose own machine is busy.
+    #[serde(default)]
+    pub crowded_cores: bool,
     /// How many cores a plain host has in the simulator.
     #[serde(default = "default::<4>")]
     pub host_cores: u64,
