@@ -16,7 +16,7 @@ use rustix::io::{Errno, fcntl_dupfd_cloexec};
 /// For commits, and for the sockets that an endpoint opens when it first needs them.
 const SPARE: usize = 48;
 /// What a commit needs. Drafts then go one at a time.
-const SPARE_FOR_ONE: usize = 4;
+const SPARE_FOR_ONE: usize = 6;
 /// Sooner than refused requests come back.
 const TRY_EVERY: Duration = Duration::from_millis(2);
 const TRY_FOR: Duration = Duration::from_secs(2);

@@ -9,7 +9,7 @@ use memmap2::MmapMut;
 
 use crate::descriptors::busy_if_short;
 use crate::divided::{Divided, Window};
-use crate::error::AttemptError;
+use crate::error::{AttemptError, Displaced};
 use crate::file_draft::FileDraft;
 use crate::link::{Link, Pending};
 use crate::message::hash;
@@ -175,6 +175,9 @@ impl Destination for File {
     fn finish(&mut self, _: u64, link: &mut Link<'_>) -> Result<(), AttemptError> {
         let (decision, draft) = (link.controls.decision(), self.draft.take().expect(HAS_DRAFT).0);
         link.at_commit(&decision, || decision.commit(draft))?.map_err(|error| match decision.published() {
+            Some(_) if Displaced::is(&error) => {
+                TransferError::Displaced { reason: self.named(&error).to_string() }.into()
+            }
             Some(_) => TransferError::Unsynced { reason: self.named(&error).to_string() }.into(),
             None if link.controls.is_cancelled() => TransferError::Cancelled.into(),
             None => AttemptError::of_draft(error),

@@ -8,7 +8,7 @@ use lanebreak::{CallError, Doubt, Failure, Refusal, Status};
 use crate::descriptors::is_shortage;
 
 /// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
-/// a part. It holds the whole object only after [`Unsynced`](Self::Unsynced), or if a push's last answer never came.
+/// a part. It holds the whole object only after [`Unsynced`](Self::Unsynced) or [`Displaced`](Self::Displaced), or if a push's last answer never came.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message documents it")]
@@ -33,6 +33,8 @@ pub enum TransferError {
         "the new contents are in place, but may not be on disk: {reason}; check the disk, and send them again"
     )]
     Unsynced { reason: String },
+    #[error("the new contents may not be at their path: {reason}; look there, and send them again")]
+    Displaced { reason: String },
     #[error("the transfer was cancelled")]
     Cancelled,
     /// A wrong key or address, a peer that goes on shutting down, or an endpoint that is closed. It is "not executed" only
@@ -60,6 +62,23 @@ impl TransferError {
     }
 }
 
+/// A commit has renamed its draft, and has then not seen it at the object's path.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Displaced(pub String);
+
+impl Displaced {
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl From<Displaced> for io::Error {
+    fn from(displaced: Displaced) -> Self {
+        Self::other(displaced)
+    }
+}
+
 /// Why a server did not do what a call asked. It travels as a [`Status`], with HTTP's codes.
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum ServerError {
@@ -76,6 +95,8 @@ pub(crate) enum ServerError {
     #[error("{0}")]
     Unsynced(String),
     #[error("{0}")]
+    Displaced(String),
+    #[error("{0}")]
     Other(String),
 }
 
@@ -84,6 +105,7 @@ impl ServerError {
         match self {
             Self::NotFound => 404,
             Self::Superseded => 409,
+            Self::Displaced(_) => 410,
             Self::Stale => 412,
             Self::Busy => 429,
             Self::Other(_) => 500,
@@ -100,10 +122,18 @@ impl From<ServerError> for Status {
 
 impl From<&Status> for ServerError {
     fn from(status: &Status) -> Self {
-        [Self::NotFound, Self::Superseded, Self::Stale, Self::Busy, Self::Unsynced(status.message.clone())]
-            .into_iter()
-            .find(|known| known.code() == status.code)
-            .unwrap_or_else(|| Self::Other(status.message.clone()))
+        let reason = || status.message.clone();
+        [
+            Self::NotFound,
+            Self::Superseded,
+            Self::Stale,
+            Self::Busy,
+            Self::Unsynced(reason()),
+            Self::Displaced(reason()),
+        ]
+        .into_iter()
+        .find(|known| known.code() == status.code)
+        .unwrap_or_else(|| Self::Other(reason()))
     }
 }
 

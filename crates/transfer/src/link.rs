@@ -358,6 +358,7 @@ impl<'a> Link<'a> {
             }
             ServerError::Superseded => TransferError::Superseded.into(),
             ServerError::Unsynced(reason) => TransferError::Unsynced { reason }.into(),
+            ServerError::Displaced(reason) => TransferError::Displaced { reason }.into(),
             ServerError::Other(reason) => self.refused(reason),
         })
     }

@@ -4,7 +4,7 @@
 //! starts. It has none of the threads that would use them.
 
 use std::cell::Cell;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
@@ -34,10 +34,19 @@ pub(crate) struct Locked {
 impl Locked {
     /// Fails with `WouldBlock` if another has the lock.
     pub fn new(file: File) -> io::Result<Self> {
+        Self::by(file, File::try_lock)
+    }
+
+    /// The same for a lock that only keeps a writer out. On NFS the other kind needs a file that is open to write.
+    pub fn shared(file: File) -> io::Result<Self> {
+        Self::by(file, File::try_lock_shared)
+    }
+
+    fn by(file: File, try_lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<Self> {
         mind_forks();
         lock(&DESCRIPTORS).push(file.as_raw_fd());
         let locked = Self { file, process: Process::current() };
-        locked.file.try_lock()?;
+        try_lock(&locked.file)?;
         Ok(locked)
     }
 }

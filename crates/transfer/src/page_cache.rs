@@ -1,8 +1,4 @@
 //! What a reader can do about the kernel's copy of a file: have it written back, or have it fetched anew.
-//!
-//! Each call here may be forbidden by a sandbox, or mean nothing to a file system, so there are several.
-
-#![allow(unsafe_code)]
 
 use std::fs::File;
 use std::io;
@@ -16,7 +12,9 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use rustix::fs::{Advice, AtFlags, StatxFlags};
 
-use crate::message::{hash, length_of};
+use crate::descriptors::is_shortage;
+use crate::message::{hash, hash_by_reading, length_of};
+use crate::workload::as_a_commit;
 
 /// The kernel caches a file in aligned blocks of up to this size, and drops only those that it is given whole.
 const LARGEST_FOLIO_BYTES: u64 = 2 << 20;
@@ -31,32 +29,34 @@ pub(crate) fn was_made(result: io::Result<()>) -> io::Result<bool> {
     }
 }
 
-/// It does not reach through a stacked file system, such as an overlay. The range must not be empty.
-pub(crate) fn sync_range(file: &File, range: &Range<u64>) -> io::Result<()> {
-    let every_page =
-        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    let (start, length) = (range.start as _, (range.end - range.start) as _);
-    // SAFETY: the descriptor is open, and the rest are integers.
-    checked(unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, every_page) })
-}
-
-/// Asks where on its disk the file lies, for which all of it is first written back. Those who skip syncs, as a volatile
-/// overlay does, do not skip this.
-pub(crate) fn sync_by_fiemap(file: &File) -> io::Result<()> {
-    /// `struct fiemap`, with room for no extents.
-    #[repr(C)]
-    #[derive(Default)]
-    struct Fiemap {
-        start: u64,
-        length: u64,
-        flags: u32,
-        counts: [u32; 3],
-    }
-    const FS_IOC_FIEMAP: libc::Ioctl = libc::_IOWR::<Fiemap>(b'f' as u32, 11);
-    const FIEMAP_FLAG_SYNC: u32 = 1;
-    let mut question = Fiemap { length: 1, flags: FIEMAP_FLAG_SYNC, ..Fiemap::default() };
-    // SAFETY: the descriptor is open, and the kernel writes only within that structure.
-    checked(unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP, &raw mut question) })
+/// Hashes a piece for its second reading. The file is written back first, so that the next write to it through a map
+/// faults, and moves its times. The piece is then read past the cache, since another host may have written to it. That
+/// writes it back too, where a volatile overlay or a sandbox has only pretended to sync.
+pub(crate) fn hash_written_back(
+    file: &File,
+    direct: &Direct,
+    piece: &Range<u64>,
+    is_leased: bool,
+) -> io::Result<Bytes> {
+    let synced = as_a_commit(|| file.sync_data());
+    // A file system that has no sync, such as squashfs, has no writers either.
+    let is_forbidden = synced.as_ref().is_err_and(|error| {
+        error.kind() == io::ErrorKind::PermissionDenied || error.raw_os_error() == Some(libc::ENOSYS)
+    });
+    was_made(synced)?;
+    // Stale pages would also spoil the first reading of every later attempt.
+    evict(file, piece);
+    direct.hash(file, piece).or_else(|error| {
+        if is_shortage(&error) {
+            Err(error)
+        } else if is_forbidden && !is_leased {
+            Err(io::Error::other(
+                "this process may neither lease it nor sync it, to see whether it changes; send it as its owner, or allow fdatasync",
+            ))
+        } else {
+            hash_by_reading(piece, |offset, into| file.read_exact_at(into, offset))
+        }
+    })
 }
 
 /// A second descriptor of a file, which reads past the cache. The first may be shared, so its flags are left alone.
@@ -67,7 +67,7 @@ pub(crate) struct Direct(OnceLock<File>);
 
 impl Direct {
     /// Hashes what the disk or the server has, after the range has been written back. It needs `/proc`.
-    pub fn hash(&self, file: &File, range: &Range<u64>) -> io::Result<Bytes> {
+    fn hash(&self, file: &File, range: &Range<u64>) -> io::Result<Bytes> {
         let direct = match self.0.get() {
             Some(direct) => direct,
             None => {
@@ -88,7 +88,7 @@ impl Direct {
 }
 
 /// Starts to write the range's dirty pages back, and drops those of the others that nobody has mapped.
-pub(crate) fn evict(file: &File, range: &Range<u64>) {
+fn evict(file: &File, range: &Range<u64>) {
     let Range { start, end } = widened(range, LARGEST_FOLIO_BYTES);
     let _ = rustix::fs::fadvise(file, start, NonZero::new(end - start), Advice::DontNeed);
 }
@@ -103,8 +103,4 @@ pub(crate) fn fresh_metadata(file: &File) -> io::Result<std::fs::Metadata> {
 
 fn widened(range: &Range<u64>, unit: u64) -> Range<u64> {
     range.start / unit * unit..range.end.next_multiple_of(unit)
-}
-
-fn checked(result: libc::c_int) -> io::Result<()> {
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

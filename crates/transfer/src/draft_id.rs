@@ -1,0 +1,58 @@
+//! The name of one attempt at an object: `HOST.BOOT.MOUNT.RANDOM`. No name is used twice, and each says who wrote it.
+
+use std::io;
+
+use cap_std::fs::{Dir, MetadataExt};
+
+use crate::locality::is_on_a_block_device;
+use crate::message::Ticket;
+
+/// Stands for the mount on a block device, whose number may change when its host restarts.
+const DISK: &str = "disk";
+
+/// How the writer of a draft is related to this process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Writer {
+    OtherHost,
+    /// It had this host's name under another boot. That may be another host of the same name.
+    EarlierBoot,
+    /// It used this very mount, or this host's disk. On a network file system that may be a clone of this machine.
+    ThisMount,
+}
+
+pub(crate) fn new_id(folder: &Dir) -> io::Result<String> {
+    let plain = |text: &[u8], length| -> String {
+        let letter = |&byte: &u8| if byte.is_ascii_alphanumeric() { char::from(byte) } else { '-' };
+        text.iter().take(length).map(letter).collect()
+    };
+    let host = plain(rustix::system::uname().nodename().to_bytes(), 64);
+    let boot = match std::fs::read("/proc/sys/kernel/random/boot_id") {
+        Err(error) if crate::descriptors::is_shortage(&error) => return Err(error),
+        boot => plain(&boot.unwrap_or_default(), 13),
+    };
+    let mount = if is_on_a_block_device(folder) {
+        DISK.into()
+    } else {
+        format!("{:x}", folder.dir_metadata()?.dev())
+    };
+    Ok(format!("{host}.{boot}.{mount}.{:016x}", Ticket::random().0))
+}
+
+/// Who made the draft `id`, as seen by the maker of `own_id`. It is `None` if `id` is not a draft's name.
+pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
+    let ([host, boot, mount, random], [own_host, own_boot, own_mount, _]) = (parts(id)?, parts(own_id)?);
+    let is_this_boot = boot == own_boot && (!boot.is_empty() || host == own_host);
+    (random.len() == 16).then_some(
+        if mount == own_mount && (is_this_boot || mount == DISK && host == own_host) {
+            Writer::ThisMount
+        } else if host == own_host && !is_this_boot {
+            Writer::EarlierBoot
+        } else {
+            Writer::OtherHost
+        },
+    )
+}
+
+fn parts(id: &str) -> Option<[&str; 4]> {
+    Vec::from_iter(id.split('.')).try_into().ok()
+}

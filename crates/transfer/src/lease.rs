@@ -1,0 +1,185 @@
+//! Read leases. The kernel grants one only on a file that nobody has open to write, and makes a later writer's `open`
+//! wait until it is given back. So a file does not change while its lease stands.
+//!
+//! The kernel tells of such a writer by a signal, which would end the host program. Each lease therefore directs its
+//! signal at one thread of this library's, which has it blocked, takes it, and gives the lease back at once.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use lanebreak::internal::{PerProcess, Process};
+
+use crate::lock;
+use crate::message::Ticket;
+
+/// A writer that has just finished may take a moment to close its file. A call to a server lasts for two seconds.
+const WAIT_FOR_WRITERS: Duration = Duration::from_secs(1);
+const TRY_EVERY: Duration = Duration::from_millis(10);
+/// Longer than a pull rests between two pieces. A pull whose lease has gone compares its draft again.
+const KEEP_FOR: Duration = Duration::from_secs(12);
+/// Each takes a descriptor.
+const MAX_KEPT: usize = 128;
+
+/// NFS, CIFS and SMB2 refuse a lease as if there were a writer whenever their server has given them no delegation.
+const REFUSE_WITHOUT_A_WRITER: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+/// tmpfs, ramfs and hugetlbfs never write a page back, so a write through a map may move no time.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// The watcher could also take this signal when it is sent to the whole process, so it is one that nothing sends.
+const SIGNAL: libc::c_int = libc::SIGSTKFLT;
+const F_SETSIG: libc::c_int = 10;
+const F_SETOWN_EX: libc::c_int = 15;
+const F_OWNER_TID: libc::c_int = 0;
+
+static LEASES: PerProcess<Mutex<Leases>> = PerProcess::new();
+
+#[derive(Default)]
+struct Leases {
+    /// The thread that takes the signals. It ends when there are no leases.
+    watcher: Option<libc::pid_t>,
+    all: Vec<Weak<Lease>>,
+    /// Leases that outlast their sources, each with when it was last used, the oldest first.
+    kept: Vec<(Arc<Lease>, Instant)>,
+}
+
+/// An open file and its lease, which is never taken again once it has been given back.
+#[derive(Debug)]
+pub(crate) struct Lease {
+    pub file: Arc<File>,
+    /// Set for a file in memory, of which only an unbroken lease shows that it is still the same.
+    pub ticket: Option<Ticket>,
+    identity: (u64, u64),
+    process: Process,
+}
+
+impl Lease {
+    /// Waits briefly for writers, and then fails. It gives `None` if no lease is to be had, as on another user's file.
+    pub fn take(file: &Arc<File>) -> io::Result<Option<Arc<Self>>> {
+        let (began, facts) = (Instant::now(), file.metadata()?);
+        let kind = rustix::fs::fstatfs(file).map_or(0, |system| system.f_type as u32);
+        if REFUSE_WITHOUT_A_WRITER.contains(&kind) {
+            return Ok(None);
+        }
+        let ticket = IN_MEMORY.contains(&kind).then(Ticket::random);
+        let (identity, process) = ((facts.dev(), facts.ino()), Process::current());
+        let lease = Arc::new(Self { file: file.clone(), ticket, identity, process });
+        let reason = loop {
+            let taken = lock(LEASES.get()).take(&lease);
+            match taken {
+                Ok(lease) => return Ok(Some(lease)),
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock && ticket.is_none() => {
+                    return Ok(None);
+                }
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                    break "it is in shared memory, where only a lease shows a change, and this process gets none; \
+                           send it as its owner, or send a copy";
+                }
+                Err(_) if began.elapsed() < WAIT_FOR_WRITERS => std::thread::sleep(TRY_EVERY),
+                Err(_) => {
+                    break "a program has it open to write, so it may be unfinished; close it there, and unmap it";
+                }
+            }
+        };
+        Err(io::Error::new(io::ErrorKind::ResourceBusy, reason))
+    }
+
+    /// Whether nobody has opened the file to write since the lease was taken.
+    pub fn stands(&self) -> bool {
+        // SAFETY: the descriptor is open, and the command takes no argument.
+        unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_GETLEASE) == libc::F_RDLCK }
+    }
+
+    /// Keeps the lease on a file in memory for the next request of a pull. On a disk, the file's times show a writer in between.
+    pub fn keep(self: &Arc<Self>) {
+        if self.ticket.is_some() {
+            let kept = &mut lock(LEASES.get()).kept;
+            kept.retain(|(lease, _)| !Arc::ptr_eq(lease, self));
+            kept.push((self.clone(), Instant::now()));
+            kept.drain(..kept.len().saturating_sub(MAX_KEPT));
+        }
+    }
+
+    fn set(&self, kind: libc::c_int) -> io::Result<()> {
+        // SAFETY: the descriptor is open, and the command takes an integer.
+        checked(unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_SETLEASE, kind) })
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        // Closing is not enough, since a child of `fork` may share the open file. Such a child leaves the lease alone.
+        if self.process == Process::current() {
+            let _ = self.set(libc::F_UNLCK);
+        }
+    }
+}
+
+impl Leases {
+    /// Gives the lease that is kept on the same file, or else `lease` once the kernel has granted it.
+    fn take(&mut self, lease: &Arc<Lease>) -> io::Result<Arc<Lease>> {
+        if let Some((kept, _)) =
+            self.kept.iter().find(|(kept, _)| kept.identity == lease.identity && kept.stands())
+        {
+            return Ok(kept.clone());
+        }
+        let watcher = match self.watcher {
+            Some(watcher) => watcher,
+            // The error must not be of the kind that means a writer.
+            None => *self.watcher.insert(start_watcher().map_err(io::Error::other)?),
+        };
+        // SAFETY: the descriptor is open, and the kernel only reads the two integers of a `struct f_owner_ex`.
+        unsafe {
+            checked(libc::fcntl(lease.file.as_raw_fd(), F_SETOWN_EX, [F_OWNER_TID, watcher].as_ptr()))?;
+            checked(libc::fcntl(lease.file.as_raw_fd(), F_SETSIG, SIGNAL))?;
+        }
+        lease.set(libc::F_RDLCK)?;
+        if self.all.len() == self.all.capacity() {
+            self.all.retain(|lease| lease.strong_count() > 0);
+        }
+        self.all.push(Arc::downgrade(lease));
+        Ok(lease.clone())
+    }
+
+    /// Gives back the leases that a writer waits for, and those kept in vain. Returns whether any are left.
+    fn sweep(&mut self) -> bool {
+        let has_a_name = |lease: &Lease| lease.file.metadata().is_ok_and(|facts| facts.nlink() > 0);
+        self.kept
+            .retain(|(lease, used_at)| used_at.elapsed() < KEEP_FOR && lease.stands() && has_a_name(lease));
+        for broken in self.all.extract_if(.., |lease| !lease.upgrade().is_some_and(|lease| lease.stands())) {
+            let _ = broken.upgrade().map(|lease| lease.set(libc::F_UNLCK));
+        }
+        self.watcher = self.watcher.filter(|_| !self.all.is_empty());
+        self.watcher.is_some()
+    }
+}
+
+fn start_watcher() -> io::Result<libc::pid_t> {
+    let (started, is_started) = mpsc::channel();
+    std::thread::Builder::new().name("lb-leases".into()).spawn(move || {
+        // SAFETY: all zeros is a valid set of signals, and each pointer is to a local that outlives its call.
+        unsafe {
+            let mut signals = std::mem::zeroed();
+            libc::sigemptyset(&raw mut signals);
+            libc::sigaddset(&raw mut signals, SIGNAL);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &raw const signals, std::ptr::null_mut());
+            let _ = started.send(libc::gettid());
+            let a_second = libc::timespec { tv_sec: 1, tv_nsec: 0 };
+            loop {
+                libc::sigtimedwait(&raw const signals, std::ptr::null_mut(), &raw const a_second);
+                if !lock(LEASES.get()).sweep() {
+                    return;
+                }
+            }
+        }
+    })?;
+    is_started.recv().map_err(io::Error::other)
+}
+
+fn checked(result: libc::c_int) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

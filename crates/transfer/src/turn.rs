@@ -1,0 +1,362 @@
+//! The commit: how a finished draft becomes the object. It is the same on every file system, and rests on no lock.
+//!
+//! | In the [hidden folder](crate::drafts) | What it is |
+//! |---|---|
+//! | `turn/ID` | The draft whose commit has the turn |
+//! | `ID.old` | A second name of the file that `ID` replaces |
+//! | `ID.intent` | An empty file. `ID` may still issue its rename |
+//! | `ID.new` | A second name of the file that `ID` commits, made only if another's intent is there |
+//!
+//! 1. **One committer.** A commit renames its draft's folder to `turn`, which the file system refuses while `turn` has
+//!    anything in it. It looks at the object, and renames `turn/ID` into place, which also frees the turn. So nobody
+//!    commits between another's look and its rename, and a holder whose draft is taken out of the turn commits nothing.
+//! 2. **The old file is freed only after the new one is seen at the path.** The folder may have become an archive.
+//! 3. **A rename may remove its target and then fail.** The clients of NFS and FUSE first move a target that is open on
+//!    their host out of the way. So while anybody may still rename, the object has a second name here.
+//!
+//! `turn_model_tests.rs` tries every interleaving of these steps, and `journal/decisions/one-commit-protocol.md` has the reasons.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::time::{Duration, Instant};
+
+use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
+
+use crate::Version;
+use crate::commit::{is_withdrawn, publish, start_again};
+use crate::descriptors::{is_shortage, patiently};
+use crate::draft_id::{Writer, writer_of};
+use crate::drafts::Drafts;
+use crate::error::Displaced;
+use crate::file_draft::sync;
+use crate::locality::is_local;
+use crate::locked::Locked;
+use crate::name_cache::refresh_name;
+use crate::place::version_of;
+use crate::rights::Rights;
+use crate::store::{again_if_gone, if_found};
+
+const TURN: &str = "turn";
+const OLD: &str = ".old";
+const INTENT: &str = ".intent";
+const NEW: &str = ".new";
+/// A turn lasts for a few dozen requests to the file system, and for no sync.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+const TRY_EVERY: Duration = Duration::from_millis(5);
+
+/// One attempt to make a draft the object.
+pub(crate) struct Commit<'a> {
+    pub drafts: Drafts<'a>,
+    pub id: &'a str,
+    /// The version that it may replace. Where there is no object, there is nothing to lose.
+    pub replaces: Option<Version>,
+    /// The rights that the draft gets if the object has gone.
+    pub rights: Option<&'a Rights>,
+}
+
+impl Commit<'_> {
+    /// Commits `draft`, which is synced. The caller syncs the folder.
+    pub fn run(&self, draft: Locked) -> io::Result<()> {
+        let result = again_if_gone(self.rename(&draft));
+        let (version, is_local) = (draft.metadata().map(|facts| version_of(&facts)), is_local(&*draft));
+        let result = match result {
+            Ok(earlier) => {
+                // A pull waits for the object's writers.
+                drop(draft);
+                self.confirm(&earlier, version.ok(), is_local)
+            }
+            Err(error) => {
+                let _ = patiently(|| self.drafts.give_back_the_turn(self.id));
+                if patiently(|| self.drafts.place.occupant(self.drafts.folder)).is_ok_and(|it| it.is_some()) {
+                    self.remove(&self.own(OLD));
+                }
+                Err(error)
+            }
+        };
+        self.remove(&self.own(INTENT));
+        let _ = patiently(|| self.drafts.tidy());
+        result
+    }
+
+    /// Does all up to the rename. Returns the names that other commits had left by then.
+    fn rename(&self, draft: &File) -> io::Result<Vec<String>> {
+        let Drafts { folder, place } = self.drafts;
+        let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
+        let has_old = patiently(|| self.look())?;
+        if has_old {
+            patiently(|| self.set_old_aside())?;
+        }
+        patiently(|| self.take_the_turn())?;
+        let mut earlier = patiently(|| {
+            self.look()?;
+            self.drafts.remove_others(self.id)?;
+            folder.create(self.drafts.path(&self.own(INTENT)))?;
+            Rights::of(folder, &place.name)?
+                .as_ref()
+                .or(self.rights)
+                .map_or(Ok(()), |it| it.give_to(draft))?;
+            self.drafts.list("")
+        })?;
+        earlier.retain(|name| !name.starts_with(self.id));
+        let (version, spare) = (version_of(&draft.metadata()?), self.drafts.path(&self.own(NEW)));
+        // The turn is opened now, so that the last steps need no descriptor.
+        let turn = patiently(|| {
+            self.drafts.refresh(&in_turn)?;
+            let is_old_kept = || folder.symlink_metadata(self.drafts.path(&self.own(OLD))).is_ok();
+            let is_ready = self.is_at_its_path()? && self.drafts.is_named(&in_turn, draft)?;
+            if is_ready && (!self.look()? || is_old_kept()) {
+                folder.open_dir(self.drafts.path(TURN))
+            } else {
+                Err(start_again())
+            }
+        })?;
+        publish(|| {
+            if has_an_intent(&earlier) {
+                unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?;
+            }
+            #[cfg(test)]
+            crate::file_draft::tests::before_rename();
+            let renamed = turn.rename(self.id, folder, &place.name);
+            #[cfg(test)]
+            crate::file_draft::tests::after_rename();
+            renamed.or_else(|error| {
+                let _ = patiently(|| self.put_back());
+                // NFS can report that a rename has failed when only its answer was lost.
+                let is_done = self.drafts.is_named(&place.name, draft).unwrap_or(false);
+                if is_done { Ok(()) } else { Err(error) }
+            })?;
+            Ok(version)
+        })?;
+        Ok(earlier)
+    }
+
+    /// Fails unless the object may be replaced. Returns whether a file has its name.
+    fn look(&self) -> io::Result<bool> {
+        let (current, has_a_file) = self.drafts.look()?;
+        if current.is_none() || current == self.replaces { Ok(has_a_file) } else { Err(start_again()) }
+    }
+
+    /// The old file is linked, and never held open, since the client of NFS would then move it out of the way.
+    fn set_old_aside(&self) -> io::Result<()> {
+        let (Drafts { folder, place }, aside) = (self.drafts, self.drafts.path(&self.own(OLD)));
+        if unless_links_are_forbidden(folder.hard_link(&place.name, folder, &aside))? {
+            return Ok(());
+        }
+        if let Ok(target) = folder.read_link_contents(&place.name) {
+            return folder.symlink_contents(target, &aside);
+        }
+        let copy = || {
+            let mut old = self.drafts.open_plain(&place.name, false)?;
+            let options = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).clone();
+            let mut copy = folder.open_with(&aside, &options)?.into_std();
+            Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
+            io::copy(&mut old, &mut copy).and_then(|_| sync(&copy))
+        };
+        copy().map_err(|error| match error.kind() {
+            _ if is_shortage(&error) => error,
+            kind => io::Error::new(
+                kind,
+                format!("the old file can be neither linked nor copied aside ({error}); remove it first"),
+            ),
+        })
+    }
+
+    fn take_the_turn(&self) -> io::Result<()> {
+        let (folder, turn) = (self.drafts.folder, self.drafts.path(TURN));
+        let (mut holders, mut since) = (Vec::new(), Instant::now());
+        while let Err(error) = folder.rename(self.drafts.path(self.id), folder, &turn) {
+            let now = self.drafts.list(TURN)?;
+            let was_taken =
+                matches!(error.kind(), io::ErrorKind::DirectoryNotEmpty | io::ErrorKind::AlreadyExists);
+            if now.iter().any(|id| id == self.id) {
+                break;
+            } else if is_withdrawn() {
+                return Err(start_again());
+            } else if now.is_empty() && folder.remove_dir(&turn).is_err() && !was_taken {
+                return Err(error);
+            } else if now != holders {
+                (holders, since) = (now, Instant::now());
+            } else if since.elapsed() > LONGEST_TURN {
+                self.drafts.free_a_dead_turn(self.id)?;
+                if self.drafts.list(TURN)? == holders {
+                    let host = holders.first().and_then(|id| id.split('.').next()).unwrap_or_default();
+                    let turn = self.drafts.place.path_of_folder().join(turn);
+                    return Err(io::Error::other(format!(
+                        "the host {host:?} has stopped in a commit of it; if that host is down, remove the folder {}",
+                        turn.display()
+                    )));
+                }
+            }
+            std::thread::sleep(TRY_EVERY);
+        }
+        Ok(())
+    }
+
+    /// After a rename that has failed, and may have removed the object. A link replaces nothing.
+    fn put_back(&self) -> io::Result<()> {
+        let (Drafts { folder, place }, own_spare) = (self.drafts, self.own(NEW));
+        while place.occupant(folder)?.is_none() {
+            let names = self.drafts.list("")?;
+            let others = names.iter().find(|name| name.ends_with(NEW) && **name != own_spare);
+            // A later commit removes the old file's name here before it is confirmed.
+            let Some(kept) = names.iter().find(|name| **name == self.own(OLD)).or(others) else { break };
+            if_found(self.drafts.link_back(kept))?;
+        }
+        Ok(())
+    }
+
+    /// Frees what the draft has replaced, once that is safe.
+    fn confirm(&self, earlier: &[String], version: Option<Version>, is_local: bool) -> io::Result<()> {
+        let (Drafts { folder, place }, old) = (self.drafts, self.own(OLD));
+        if !patiently(|| self.is_at_its_path()).unwrap_or(false) {
+            let aside = format!("lanebreak-replaced-{}", self.id);
+            let is_kept = patiently(|| folder.rename(self.drafts.path(&old), folder, &aside)).is_ok();
+            let old = if is_kept { format!(", and the old one as {aside}") } else { String::new() };
+            return Err(
+                Displaced(format!("its folder was renamed just then, and has the new file{old}")).into()
+            );
+        }
+        // A rename on a local file system does all or nothing, so the intent of one can do no harm.
+        let is_harmless = |id: &str| is_local && writer_of(id, self.id) == Some(Writer::ThisMount);
+        let is_spent = |name: &&String| is_kept(name) || name.strip_suffix(INTENT).is_some_and(is_harmless);
+        for name in earlier.iter().filter(is_spent).chain([&old]) {
+            let path = self.drafts.path(name);
+            patiently(|| self.drafts.refresh(&path).and_then(|()| if_found(folder.remove_file(&path))))?;
+        }
+        // A late rename may have removed the new file, and its host may have put an older one back.
+        let current = || patiently(|| place.occupant(folder))?.map(|it| it.metadata()).transpose();
+        if has_an_intent(earlier) && current()?.map(|facts| version_of(&facts)) != version {
+            return Err(Displaced("another commit moved the new file just then".into()).into());
+        }
+        Ok(())
+    }
+
+    fn is_at_its_path(&self) -> io::Result<bool> {
+        let identity = |folder: &Dir| folder.dir_metadata().map(|facts| (facts.dev(), facts.ino()));
+        Ok(identity(&self.drafts.place.fresh_folder()?)? == identity(self.drafts.folder)?)
+    }
+
+    fn own(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.id)
+    }
+
+    fn remove(&self, entry: &str) {
+        let _ = patiently(|| self.drafts.folder.remove_file(self.drafts.path(entry)));
+    }
+}
+
+impl Drafts<'_> {
+    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process lives.
+    pub fn free_a_dead_turn(self, own_id: &str) -> io::Result<()> {
+        for id in self.list(TURN)? {
+            let is_this_hosts = writer_of(&id, own_id).is_some_and(|writer| writer != Writer::OtherHost);
+            if is_this_hosts && self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?.is_some() {
+                self.repair()?;
+                self.give_back_the_turn(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `turn/ID` a plain draft again. The turn's folder is never renamed, since by now it may be another's.
+    fn give_back_the_turn(self, id: &str) -> io::Result<()> {
+        if self.list(TURN)?.iter().any(|holder| holder == id) {
+            let in_turn = self.path(&format!("{TURN}/{id}"));
+            let moved =
+                self.make_folder(id).and_then(|()| self.folder.rename(&in_turn, self.folder, self.draft(id)));
+            if_found(moved.or_else(|error| {
+                if is_shortage(&error) { Err(error) } else { self.folder.remove_file(&in_turn) }
+            }))?;
+        }
+        Ok(())
+    }
+
+    /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
+    pub fn repair(self) -> io::Result<()> {
+        let names = self.list("")?;
+        for id in self.list(TURN)? {
+            let old = format!("{id}{OLD}");
+            let may_have_renamed = names.contains(&old) && names.contains(&format!("{id}{INTENT}"));
+            if may_have_renamed && self.place.occupant(self.folder)?.is_none() {
+                if_found(self.link_back(&old))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn link_back(self, entry: &str) -> io::Result<()> {
+        let (kept, name) = (self.path(entry), &self.place.name);
+        self.refresh(&kept)?;
+        match self.folder.hard_link(&kept, self.folder, name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            linked => {
+                if !unless_links_are_forbidden(linked)? && self.place.occupant(self.folder)?.is_none() {
+                    self.folder.rename(&kept, self.folder, name)?;
+                }
+                refresh_name(self.folder, name)
+            }
+        }
+    }
+
+    /// The object's version, or an error if it is nothing that a transfer may replace.
+    pub fn replaceable_version(self) -> io::Result<Option<Version>> {
+        Ok(again_if_gone(self.look())?.0)
+    }
+
+    /// The object's version, and whether a file has its name.
+    fn look(self) -> io::Result<(Option<Version>, bool)> {
+        match self.place.replaceable_occupant(self.folder)? {
+            Some(file) => Ok((Some(version_of(&file.metadata()?)), true)),
+            None => Ok((self.version_kept()?, false)),
+        }
+    }
+
+    /// What the fence takes for the object's version while no file has its name, since a rename may have removed it.
+    pub fn version_kept(self) -> io::Result<Option<Version>> {
+        let (names, mut versions) = (self.list("")?, BTreeSet::new());
+        for name in names.iter().filter(|name| is_kept(name) && has_an_intent(&names)) {
+            let (path, flags) = (self.path(name), libc::O_PATH | libc::O_NOFOLLOW);
+            self.refresh(&path)?;
+            let file =
+                if_found(self.folder.open_with(path, OpenOptions::new().read(true).custom_flags(flags)))?;
+            versions.extend(
+                file.map(|file| file.into_std().metadata()).transpose()?.map(|facts| version_of(&facts).0),
+            );
+        }
+        Ok(versions.into_iter().reduce(|one, other| one ^ other).map(Version))
+    }
+
+    /// Removes the second names that no intent needs, and the folders if they are empty.
+    fn tidy(self) -> io::Result<()> {
+        let names = self.list("")?;
+        if !has_an_intent(&names) && self.place.occupant(self.folder)?.is_some() {
+            for name in names.iter().filter(|name| name.ends_with(NEW)) {
+                if_found(self.folder.remove_file(self.path(name)))?;
+            }
+        }
+        let _ = self.folder.remove_dir(self.path(TURN));
+        self.folder.remove_dir(self.path(""))
+    }
+}
+
+fn has_an_intent(names: &[String]) -> bool {
+    names.iter().any(|name| name.ends_with(INTENT))
+}
+
+fn is_kept(name: &str) -> bool {
+    name.ends_with(OLD) || name.ends_with(NEW)
+}
+
+/// Whether the link was made. FAT and many FUSE daemons have none, and `protected_hardlinks` forbids them to another user's file.
+fn unless_links_are_forbidden(linked: io::Result<()>) -> io::Result<bool> {
+    use libc::{EACCES, EMLINK, ENOSYS, EOPNOTSUPP, EPERM, EXDEV};
+    match linked.as_ref().map_err(io::Error::raw_os_error) {
+        Err(Some(EPERM | EACCES | EOPNOTSUPP | ENOSYS | EMLINK | EXDEV)) => Ok(false),
+        _ => linked.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+#[path = "turn_model_tests.rs"]
+mod model_tests;
