@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use lanebreak::Endpoint;
+use lanebreak::{CallError, Endpoint, Failure, Refusal};
 use lanebreak_transfer::{EndpointExt, Progress, Source, Transfer, TransferError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -18,6 +18,8 @@ use crate::log::say;
 use crate::network::ClientArguments;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(10);
+/// A try at a server that is still away fails within two seconds. One that has lasted longer was answered.
+const LONGEST_TRY: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +27,9 @@ pub struct Arguments {
     from: String,
     /// A file or folder here, or HOST:PORT/PATH. A folder there ends in a slash
     to: String,
+    /// How long to wait for a server that stops answering in the middle of the copy
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u64,
     #[command(flatten)]
     client: ClientArguments,
     /// The first SIGTERM or Ctrl-C, or 0 until then.
@@ -40,7 +45,8 @@ impl Arguments {
             (Some((peer, name)), None) => self.pull(peer, name)?,
             _ => bail!("give one path here and one as HOST:PORT/PATH, such as 10.0.0.7:7400/weights.bin"),
         };
-        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer, &self.signal)?;
+        let Progress { done_bytes, resumed_bytes, .. } =
+            follow(transfer, &self.signal, Duration::from_secs(self.wait))?;
         let (sent, seconds) = (done_bytes - resumed_bytes, began.elapsed().as_secs_f64());
         print!(
             "copied {} in {seconds:.2} s at {:.2} Gbit/s",
@@ -113,21 +119,54 @@ fn stop(mut transfer: Transfer<()>, signal: usize) -> ! {
     std::process::abort()
 }
 
-/// Draws a bar, on a terminal, until the transfer ends.
-fn follow(mut transfer: Transfer<()>, signal: &AtomicUsize) -> Result<Progress, TransferError> {
+/// Whether the server may only be cut off, paused or restarting.
+fn is_an_outage(error: &TransferError) -> bool {
+    matches!(
+        error,
+        TransferError::Silent { .. }
+            | TransferError::Call(CallError { failure: Failure::NotExecuted(Refusal::Draining), .. })
+    )
+}
+
+/// Draws a bar, on a terminal, until the transfer ends. Once the server has answered, each outage is given `wait`.
+fn follow(
+    mut transfer: Transfer<()>,
+    signal: &AtomicUsize,
+    wait: Duration,
+) -> Result<Progress, TransferError> {
     let template = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
     let bar =
         ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("it is valid"));
+    // When the outage was noticed, and when and where the last try in it failed.
+    let mut outage: Option<(Instant, Instant, Progress)> = None;
     loop {
         if let signal @ 1.. = signal.load(SeqCst) {
             bar.finish_and_clear();
             stop(transfer, signal);
         }
-        if let Some(result) = transfer.try_result() {
-            bar.finish_and_clear();
-            return result.map(|()| transfer.progress());
+        let (result, progress, now) = (transfer.try_result(), transfer.progress(), Instant::now());
+        if let Some(result) = result {
+            let same =
+                outage.filter(|(_, tried_at, reached)| now - *tried_at < LONGEST_TRY && *reached == progress);
+            let since = same.map_or(now, |(since, ..)| since);
+            if !(result.as_ref().is_err_and(is_an_outage)
+                && progress.total_bytes.is_some()
+                && now - since < wait)
+            {
+                bar.finish_and_clear();
+                return result.map(|()| progress);
+            }
+            if same.is_none() {
+                bar.suspend(|| {
+                    say(format_args!(
+                        "lanebreak: the server is away; waiting up to {} s for it",
+                        wait.as_secs()
+                    ))
+                });
+            }
+            outage = Some((since, now, progress));
+            transfer.resume();
         }
-        let progress = transfer.progress();
         bar.set_length(progress.total_bytes.unwrap_or(0));
         bar.set_position(progress.done_bytes);
         std::thread::sleep(REDRAW_EVERY);

@@ -10,7 +10,7 @@ from typing import Any, Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
 from ._reactor import wait
-from .errors import Error, Unsynced
+from .errors import Displaced, Error, Unsynced
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
@@ -110,7 +110,7 @@ async def _outcome_despite(
     await wait(operation)
     try:
         result = operation.result()
-    except Unsynced:
+    except (Unsynced, Displaced):
         asyncio.get_running_loop().call_soon(cancel_again)
         raise
     except (Error, OSError):

@@ -147,7 +147,7 @@ class NoQuorum(Error):
 class TransferError(Error):
     """A transfer that did not finish. A file or a memory store holds what it held before, and never a part.
 
-    It holds all of the new contents only after `Unsynced`, or if the last answer to a push never came.
+    It holds all of the new contents only after `Unsynced` or `Displaced`, or if a push's last answer never came.
     A wrong key or address raises a `CallError` instead, and a local file an `OSError`.
     """
 
@@ -174,6 +174,10 @@ class ObjectChanged(TransferError):
 
 class Unsynced(TransferError):
     """The new contents are in place, but the disk failed to sync their folder. Send them again."""
+
+
+class Displaced(TransferError):
+    """The new file was moved just as it was put in place, as when its folder is renamed. The old one is kept."""
 
 
 class Superseded(TransferError):

@@ -69,6 +69,7 @@ pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
         TransferError::Refused { .. } => "ObjectRefused",
         TransferError::Changed => "ObjectChanged",
         TransferError::Superseded => "Superseded",
+        TransferError::Displaced { .. } => "Displaced",
         TransferError::Unsynced { .. } => "Unsynced",
         _ => "TransferError",
     };

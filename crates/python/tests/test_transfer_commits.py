@@ -45,7 +45,7 @@ async def times_out_when(happened, pull):
 
 async def timed_out_in_the_last_sync(pull, path):
     def is_syncing():
-        return path.exists() or any(draft.stat().st_size for draft in path.parent.iterdir())
+        return path.exists() or any(draft.stat().st_size for draft in path.parent.glob(".*/*/*"))
 
     if await times_out_when(is_syncing, pull):
         await asyncio.sleep(1)

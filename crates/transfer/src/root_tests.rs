@@ -31,8 +31,10 @@ fn a_server_that_may_not_look_up_its_path_refuses_until_it_may() {
 fn a_server_refuses_while_a_rename_a_link_or_a_mount_leads_its_path_elsewhere() {
     in_own_network(|| {
         let outer = TempDir::new().unwrap();
-        let sh = |line| assert!(Command::new("sh").args(["-c", line]).current_dir(&outer).status().unwrap().success());
-        sh("mkdir -p above/served/inner other/served && ln -s above link && mount -t tmpfs none /proc");
+        let sh = |line| {
+            assert!(Command::new("sh").args(["-c", line]).current_dir(&outer).status().unwrap().success())
+        };
+        sh("mkdir -p above/served/inner other/served && ln -s above link");
         let root = Root::open(&outer.path().join("link/served")).unwrap();
         for (change, undo) in [
             ("mv above/served archive", "mv archive above/served"),

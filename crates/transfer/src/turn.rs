@@ -16,7 +16,6 @@
 //!
 //! `turn_model_tests.rs` tries every interleaving of these steps, and `journal/decisions/one-commit-protocol.md` has the reasons.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant};
@@ -32,7 +31,6 @@ use crate::error::Displaced;
 use crate::file_draft::sync;
 use crate::locality::is_local;
 use crate::locked::Locked;
-use crate::name_cache::refresh_name;
 use crate::place::version_of;
 use crate::rights::Rights;
 use crate::store::{again_if_gone, if_found};
@@ -59,16 +57,19 @@ impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
     pub fn run(&self, draft: Locked) -> io::Result<()> {
         let result = again_if_gone(self.rename(&draft));
-        let (version, is_local) = (draft.metadata().map(|facts| version_of(&facts)), is_local(&*draft));
+        let (version, is_local) = (draft.metadata().ok().map(|facts| version_of(&facts)), is_local(&*draft));
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
                 drop(draft);
-                self.confirm(&earlier, version.ok(), is_local)
+                self.confirm(&earlier, version, is_local)
             }
             Err(error) => {
                 let _ = patiently(|| self.drafts.give_back_the_turn(self.id));
-                if patiently(|| self.drafts.place.occupant(self.drafts.folder)).is_ok_and(|it| it.is_some()) {
+                // NFS can report that a rename has failed when only its answer was lost.
+                let occupant = patiently(|| self.drafts.place.occupant(self.drafts.folder));
+                let occupant = occupant.ok().flatten().and_then(|file| file.metadata().ok());
+                if occupant.is_some_and(|facts| Some(version_of(&facts)) != version) {
                     self.remove(&self.own(OLD));
                 }
                 Err(error)
@@ -83,9 +84,8 @@ impl Commit<'_> {
     fn rename(&self, draft: &File) -> io::Result<Vec<String>> {
         let Drafts { folder, place } = self.drafts;
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
-        let has_old = patiently(|| self.look())?;
-        if has_old {
-            patiently(|| self.set_old_aside())?;
+        if patiently(|| self.look())? {
+            patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
         }
         patiently(|| self.take_the_turn())?;
         let mut earlier = patiently(|| {
@@ -120,21 +120,16 @@ impl Commit<'_> {
             let renamed = turn.rename(self.id, folder, &place.name);
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
-            renamed.or_else(|error| {
-                let _ = patiently(|| self.put_back());
-                // NFS can report that a rename has failed when only its answer was lost.
-                let is_done = self.drafts.is_named(&place.name, draft).unwrap_or(false);
-                if is_done { Ok(()) } else { Err(error) }
-            })?;
+            renamed.inspect_err(|_| drop(patiently(|| self.drafts.put_back())))?;
             Ok(version)
         })?;
         Ok(earlier)
     }
 
-    /// Fails unless the object may be replaced. Returns whether a file has its name.
+    /// Fails unless the object may be replaced. Returns whether there is one.
     fn look(&self) -> io::Result<bool> {
-        let (current, has_a_file) = self.drafts.look()?;
-        if current.is_none() || current == self.replaces { Ok(has_a_file) } else { Err(start_again()) }
+        let current = self.drafts.replaceable_version()?;
+        if current.is_none() || current == self.replaces { Ok(current.is_some()) } else { Err(start_again()) }
     }
 
     /// The old file is linked, and never held open, since the client of NFS would then move it out of the way.
@@ -189,19 +184,6 @@ impl Commit<'_> {
                 }
             }
             std::thread::sleep(TRY_EVERY);
-        }
-        Ok(())
-    }
-
-    /// After a rename that has failed, and may have removed the object. A link replaces nothing.
-    fn put_back(&self) -> io::Result<()> {
-        let (Drafts { folder, place }, own_spare) = (self.drafts, self.own(NEW));
-        while place.occupant(folder)?.is_none() {
-            let names = self.drafts.list("")?;
-            let others = names.iter().find(|name| name.ends_with(NEW) && **name != own_spare);
-            // A later commit removes the old file's name here before it is confirmed.
-            let Some(kept) = names.iter().find(|name| **name == self.own(OLD)).or(others) else { break };
-            if_found(self.drafts.link_back(kept))?;
         }
         Ok(())
     }
@@ -274,57 +256,57 @@ impl Drafts<'_> {
 
     /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
     pub fn repair(self) -> io::Result<()> {
-        let names = self.list("")?;
-        for id in self.list(TURN)? {
-            let old = format!("{id}{OLD}");
-            let may_have_renamed = names.contains(&old) && names.contains(&format!("{id}{INTENT}"));
-            if may_have_renamed && self.place.occupant(self.folder)?.is_none() {
-                if_found(self.link_back(&old))?;
+        if self.list(TURN)?.is_empty() { Ok(()) } else { self.put_back() }
+    }
+
+    /// Gives the object its name again, if a rename may have taken that. A link replaces nothing.
+    fn put_back(self) -> io::Result<()> {
+        let name = &self.place.name;
+        while self.place.occupant(self.folder)?.is_none()
+            && let Some((kept, _)) = self.kept()?
+        {
+            let linked = match self.folder.hard_link(&kept, self.folder, name) {
+                Err(error) if matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound) => Ok(()),
+                linked => linked,
+            };
+            if !unless_links_are_forbidden(linked)? && self.place.occupant(self.folder)?.is_none() {
+                self.folder.rename(&kept, self.folder, name)?;
             }
         }
         Ok(())
     }
 
-    fn link_back(self, entry: &str) -> io::Result<()> {
-        let (kept, name) = (self.path(entry), &self.place.name);
-        self.refresh(&kept)?;
-        match self.folder.hard_link(&kept, self.folder, name) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            linked => {
-                if !unless_links_are_forbidden(linked)? && self.place.occupant(self.folder)?.is_none() {
-                    self.folder.rename(&kept, self.folder, name)?;
+    /// A second name that stands for the object while no file has the first. No confirmed commit is later than its
+    /// file, since such a commit would have removed it.
+    fn kept(self) -> io::Result<Option<(String, Version)>> {
+        let mut names = Vec::new();
+        loop {
+            let listed = self.list("")?;
+            if listed == names {
+                return Ok(None);
+            }
+            names = listed;
+            let olds = names.iter().filter_map(|name| Some(format!("{}{OLD}", name.strip_suffix(INTENT)?)));
+            let spares = names.iter().filter(|name| name.ends_with(NEW) && has_an_intent(&names)).cloned();
+            for path in olds.chain(spares).map(|name| self.path(&name)) {
+                self.refresh(&path)?;
+                let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
+                if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
+                    return Ok(Some((path, version_of(&file.into_std().metadata()?))));
                 }
-                refresh_name(self.folder, name)
             }
         }
     }
 
     /// The object's version, or an error if it is nothing that a transfer may replace.
     pub fn replaceable_version(self) -> io::Result<Option<Version>> {
-        Ok(again_if_gone(self.look())?.0)
-    }
-
-    /// The object's version, and whether a file has its name.
-    fn look(self) -> io::Result<(Option<Version>, bool)> {
-        match self.place.replaceable_occupant(self.folder)? {
-            Some(file) => Ok((Some(version_of(&file.metadata()?)), true)),
-            None => Ok((self.version_kept()?, false)),
+        let named = || self.place.replaceable_occupant(self.folder)?.map(|file| again_if_gone(file.metadata())).transpose();
+        if let Some(facts) = named()? {
+            return Ok(Some(version_of(&facts)));
         }
-    }
-
-    /// What the fence takes for the object's version while no file has its name, since a rename may have removed it.
-    pub fn version_kept(self) -> io::Result<Option<Version>> {
-        let (names, mut versions) = (self.list("")?, BTreeSet::new());
-        for name in names.iter().filter(|name| is_kept(name) && has_an_intent(&names)) {
-            let (path, flags) = (self.path(name), libc::O_PATH | libc::O_NOFOLLOW);
-            self.refresh(&path)?;
-            let file =
-                if_found(self.folder.open_with(path, OpenOptions::new().read(true).custom_flags(flags)))?;
-            versions.extend(
-                file.map(|file| file.into_std().metadata()).transpose()?.map(|facts| version_of(&facts).0),
-            );
-        }
-        Ok(versions.into_iter().reduce(|one, other| one ^ other).map(Version))
+        // The file may have been put back, and its second name removed, between the two looks.
+        let kept = self.kept()?.map(|(_, version)| version);
+        Ok(named()?.map(|facts| version_of(&facts)).or(kept))
     }
 
     /// Removes the second names that no intent needs, and the folders if they are empty.

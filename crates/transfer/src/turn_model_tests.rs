@@ -1,1 +1,299 @@
+//! Every interleaving of three hosts that commit to one name and share no locks, with one step for each request to the
+//! file system. A host may stop for ever, or give up, at any step. At any time the turn may be taken from its holder and
+//! the folder may be renamed. Any rename may first remove its target, as the client of NFS does, and anybody may put it back.
+//!
+//! A set of files is a bit mask: the first object is bit 0, and each host's draft has the bit after its number.
 
+use std::collections::HashSet;
+
+const HOSTS: usize = 3;
+const FIRST: Files = 1;
+
+type Files = u8;
+
+/// Each but the first leaves one rule out of the protocol.
+#[derive(Clone, Copy, PartialEq, Debug)]
+enum Design {
+    Whole,
+    NoTurn,
+    OneNameInTheTurn,
+    NoOldFileAside,
+    NoLookAtThePath,
+    NoSpare,
+    AnyOldFileStandsIn,
+    NoStandIn,
+    NoSecondLook,
+    NoLookAfterTheRename,
+    NoPuttingBack,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Debug)]
+enum Step {
+    #[default]
+    Claim,
+    SetOldAside,
+    TakeTheTurn,
+    FirstLook,
+    DeclareIntent,
+    List,
+    CheckTurn,
+    Look,
+    LookAtKept,
+    LookAgain,
+    CheckOld,
+    LinkSpare,
+    RemoveTarget,
+    Rename,
+    PutBack,
+    GiveUp,
+    RemoveOld,
+    LookAtThePath,
+    RemoveEarlier,
+    Confirm,
+    RemoveIntent,
+    ListToTidy,
+    Tidy,
+    Done,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Debug)]
+struct Host {
+    step: Step,
+    claim: Files,
+    /// The files that its push has seen, and all that their pushes had seen. It may replace no other.
+    follows: Files,
+    /// The hosts whose `.old` and `.new` it has listed, and whether it has listed an intent.
+    listed: ([bool; HOSTS], [bool; HOSTS], bool),
+    // These are on the file system.
+    old: Files,
+    has_intent: bool,
+    has_spare: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+struct World {
+    object: Files,
+    turn: Option<u8>,
+    hosts: [Host; HOSTS],
+    confirmed: Files,
+    /// What had the name when the folder was renamed.
+    archived: Option<Files>,
+}
+
+fn draft_of(host: usize) -> Files {
+    2 << host
+}
+
+impl World {
+    fn kept(&self) -> Files {
+        let of = |(at, host): (usize, &Host)| host.old | if host.has_spare { draft_of(at) } else { 0 };
+        self.hosts.iter().enumerate().map(of).fold(0, |all, files| all | files)
+    }
+
+    fn has_intent(&self) -> bool {
+        self.hosts.iter().any(|host| host.has_intent)
+    }
+
+    /// The file behind one second name, if that may stand for the object. The spares come after the old files.
+    fn stand_in(&self, name: usize, design: Design) -> Files {
+        let host = &self.hosts[name % HOSTS];
+        match name / HOSTS {
+            0 if host.has_intent || design == Design::AnyOldFileStandsIn => host.old,
+            1 if host.has_spare && self.has_intent() => draft_of(name % HOSTS),
+            _ => 0,
+        }
+    }
+
+    fn has_stand_in(&self, design: Design) -> bool {
+        (0..2 * HOSTS).any(|name| self.stand_in(name, design) != 0)
+    }
+
+    /// `files`, and all that they may replace.
+    fn with_forebears(&self, files: Files) -> Files {
+        (0..HOSTS).filter(|&at| files & draft_of(at) != 0).fold(files, |all, at| all | self.hosts[at].follows)
+    }
+
+    fn fault(&self) -> Option<&'static str> {
+        let is_over = self.hosts.iter().all(|host| host.step == Step::Done);
+        if self.archived.is_some_and(|file| file & !(self.object | self.kept()) != 0) {
+            Some("an archived file is lost")
+        } else if self.confirmed & !self.with_forebears(self.object | self.kept()) != 0 {
+            Some("a confirmed file is lost")
+        } else if is_over && self.archived.is_none() && self.confirmed & !self.with_forebears(self.object) != 0 {
+            Some("a confirmed file is not at its name")
+        } else {
+            None
+        }
+    }
+
+    fn successors(self, design: Design, mut next: impl FnMut(Self)) {
+        next(Self { turn: None, ..self });
+        next(Self { archived: self.archived.or(Some(self.object)), ..self });
+        for name in (0..2 * HOSTS).filter(|_| self.object == 0) {
+            next(Self { object: self.stand_in(name, design), ..self });
+        }
+        for at in 0..HOSTS {
+            // The hosts are alike, so they claim in order.
+            if at == 0 || self.hosts[at - 1].step != Step::Claim {
+                for choice in 0..HOSTS {
+                    self.step(design, at, choice).into_iter().for_each(&mut next);
+                }
+            }
+        }
+    }
+
+    /// One step of the host `me`. Where it has several ways to go, `choice` picks one.
+    fn step(mut self, design: Design, me: usize, choice: usize) -> Option<Self> {
+        use Step::*;
+        let (before, mut host) = (self, self.hosts[me]);
+        let has_turn = self.turn == Some(me as u8) || design == Design::NoTurn;
+        let only_if = |goes_on, step| if goes_on { step } else { GiveUp };
+        host.step = match (host.step, choice) {
+            (Claim, 0) => {
+                // While the name is empty, a claim is of a file that could be put back, or of nothing.
+                (host.claim, host.follows) = (self.object, self.with_forebears(self.object));
+                SetOldAside
+            }
+            (SetOldAside, 0) => {
+                host.old = if design == Design::NoOldFileAside { 0 } else { self.object };
+                TakeTheTurn
+            }
+            (TakeTheTurn, 0) if self.turn.is_none() || design == Design::NoTurn => {
+                self.turn = Some(me as u8);
+                FirstLook
+            }
+            (FirstLook, 0) => only_if([0, host.claim].contains(&self.object), DeclareIntent),
+            (LinkSpare, 1) => GiveUp,
+            (DeclareIntent, 0) => {
+                host.has_intent = true;
+                List
+            }
+            (List, 0) => {
+                let others = |has: fn(&Host) -> bool| std::array::from_fn(|at| at != me && has(&before.hosts[at]));
+                let intents: [bool; HOSTS] = others(|it| it.has_intent);
+                host.listed = (others(|it| it.old != 0), others(|it| it.has_spare), intents.contains(&true));
+                CheckTurn
+            }
+            (CheckTurn, 0) => only_if(has_turn && self.archived.is_none(), Look),
+            (Look, 0) if self.object == 0 => LookAtKept,
+            (Look, 0) => only_if(self.object == host.claim, CheckOld),
+            (LookAtKept, 0) if !self.has_stand_in(design) || design == Design::NoStandIn => LookAgain,
+            (LookAtKept, 0) => only_if((0..2 * HOSTS).any(|name| host.claim != 0 && self.stand_in(name, design) == host.claim), CheckOld),
+            (LookAgain, 0) => only_if(self.object == 0 || design == Design::NoSecondLook, LinkSpare),
+            (CheckOld, 0) => only_if(host.old != 0 || design == Design::NoOldFileAside, LinkSpare),
+            (LinkSpare, 0) if host.listed.2 && design != Design::NoSpare => {
+                host.has_spare = has_turn;
+                only_if(has_turn, RemoveTarget)
+            }
+            (LinkSpare, 0) => RemoveTarget,
+            (RemoveTarget, 0 | 1) => {
+                self.object = [self.object, 0][choice];
+                Rename
+            }
+            (Rename, 0) if has_turn => {
+                (self.object, self.turn) = (draft_of(me), None);
+                LookAtThePath
+            }
+            (Rename, 0) if design == Design::OneNameInTheTurn && self.turn.is_some() => {
+                self.object = draft_of(self.turn.take()?.into());
+                LookAtThePath
+            }
+            (Rename, 0) => only_if(design != Design::NoPuttingBack, PutBack),
+            (PutBack, 0) if self.object != 0 || !self.has_stand_in(design) => GiveUp,
+            (GiveUp, 0) => {
+                self.turn = self.turn.filter(|_| !has_turn);
+                if ![0, draft_of(me)].contains(&self.object) { RemoveOld } else { RemoveIntent }
+            }
+            (RemoveOld, 0) => {
+                host.old = 0;
+                RemoveIntent
+            }
+            (LookAtThePath, 0) if self.archived.is_none() || design == Design::NoLookAtThePath => RemoveEarlier,
+            (LookAtThePath, 0) => RemoveIntent,
+            (RemoveEarlier, at) if host.listed.0[at] => {
+                (host.listed.0[at], self.hosts[at].old) = (false, 0);
+                RemoveEarlier
+            }
+            (RemoveEarlier, at) if host.listed.1[at] => {
+                (host.listed.1[at], self.hosts[at].has_spare) = (false, false);
+                RemoveEarlier
+            }
+            (RemoveEarlier, 0) if host.listed.0 == [false; HOSTS] && host.listed.1 == [false; HOSTS] => {
+                host.old = 0;
+                Confirm
+            }
+            (Confirm, 0) => {
+                let is_seen = self.object == draft_of(me) || design == Design::NoLookAfterTheRename;
+                self.confirmed |= if is_seen || !host.listed.2 { draft_of(me) } else { 0 };
+                RemoveIntent
+            }
+            (RemoveIntent, 0) => {
+                (host.has_intent, host.listed) = (false, Default::default());
+                ListToTidy
+            }
+            (ListToTidy, 0) if self.has_intent() || self.object == 0 => Done,
+            (ListToTidy, 0) => {
+                host.listed.1 = self.hosts.map(|it| it.has_spare);
+                Tidy
+            }
+            (Tidy, at) if host.listed.1[at] => {
+                (host.listed.1[at], self.hosts[at].has_spare) = (false, false);
+                host.has_spare &= at != me;
+                Tidy
+            }
+            (Tidy, 0) if host.listed.1 == [false; HOSTS] => Done,
+            _ => return None,
+        };
+        // To forget what no later step reads keeps the states few.
+        if host.step as u8 >= LinkSpare as u8 {
+            host.claim = 0;
+        }
+        if host.step == GiveUp || host.step == PutBack {
+            host.listed = Default::default();
+        }
+        self.hosts[me] = host;
+        Some(self)
+    }
+}
+
+/// How many states there are, or else the first fault with the states that lead to it.
+fn explore(design: Design) -> Result<usize, (&'static str, Vec<World>)> {
+    let first = World { object: FIRST, turn: None, hosts: Default::default(), confirmed: FIRST, archived: None };
+    let (mut seen, mut found, mut at) = (HashSet::from([first]), vec![(first, 0)], 0);
+    while let Some(&(world, _)) = found.get(at) {
+        if let Some(fault) = world.fault() {
+            let path = std::iter::successors(Some(at), |&at| (at > 0).then(|| found[at].1));
+            return Err((fault, path.map(|at| found[at].0).collect()));
+        }
+        world.successors(design, |next| {
+            if seen.insert(next) {
+                found.push((next, at));
+            }
+        });
+        at += 1;
+    }
+    Ok(found.len())
+}
+
+#[test]
+fn no_interleaving_of_three_hosts_loses_a_confirmed_or_an_archived_file() {
+    match explore(Design::Whole) {
+        Ok(states) => println!("{states} states"),
+        Err((fault, path)) => {
+            for world in path.iter().rev() {
+                let hosts = world.hosts.map(|host| (host.step, host.old, host.has_spare));
+                println!("object {}, turn {:?}, archived {:?}: {hosts:?}", world.object, world.turn, world.archived);
+            }
+            panic!("{fault}");
+        }
+    }
+}
+
+#[test]
+fn the_model_finds_a_fault_if_any_one_rule_is_left_out() {
+    use Design::*;
+    for design in [NoTurn, OneNameInTheTurn, NoOldFileAside, NoLookAtThePath, NoSpare, AnyOldFileStandsIn, NoStandIn, NoSecondLook, NoLookAfterTheRename, NoPuttingBack] {
+        let (fault, path) = explore(design).expect_err(&format!("{design:?} has no fault"));
+        println!("{design:?}: {fault}, after {} steps", path.len() - 1);
+    }
+}

@@ -61,11 +61,12 @@ fn a_read_only_folder_refuses_pushes() {
 #[test]
 fn a_file_that_is_written_to_while_it_is_pushed_is_not_delivered() {
     let (store, gate, client) = (store(), Gate::new(), bind(builder()));
-    let (server, file) = (serve(gate.before(store.clone())), tempfile::NamedTempFile::new().unwrap());
+    let (server, file) =
+        (serve(gate.before(store.clone())), tempfile::NamedTempFile::new().unwrap().into_temp_path());
     fs::write(&file, object(40 * MB, 1)).unwrap();
     let mut push = client.push(server.address(), "a", Source::file(&file).unwrap());
     gate.wait_until_reached();
-    file.as_file().write_all_at(b"changed", 0).unwrap();
+    fs::File::options().write(true).open(&file).unwrap().write_all_at(b"changed", 0).unwrap();
     gate.open();
     assert!(matches!(push.wait(), Err(TransferError::Changed)));
     assert_eq!(store.get("a"), None);
@@ -101,8 +102,8 @@ fn a_push_whose_folder_is_moved_away_lands_under_its_own_name_and_writes_no_more
         push.wait().unwrap();
         assert!(fs::read(archive.join("weights")).unwrap() == b"old");
         assert!(fs::read(served.join("latest/weights")).unwrap() == object(40 * MB, 1));
-        let bytes_of = |name| fs::metadata(archive.join(name)).unwrap().len();
-        assert!(names_in(&archive).into_iter().map(bytes_of).sum::<u64>() < 40 * MB as u64);
+        let bytes = drafts_in(&archive).iter().map(|draft| fs::metadata(draft).unwrap().len()).sum::<u64>();
+        assert!((1..40 * MB as u64).contains(&bytes));
     }
 }
 
@@ -198,7 +199,8 @@ fn a_pipe_with_no_writer_is_refused_as_a_source_at_once() {
 
 #[test]
 fn a_file_that_was_empty_and_has_been_written_to_is_not_delivered() {
-    let (store, client, file) = (store(), bind(builder()), tempfile::NamedTempFile::new().unwrap());
+    let (store, client, file) =
+        (store(), bind(builder()), tempfile::NamedTempFile::new().unwrap().into_temp_path());
     let (server, source) = (serve(store.clone()), Source::file(&file).unwrap());
     fs::write(&file, "no longer empty").unwrap();
     assert!(matches!(client.push(server.address(), "a", source).wait(), Err(TransferError::Changed)));
@@ -223,23 +225,25 @@ fn a_pull_that_found_an_empty_object_and_waited_for_its_draft_brings_the_newer_o
 #[test]
 #[allow(unsafe_code)]
 fn writes_through_a_memory_map_fail_a_push_and_give_a_pull_one_version() {
-    // One is usually in memory, and the other on a disk.
-    let places = || [TempDir::new(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))].map(Result::unwrap);
+    let places =
+        || [TempDir::new_in("/dev/shm"), TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))].map(Result::unwrap);
     for (place, is_push) in
         [true, false].into_iter().flat_map(|is_push| places().map(|place| (place, is_push)))
     {
         let (store, gate, client, path) = (store(), Gate::new(), bind(builder()), place.path().join("a"));
-        let file = fs::File::create_new(&path).unwrap();
-        file.set_len(30 * MB as u64).unwrap();
-        // SAFETY: nothing else changes the file.
-        let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
-        drop(file);
-        map.fill(1);
+        fs::write(&path, vec![1; 30 * MB]).unwrap();
+        let change = || {
+            let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+            // SAFETY: nothing else changes the file.
+            let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+            // On tmpfs, a page that has been read first is written to with no fault, and so no time moves.
+            map.iter_mut().for_each(|byte| *byte = std::hint::black_box(*byte) + 1);
+        };
         if is_push {
             let server = serve(gate.before(store.clone()));
             let mut push = client.push(server.address(), "a", Source::file(&path).unwrap());
             gate.wait_until_reached();
-            map.fill(2);
+            change();
             gate.open();
             assert!(matches!(push.wait(), Err(TransferError::Changed)), "a mix was pushed");
             assert_eq!(store.get("a"), None);
@@ -248,9 +252,9 @@ fn writes_through_a_memory_map_fail_a_push_and_give_a_pull_one_version() {
             let mut pull = client.pull(server.address(), "a");
             gate.wait_until_reached();
             eventually("the pull has some of the first", || pull.progress().done_bytes > 0);
-            map.fill(2);
+            change();
             gate.open();
-            assert!(pull.wait().unwrap() == map[..], "a mix was pulled");
+            assert!(pull.wait().unwrap() == vec![2; 30 * MB], "a mix was pulled");
         }
     }
 }

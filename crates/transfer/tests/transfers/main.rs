@@ -14,12 +14,15 @@ mod moving;
 mod patience;
 mod remote_file;
 mod restarts;
+mod rights;
 mod rivals;
+mod turns;
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, Endpoint, Key};
-use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, MemoryStore, Source, Store, TransferError};
+use lanebreak_transfer::{BuilderExt, Draft, EndpointExt, Folder, MemoryStore, Source, Store, TransferError};
 use tempfile::TempDir;
 
 use self::gate::Gate;
@@ -50,6 +53,19 @@ fn object(length: usize, seed: u64) -> Bytes {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes.into()
+}
+
+/// The drafts that are in a folder, whether or not they have the turn.
+fn drafts_in(folder: &Path) -> Vec<PathBuf> {
+    let within = |folder| std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_hidden = |path: &PathBuf| path.to_string_lossy().contains(".lanebreak-draft-");
+    within(folder.to_owned()).filter(is_hidden).flat_map(within).flat_map(within).collect()
+}
+
+fn written(folder: &Folder, name: &str, bytes: &[u8]) -> Box<dyn Draft> {
+    let mut draft = folder.draft(name, bytes.len() as u64).unwrap();
+    draft.write_at(0, bytes).unwrap();
+    draft
 }
 
 fn eventually(what: &str, happened: impl Fn() -> bool) {

@@ -1,14 +1,12 @@
-//! A file that goes back and forth between two versions through a memory map, and so keeps its times.
+//! Sources that have a writer. The worst goes back and forth between two versions through a memory map, and keeps its times.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::{expect_failure, in_own_network, in_own_process, may_fail, skip};
-use lanebreak_transfer::Draft;
+use lanebreak_test_support::{in_own_network, in_own_process, skip};
 use memmap2::MmapMut;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
@@ -18,7 +16,6 @@ use tempfile::NamedTempFile;
 use crate::remote_file::RemoteFile;
 use crate::*;
 
-const BUG: &str = "bug-bytes-changed-back-through-a-map-go-unnoticed";
 /// Each half is longer than all the pieces that are under way at once.
 const LENGTH: usize = 40 * MB;
 
@@ -75,42 +72,144 @@ fn through_a_map(file: &File) -> impl FnMut(u8) + Send + use<> {
     move |version| (map[0], map[LENGTH - 1]) = (version, version)
 }
 
-/// Pushes such a file from `folder`, and gives the check that no mix has arrived.
-fn push_from(folder: &Path) -> impl FnOnce() + use<> {
-    let file = file_in(folder);
-    push_flipping(file.path(), through_a_map(file.as_file()))
+/// Pushes such a file from `folder`. Only the map is left of its writer, which is the hardest for a lease to see.
+fn push_from(folder: &Path) {
+    let (file, path) = file_in(folder).into_parts();
+    let flip = through_a_map(&file);
+    drop(file);
+    push_flipping(&path, flip);
 }
 
-fn push_flipping<F: FnMut(u8) + Send + 'static>(file: &Path, flip: F) -> impl FnOnce() + use<F> {
+fn push_flipping(file: &Path, flip: impl FnMut(u8) + Send + 'static) {
+    assert!(!is_delivered_as_a_mix(file, flip), "it is a mix");
+}
+
+fn is_delivered_as_a_mix(file: &Path, flip: impl FnMut(u8) + Send + 'static) -> bool {
     let store = store();
     let flipping = Flipping(Arc::new(Mutex::new(flip)), store.clone());
     flipping.flip_for(0);
     let server = serve(flipping);
-    let result = bind(builder()).push(server.address(), "a", Source::file(file).unwrap()).wait();
-    assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
-    move || {
-        let ends = store.get("a").map(|object| (object[0], object[LENGTH - 1]));
-        assert!(ends.is_none_or(|(first, last)| first == last), "it is a mix: {result:?}");
-    }
+    let result = push(file, &server);
+    assert!(
+        matches!(result, Ok(()) | Err(TransferError::Changed)) || is_refused(&result, "open to write"),
+        "{result:?}"
+    );
+    store.get("a").is_some_and(|object| object[0] != object[LENGTH - 1])
+}
+
+fn push(file: &Path, server: &Endpoint) -> Result<(), TransferError> {
+    bind(builder()).push(server.address(), "a", Source::file(file)?).wait()
+}
+
+fn is_refused(result: &Result<(), TransferError>, reason: &str) -> bool {
+    result.as_ref().is_err_and(|error| error.to_string().contains(reason))
 }
 
 #[test]
 fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
-    let check = push_from(Path::new("/dev/shm"));
-    expect_failure(BUG, "it is a mix", check);
+    push_from(Path::new("/dev/shm"));
+}
+
+/// Opens the file for each change, and reads before it writes. On tmpfs that moves no time.
+#[allow(unsafe_code)]
+fn through_a_new_map(path: &Path) -> impl FnMut(u8) + Send + use<> {
+    let path = path.to_owned();
+    move |version| {
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        // SAFETY: nothing else writes to the file, or shortens it.
+        let mut map = unsafe { MmapMut::map_mut(&file) }.unwrap();
+        std::hint::black_box((map[0], map[LENGTH - 1]));
+        (map[0], map[LENGTH - 1]) = (version, version);
+    }
+}
+
+#[test]
+fn a_file_in_memory_that_is_mapped_only_between_its_pieces_is_not_delivered_as_a_mix() {
+    let path = file_in(Path::new("/dev/shm")).into_temp_path();
+    push_flipping(&path, through_a_new_map(&path));
+}
+
+/// In a process of its own, since a child that another test starts would hold the writer's descriptor for a moment.
+#[test]
+fn a_file_that_is_open_to_write_is_refused_and_one_that_is_closed_in_a_moment_is_sent() {
+    in_own_process(|| {
+        for folder in ["/dev/shm", env!("CARGO_TARGET_TMPDIR")] {
+            let (writer, path) = file_in(Path::new(folder)).into_parts();
+            assert!(push_and_pull(&path).iter().all(|result| is_refused(result, "close it")));
+            let closing = std::thread::spawn(move || {
+                std::thread::sleep(Duration::from_millis(50));
+                writer.write_all_at(b"the rest", LENGTH as u64).unwrap();
+            });
+            push_and_pull(&path).into_iter().for_each(Result::unwrap);
+            closing.join().unwrap();
+        }
+    });
+}
+
+/// The kernel would hold the writer for 45 s, and its usual signal would end this process.
+#[test]
+fn a_writer_that_meets_a_lease_goes_on_at_once_and_no_signal_reaches_the_program() {
+    in_own_process(|| {
+        let (path, began) = (NamedTempFile::new().unwrap().into_temp_path(), Instant::now());
+        for _ in 0..40 {
+            let source = Source::file(&path).unwrap();
+            drop(File::options().write(true).open(&path).unwrap());
+            assert!(began.elapsed() < Duration::from_secs(30), "writers wait");
+            drop(source);
+        }
+    });
+}
+
+#[test]
+fn a_child_of_fork_takes_leases_of_its_own_and_leaves_its_parents_alone() {
+    in_own_process(|| {
+        let [first, second] = [(); 2].map(|()| NamedTempFile::new().unwrap().into_temp_path());
+        let mut source = Some(Source::file(&first).unwrap());
+        assert!(lanebreak_test_support::forked_child_finishes(|| {
+            drop(source.take());
+            let _own = Source::file(&second).unwrap();
+            fs::write(&second, "new").unwrap();
+        }));
+        let server = serve(store());
+        bind(builder()).push(server.address(), "a", source.unwrap()).wait().unwrap();
+    });
+}
+
+/// Only a file's owner gets a lease.
+#[test]
+#[allow(unsafe_code)]
+fn another_users_file_is_sent_from_a_disk_but_not_as_a_mix_and_is_refused_in_shared_memory() {
+    in_own_process(|| {
+        let Some(folder) = folder_on_disk() else { return };
+        let [on_disk, in_memory] = [folder.path(), Path::new("/dev/shm")].map(file_in);
+        for path in [folder.path(), on_disk.path(), in_memory.path()] {
+            fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+        }
+        std::env::set_current_dir(&folder).unwrap();
+        let name = Path::new(on_disk.path().file_name().unwrap());
+        // SAFETY: it takes no pointer.
+        let act_as = |user| unsafe { libc::seteuid(user) == 0 };
+        if !act_as(65_534) {
+            return skip("it needs root");
+        }
+        push_flipping(name, through_a_map(on_disk.as_file()));
+        let results = [name, in_memory.path()].map(|path| push(path, &serve(store())));
+        act_as(0);
+        assert!(results[0].is_ok() && is_refused(&results[1], "as its owner"), "{results:?}");
+    });
 }
 
 #[test]
 fn a_file_on_disk_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
     if let Some(folder) = folder_on_disk() {
-        push_from(folder.path())();
+        push_from(folder.path());
     }
 }
 
 /// As are the files of a container.
 #[test]
 fn a_file_on_an_overlay_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
-    on_an_overlay("rw", |overlay| push_from(overlay)());
+    on_an_overlay("rw", push_from);
 }
 
 /// It skips every sync, and says that it has made it.
@@ -136,12 +235,12 @@ fn on_an_overlay(option: &str, test: fn(&Path)) {
 }
 
 fn delivers_files_at_rest_and_no_mix(folder: &Path) {
-    push_from(folder)();
-    let file = file_in(folder);
-    file.as_file().write_all_at(&object(LENGTH, 1), 1).unwrap();
-    let mut still_mapped = through_a_map(file.as_file());
-    still_mapped(1);
-    for result in push_and_pull(file.path()) {
+    push_from(folder);
+    let (file, path) = file_in(folder).into_parts();
+    file.write_all_at(&object(LENGTH, 1), 1).unwrap();
+    through_a_map(&file)(1);
+    drop(file);
+    for result in push_and_pull(&path) {
         result.unwrap();
     }
 }
@@ -150,8 +249,7 @@ fn delivers_files_at_rest_and_no_mix(folder: &Path) {
 fn push_and_pull(file: &Path) -> [Result<(), TransferError>; 2] {
     let (store, client, name) = (store(), bind(builder()), file.file_name().unwrap().to_str().unwrap());
     let (to, from) = (serve(store.clone()), serve(Folder::open(file.parent().unwrap()).unwrap()));
-    let pushed = client.push(to.address(), name, Source::file(file).unwrap()).wait();
-    [pushed.map(|()| store.get(name).unwrap()), client.pull(from.address(), name).wait()]
+    [push(file, &to).map(|()| store.get("a").unwrap()), client.pull(from.address(), name).wait()]
         .map(|result| result.map(|object| assert!(object == fs::read(file).unwrap())))
 }
 
@@ -159,7 +257,6 @@ fn push_and_pull(file: &Path) -> [Result<(), TransferError>; 2] {
 #[derive(Clone, Copy)]
 enum Calls {
     Syncs,
-    Ioctls,
     DirectReads,
     Advice,
     Leases,
@@ -176,7 +273,6 @@ fn in_a_sandbox(without: &[Calls], errno: i32, test: fn(&Path)) {
         Calls::Syncs => [libc::SYS_sync_file_range, libc::SYS_fdatasync, libc::SYS_fsync, libc::SYS_msync]
             .map(|call| (call, Vec::new()))
             .into(),
-        Calls::Ioctls => vec![(libc::SYS_ioctl, only_if(1, SeccompCmpOp::Ne, libc::FIONBIO as _))],
         Calls::DirectReads => vec![(libc::SYS_openat, only_if(2, SeccompCmpOp::MaskedEq(direct), direct))],
         Calls::Leases => vec![(libc::SYS_fcntl, only_if(1, SeccompCmpOp::Eq, libc::F_SETLEASE as _))],
         Calls::Advice => vec![(libc::SYS_fadvise64, Vec::new())],
@@ -194,7 +290,7 @@ fn in_a_sandbox(without: &[Calls], errno: i32, test: fn(&Path)) {
 
 #[test]
 fn a_sandbox_that_forbids_syncs_delivers_files_at_rest_and_no_mix() {
-    in_a_sandbox(&[Calls::Syncs], libc::EPERM, delivers_files_at_rest_and_no_mix);
+    in_a_sandbox(&[Calls::Leases, Calls::Syncs], libc::EPERM, delivers_files_at_rest_and_no_mix);
 }
 
 /// As `systemd-nspawn --suppress-sync` does.
@@ -205,23 +301,23 @@ fn a_sandbox_that_only_pretends_to_sync_delivers_files_at_rest_and_no_mix() {
 
 #[test]
 fn a_sandbox_that_leaves_only_direct_reads_delivers_files_at_rest_and_no_mix() {
-    let without = [Calls::Syncs, Calls::Ioctls, Calls::Advice];
+    let without = [Calls::Leases, Calls::Syncs, Calls::Advice];
     in_a_sandbox(&without, libc::EACCES, delivers_files_at_rest_and_no_mix);
 }
 
 #[test]
-fn a_sandbox_that_leaves_only_fiemap_delivers_files_at_rest_and_no_mix() {
+fn a_sandbox_that_leaves_only_leases_delivers_files_at_rest_and_no_mix() {
     let without = [Calls::Syncs, Calls::DirectReads, Calls::Advice];
     in_a_sandbox(&without, libc::EPERM, delivers_files_at_rest_and_no_mix);
 }
 
 #[test]
 fn a_sandbox_that_leaves_only_syncs_delivers_files_at_rest_and_no_mix() {
-    let without = [Calls::Ioctls, Calls::DirectReads, Calls::Advice];
+    let without = [Calls::Leases, Calls::DirectReads, Calls::Advice];
     in_a_sandbox(&without, libc::EPERM, delivers_files_at_rest_and_no_mix);
 }
 
-const EVERY_WRITE_BACK: [Calls; 4] = [Calls::Syncs, Calls::Ioctls, Calls::DirectReads, Calls::Advice];
+const EVERY_WRITE_BACK: [Calls; 3] = [Calls::Syncs, Calls::DirectReads, Calls::Advice];
 
 #[test]
 fn a_sandbox_that_forbids_every_write_back_sends_a_file_only_once_its_writer_has_closed_it() {
@@ -236,11 +332,13 @@ fn a_sandbox_that_forbids_every_write_back_sends_a_file_only_once_its_writer_has
     });
 }
 
-/// No lease is to be had on another user's file either. A sync by anybody else shows the change.
 #[test]
 fn a_sandbox_that_forbids_every_write_back_and_hides_the_writer_delivers_no_mix() {
     let without = [EVERY_WRITE_BACK.as_slice(), &[Calls::Leases]].concat();
-    may_fail(BUG, || in_a_sandbox(&without, libc::EPERM, |folder| push_from(folder)()));
+    in_a_sandbox(&without, libc::EPERM, |folder| {
+        let results = push_and_pull(file_in(folder).path());
+        assert!(results.iter().all(|result| is_refused(result, "allow fdatasync")), "{results:?}");
+    });
 }
 
 /// Runs a test with a file as its server has it, and as a client of a network file system does.
@@ -265,7 +363,7 @@ fn a_file_that_another_host_writes_to_and_puts_back_is_not_delivered_as_a_mix() 
                     .into_iter()
                     .for_each(|end| file.write_all_at(&[version], end).unwrap());
             }
-        })();
+        });
     });
 }
 
@@ -273,7 +371,7 @@ fn a_file_that_another_host_writes_to_and_puts_back_is_not_delivered_as_a_mix() 
 #[test]
 fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_and_is_delivered_at_rest() {
     with_a_remote_file(|at_server, at_client| {
-        push_flipping(at_client, never_back(through_a_map(at_server)))();
+        push_flipping(at_client, never_back(through_a_map(at_server)));
         for result in push_and_pull(at_client) {
             result.unwrap();
         }
@@ -320,14 +418,18 @@ fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_though
         // SAFETY: it is read only while the file is at rest.
         let mapped = unsafe { memmap2::Mmap::map(&File::open(at_client).unwrap()) }.unwrap();
         assert_eq!(mapped[0], 1);
-        push_flipping(at_client, flip)();
+        push_flipping(at_client, flip);
     });
 }
 
+/// The guide's precondition on remote maps. The server answers every request as it would if the mix were at rest there.
 #[test]
-fn a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix() {
+fn a_file_that_its_server_changes_and_changes_back_through_a_map_cannot_be_told_from_one_at_rest() {
     with_a_remote_file(|at_server, at_client| {
-        expect_failure(BUG, "it is a mix", push_flipping(at_client, through_a_map(at_server)));
+        assert!(
+            is_delivered_as_a_mix(at_client, through_a_map(at_server)),
+            "the precondition is no longer needed"
+        );
     });
 }
 

@@ -22,7 +22,7 @@ _rounds = count()
 
 def arrived(folder, data):
     """How many megabytes at the start of a draft in that folder are those of `data`."""
-    for draft in Path(folder).glob(".lanebreak-draft-*"):
+    for draft in Path(folder).glob(".lanebreak-draft-*/*/*"):
         try:
             held = draft.read_bytes()
         except FileNotFoundError:

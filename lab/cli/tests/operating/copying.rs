@@ -20,10 +20,10 @@ const SLOW: &str = "--link-gbps 0.05";
 /// Waits until a folder's draft has a few megabytes.
 fn wait_for_draft(site: &Site, folder: &str) {
     eventually("a draft grows", || {
-        let mut files = fs::read_dir(site.path(folder)).unwrap().map(Result::unwrap);
-        files.any(|file| {
-            file.file_name().to_string_lossy().starts_with('.') && file.metadata().unwrap().len() > 5_000_000
-        })
+        let within = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let hidden =
+            within(site.path(folder)).filter(|path| path.to_string_lossy().contains(".lanebreak-draft-"));
+        hidden.flat_map(within).flat_map(within).flat_map(fs::metadata).any(|draft| draft.len() > 5_000_000)
     });
 }
 
@@ -77,7 +77,7 @@ fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
     let site = Site::new();
     let ((server, peer), sent) =
         (site.serve(&own_address().to_string(), ""), site.write_random("file", LENGTH));
-    let mut copy = site.start(&format!("cp file {peer}/file {SLOW}"));
+    let mut copy = site.start(&format!("cp file {peer}/file {SLOW} --wait 0"));
     wait_for_draft(&site, "served");
     drop(server);
     let killed = Instant::now();
@@ -92,6 +92,41 @@ fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
     assert!(!site.path("served/file").exists());
     assert_says(&site.run(&format!("cp file {peer}/file"), 0), "had arrived before");
     assert!(fs::read(site.path("served/file")).unwrap() == sent);
+}
+
+#[test]
+fn a_copy_waits_through_an_outage_of_seconds_and_resumes() {
+    for is_a_push in [true, false] {
+        let (site, [from, to]) = (Site::new(), if is_a_push { [".", "served"] } else { ["served", "."] });
+        let (server, peer) = site.serve(&own_address().to_string(), SLOW);
+        let sent = site.write_random(&format!("{from}/file"), LENGTH);
+        let mut copy =
+            site.start(&if is_a_push { format!("cp file {peer}/") } else { format!("cp {peer}/file .") });
+        wait_for_draft(&site, to);
+        drop(server);
+        copy.wait_for("waiting up to 60 s");
+        std::thread::sleep(Duration::from_secs(3));
+        let _server = site.serve(&peer.to_string(), "");
+        assert_eq!(copy.wait().code(), Some(0));
+        assert!(fs::read(site.path(&format!("{to}/file"))).unwrap() == sent);
+    }
+}
+
+#[test]
+fn a_copy_gives_up_after_its_wait_and_does_not_wait_for_a_server_that_has_never_answered() {
+    let site = Site::new();
+    let ((server, peer), _) =
+        (site.serve(&own_address().to_string(), SLOW), site.write_random("file", LENGTH));
+    let mut copy = site.start(&format!("cp file {peer}/file --wait 2"));
+    wait_for_draft(&site, "served");
+    drop(server);
+    copy.wait_for("waiting up to 2 s");
+    copy.wait_for("fallen silent");
+    assert_eq!(copy.wait().code(), Some(1));
+
+    let mut copy = site.start(&format!("cp file {peer}/file"));
+    assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
+    assert_eq!(copy.wait().code(), Some(1));
 }
 
 #[test]
@@ -115,7 +150,7 @@ fn a_push_that_was_frozen_over_a_restart_does_not_replace_a_later_one() {
 fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
     let site = Site::new();
     let ((server, peer), sent) = (site.serve("127.0.0.1:0", SLOW), site.write_random("served/file", LENGTH));
-    let mut copy = site.start(&format!("cp {peer}/file file"));
+    let mut copy = site.start(&format!("cp {peer}/file file --wait 0"));
     wait_for_draft(&site, ".");
     server.signal(Signal::STOP);
     let stopped = Instant::now();

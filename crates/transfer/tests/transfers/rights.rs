@@ -1,0 +1,121 @@
+//! A replacement is never more readable than what it replaces, and neither is its draft.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+
+use lanebreak_test_support::{in_own_process, skip};
+use rustix::fs::XattrFlags;
+
+use crate::*;
+
+const NOBODY: u32 = 65_534;
+const OTHER: u32 = 4_242;
+const ACCESS: &str = "system.posix_acl_access";
+
+fn file_with_mode(folder: &TempDir, mode: u32) -> PathBuf {
+    let path = folder.path().join("a");
+    fs::write(&path, "old").and_then(|()| fs::set_permissions(&path, Permissions::from_mode(mode))).unwrap();
+    path
+}
+
+fn mode_of(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().mode() & 0o7777
+}
+
+/// Replaces the file "a" by a push and then by a pull, and runs `check` after each.
+fn replace_both_ways(there: &TempDir, check: impl Fn()) {
+    let (server, client) = (serve(folder(there)), bind(builder()));
+    client.push(server.address(), "a", "pushed").wait().unwrap();
+    check();
+    client.push(server.address(), "source", "pulled").wait().unwrap();
+    client.pull_to_file(server.address(), "source", there.path().join("a")).wait().unwrap();
+    assert_eq!(fs::read(there.path().join("a")).unwrap(), b"pulled");
+    check();
+}
+
+/// An ACL by which the owner may read and write, `OTHER` has `named`, the group nothing, and all others `others`.
+fn acl(named: u16, others: u16) -> Vec<u8> {
+    let entries = [
+        (1_u16, 6, u32::MAX),
+        (2, named, OTHER),
+        (4, 0, u32::MAX),
+        (0x10, 4, u32::MAX),
+        (0x20, others, u32::MAX),
+    ];
+    let encode = |(tag, rights, id): (u16, u16, u32)| {
+        [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat()
+    };
+    [2_u32.to_le_bytes().to_vec(), entries.map(encode).concat()].concat()
+}
+
+fn acl_of(path: &Path) -> Option<Vec<u8>> {
+    let mut value = [0; 256];
+    rustix::fs::getxattr(path, ACCESS, &mut value).ok().map(|length| value[..length].into())
+}
+
+#[test]
+fn a_replacement_keeps_its_mode_but_for_the_set_id_bits_and_a_new_file_gets_the_usual_one() {
+    for mode in [0o600, 0o640, 0o400, 0o664, 0o6750] {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, mode);
+        replace_both_ways(&there, || assert_eq!(mode_of(&path), mode & 0o777));
+        fs::write(there.path().join("usual"), "").unwrap();
+        assert_eq!(mode_of(&there.path().join("source")), mode_of(&there.path().join("usual")));
+    }
+}
+
+#[test]
+fn what_replaces_a_link_is_no_more_readable_than_the_file_that_the_link_led_to() {
+    let (there, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    symlink(file_with_mode(&elsewhere, 0o600), there.path().join("a")).unwrap();
+    replace_both_ways(&there, || assert_eq!(mode_of(&there.path().join("a")), 0o600));
+}
+
+#[test]
+fn a_draft_is_private_even_if_it_resumes_from_one_that_was_not_and_takes_the_mode_of_the_moment() {
+    let there = TempDir::new().unwrap();
+    drop(written(&folder(&there), "a", b"new"));
+    let path = file_with_mode(&there, 0o644);
+    let draft = folder(&there).draft("a", 3).unwrap();
+    assert_eq!(Vec::from_iter(drafts_in(there.path()).iter().map(|draft| mode_of(draft))), [0o600]);
+    fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+    draft.commit().unwrap();
+    assert_eq!((mode_of(&path), fs::read(&path).unwrap()), (0o640, b"new".into()));
+}
+
+#[test]
+fn a_replacement_has_the_acl_of_the_old_file_and_not_the_default_one_of_its_folder() {
+    for old in [None, Some(acl(0, 4))] {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, 0o640);
+        if rustix::fs::setxattr(there.path(), "system.posix_acl_default", &acl(4, 0), XattrFlags::empty())
+            .is_err()
+        {
+            return skip("it needs ACLs");
+        }
+        old.iter().for_each(|acl| rustix::fs::setxattr(&path, ACCESS, acl, XattrFlags::empty()).unwrap());
+        let mode = mode_of(&path);
+        replace_both_ways(&there, || assert_eq!((acl_of(&path), mode_of(&path)), (old.clone(), mode)));
+    }
+}
+
+/// Another user's file may also not be linked to, where `protected_hardlinks` is set.
+#[test]
+#[allow(unsafe_code)]
+fn a_replacement_keeps_its_owner_and_group_or_else_loses_the_rights_of_the_group() {
+    in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, 0o664);
+        if chown(&path, Some(OTHER), Some(OTHER)).is_err() {
+            return skip("it needs root");
+        }
+        let rights =
+            || fs::metadata(&path).map(|facts| (facts.uid(), facts.gid(), facts.mode() & 0o777)).unwrap();
+        replace_both_ways(&there, || assert_eq!(rights(), (OTHER, OTHER, 0o664)));
+        chown(&there, Some(NOBODY), None).unwrap();
+        // SAFETY: it takes no pointer.
+        assert_eq!(unsafe { libc::seteuid(NOBODY) }, 0);
+        written(&folder(&there), "a", b"new").commit().unwrap();
+        assert_eq!(rights(), (NOBODY, 0, 0o644));
+    });
+}

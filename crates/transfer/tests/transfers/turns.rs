@@ -1,0 +1,179 @@
+//! A commit that stops while it has the turn, and file systems on which a rename or a link does less than it should.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{PermissionsExt, chown};
+
+use lanebreak_test_support::{in_own_network, skip};
+
+use crate::remote_file::{RemoteFile, Request};
+use crate::*;
+
+fn with_an_old_file() -> TempDir {
+    let there = TempDir::new().unwrap();
+    fs::write(there.path().join("a"), "old").unwrap();
+    there
+}
+
+fn contents(folder: &Path) -> String {
+    fs::read_to_string(folder.join("a")).unwrap()
+}
+
+/// Commits "first" through a mount, whose server runs `at_the_rename` when it is asked to rename that into place.
+fn commit_held(folder: &Path, at_the_rename: impl FnOnce(&Path) + Send + 'static) -> Option<io::Result<()>> {
+    let (path, mut hook) = (folder.to_owned(), Some(at_the_rename));
+    let held = RemoteFile::mount_with(File::open(folder).unwrap(), move |name| {
+        hook.take_if(|_| name == c"a").into_iter().for_each(|hook| hook(&path));
+    })?;
+    Some(written(&Folder::open(held.path()).unwrap(), "a", b"first").commit())
+}
+
+fn remove_the_turn(folder: &Path) {
+    fs::remove_dir_all(drafts_in(folder)[0].parent().unwrap()).unwrap();
+}
+
+#[test]
+fn a_turn_of_another_host_fails_a_push_that_says_what_to_remove_and_its_holder_then_commits_nothing() {
+    in_own_network(|| {
+        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let Some(result) = commit_held(there.path(), move |path| {
+            let (server, client) = (serve(Folder::open(path).unwrap()), bind(builder()));
+            let push =
+                || client.push(server.address(), "a", "second").wait().map_err(|error| error.to_string());
+            let error = push().err().unwrap_or_default();
+            let removed = fs::remove_dir_all(
+                path.join(error.rsplit(' ').next().filter(|it| it.ends_with("/turn")).unwrap_or("-")),
+            );
+            tell.send((error, removed.is_ok(), push())).unwrap();
+        }) else {
+            return;
+        };
+        let (error, is_removed, pushed) = told.recv().unwrap();
+        assert!(error.contains("if that host is down, remove") && is_removed, "{error}");
+        assert_eq!((pushed, result.is_ok(), &*contents(there.path())), (Ok(()), false, "second"));
+        assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+    });
+}
+
+/// As the client of NFS does if a program on the holder's host has the file open.
+#[test]
+fn a_late_rename_that_removes_its_target_and_then_fails_loses_no_confirmed_file() {
+    in_own_network(|| {
+        for rivals in 0..3 {
+            let there = with_an_old_file();
+            let Some(result) = commit_held(there.path(), move |path| {
+                remove_the_turn(path);
+                for rival in 1..=rivals {
+                    written(&Folder::open(path).unwrap(), "a", format!("{rival}").as_bytes())
+                        .commit()
+                        .unwrap();
+                }
+                fs::remove_file(path.join("a")).unwrap();
+            }) else {
+                return;
+            };
+            assert_eq!((result.is_ok(), &*contents(there.path())), (false, ["old", "1", "2"][rivals]));
+            assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+        }
+    });
+}
+
+#[test]
+fn an_earlier_push_does_not_take_the_name_while_a_late_rename_has_left_it_empty() {
+    in_own_network(|| {
+        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let Some(_) = commit_held(there.path(), move |path| {
+            let store = Folder::open(path).unwrap();
+            remove_the_turn(path);
+            written(&store, "a", b"later").commit().unwrap();
+            let version = store.version("a").unwrap();
+            fs::remove_file(path.join("a")).unwrap();
+            tell.send([version, store.version("a").unwrap()]).unwrap();
+        }) else {
+            return;
+        };
+        let [before, after] = told.recv().unwrap();
+        assert!(before.is_some() && before == after);
+    });
+}
+
+#[test]
+fn a_pull_finds_a_file_that_a_stopped_commit_has_moved_out_of_its_way() {
+    in_own_network(|| {
+        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let Some(result) = commit_held(there.path(), move |path| {
+            fs::remove_file(path.join("a")).unwrap();
+            let other_host = RemoteFile::mount(File::open(path).unwrap()).unwrap();
+            let server = serve(Folder::open(other_host.path()).unwrap());
+            tell.send(bind(builder()).pull(server.address(), "a").wait().ok()).unwrap();
+        }) else {
+            return;
+        };
+        assert_eq!(told.recv().unwrap().unwrap(), "old");
+        assert_eq!((result.is_ok(), &*contents(there.path())), (true, "first"));
+    });
+}
+
+#[test]
+fn where_hard_links_are_forbidden_a_file_is_replaced_and_a_renamed_folder_keeps_its_old_one() {
+    in_own_network(|| {
+        for is_renamed in [false, true] {
+            let there = TempDir::new().unwrap();
+            let [step, archive] = ["step", "archive"].map(|name| there.path().join(name));
+            fs::create_dir(&step).and_then(|()| fs::write(step.join("a"), "old")).unwrap();
+            let ends_in = if is_renamed { archive.clone() } else { step.clone() };
+            let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+                if is_renamed && matches!(request, Request::RenameTo(name) if name == c"a") {
+                    fs::rename(&step, &archive).unwrap();
+                }
+                matches!(request, Request::Link).then_some(libc::EPERM)
+            }) else {
+                return;
+            };
+            let (server, client) = (serve(Folder::open(mounted.path()).unwrap()), bind(builder()));
+            let result = client.push(server.address(), "step/a", "new").wait();
+            assert!(
+                matches!(
+                    (is_renamed, &result),
+                    (false, Ok(())) | (true, Err(TransferError::Displaced { .. }))
+                ),
+                "{result:?}"
+            );
+            let files = fs::read_dir(ends_in)
+                .unwrap()
+                .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap());
+            let mut files = Vec::from_iter(files);
+            files.sort();
+            assert_eq!(files, ["new", "old"][..1 + usize::from(is_renamed)]);
+        }
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn in_a_folder_that_users_share_anothers_draft_is_no_obstacle_and_in_a_sticky_one_it_is_not_trusted() {
+    for (mode, is_replaced) in [(0o777, true), (0o1777, false)] {
+        let there = with_an_old_file();
+        fs::set_permissions(&there, PermissionsExt::from_mode(mode)).unwrap();
+        if chown(there.path().join("a"), Some(4_242), None).is_err() {
+            return skip("it needs root");
+        }
+        let store = folder(&there);
+        let as_another = || {
+            // SAFETY: they take no pointer. Root gives up its rights over files, in this thread alone.
+            unsafe { libc::setfsuid(65_534) };
+            drop(written(&store, "a", b"planted"));
+        };
+        std::thread::scope(|scope| scope.spawn(as_another).join().unwrap());
+        let as_its_owner = || {
+            // SAFETY: as above.
+            unsafe { libc::setfsuid(4_242) };
+            let mut draft = store.draft("a", 3)?;
+            assert_eq!(draft.held(), 0);
+            draft.write_at(0, b"new").and_then(|()| draft.commit())
+        };
+        let result = std::thread::scope(|scope| scope.spawn(as_its_owner).join().unwrap());
+        assert_eq!(result.is_ok(), is_replaced, "{result:?}");
+        assert_eq!(contents(there.path()), if is_replaced { "new" } else { "old" });
+    }
+}
