@@ -5,19 +5,20 @@
 //! | `turn/ID` | The draft whose commit has the turn |
 //! | `ID.old` | A second name of the file that `ID` replaces |
 //! | `ID.intent` | An empty file. `ID` may still issue its rename |
-//! | `ID.new` | A second name of the file that `ID` commits, made only if another's intent is there |
+//! | `ID.new` | A second name of the file that `ID` commits |
 //!
 //! 1. **One committer.** A commit renames its draft's folder to `turn`, which the file system refuses while `turn` has
 //!    anything in it. It looks at the object, and renames `turn/ID` into place, which also frees the turn. So nobody
 //!    commits between another's look and its rename, and a holder whose draft is taken out of the turn commits nothing.
 //! 2. **The old file is freed only after the new one is seen at the path.** The folder may have become an archive.
 //! 3. **A rename may remove its target and then fail.** The clients of NFS and FUSE first move a target that is open on
-//!    their host out of the way. So while anybody may still rename, the object has a second name here.
+//!    their host out of the way. So while any intent is there, the latest file keeps its second name, and can be put back.
 //!
 //! `turn_model_tests.rs` tries every interleaving of these steps, and `journal/decisions/one-commit-protocol.md` has the reasons.
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
@@ -38,6 +39,7 @@ use crate::store::{again_if_gone, if_found};
 const TURN: &str = "turn";
 const OLD: &str = ".old";
 const INTENT: &str = ".intent";
+const PART: &str = ".part";
 const NEW: &str = ".new";
 /// A turn lasts for a few dozen requests to the file system, and for no sync.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
@@ -57,26 +59,25 @@ impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
     pub fn run(&self, draft: Locked) -> io::Result<()> {
         let result = again_if_gone(self.rename(&draft));
-        let (version, is_local) = (draft.metadata().ok().map(|facts| version_of(&facts)), is_local(&*draft));
+        let is_local = is_local(&*draft);
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
                 drop(draft);
-                self.confirm(&earlier, version, is_local)
+                self.confirm(&earlier, is_local)
             }
             Err(error) => {
                 let _ = patiently(|| self.drafts.give_back_the_turn(self.id));
-                // NFS can report that a rename has failed when only its answer was lost.
+                // A spare may yet be put in the old file's place, so the two go together.
                 let occupant = patiently(|| self.drafts.place.occupant(self.drafts.folder));
-                let occupant = occupant.ok().flatten().and_then(|file| file.metadata().ok());
-                if occupant.is_some_and(|facts| Some(version_of(&facts)) != version) {
+                if occupant.is_ok_and(|file| file.is_some()) && !self.drafts.has_spare(self.id) {
                     self.remove(&self.own(OLD));
                 }
                 Err(error)
             }
         };
         self.remove(&self.own(INTENT));
-        let _ = patiently(|| self.drafts.tidy());
+        let _ = patiently(|| self.tidy());
         result
     }
 
@@ -112,15 +113,29 @@ impl Commit<'_> {
             }
         })?;
         publish(|| {
-            if has_an_intent(&earlier) {
-                unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?;
+            // Without links, a copy is worth its cost only if another's rename may still come.
+            if !unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?
+                && has_an_intent(&earlier)
+            {
+                self.copy(Path::new(&in_turn), &spare)?;
             }
+            self.remove_all(earlier.iter().filter(|name| name.ends_with(NEW)))?;
             #[cfg(test)]
             crate::file_draft::tests::before_rename();
             let renamed = turn.rename(self.id, folder, &place.name);
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
-            renamed.inspect_err(|_| drop(patiently(|| self.drafts.put_back())))?;
+            renamed.inspect_err(|_| {
+                let _ = patiently(|| {
+                    self.drafts
+                        .put_back()
+                        .and_then(|()| self.drafts.link_back(&self.drafts.path(&self.own(OLD))))
+                });
+            })?;
+            // If somebody has put the spare in place meanwhile, both names led to one file, and the rename did nothing.
+            if turn.symlink_metadata(self.id).is_ok() {
+                turn.remove_file(self.id)?;
+            }
             Ok(version)
         })?;
         Ok(earlier)
@@ -141,20 +156,25 @@ impl Commit<'_> {
         if let Ok(target) = folder.read_link_contents(&place.name) {
             return folder.symlink_contents(target, &aside);
         }
-        let copy = || {
-            let mut old = self.drafts.open_plain(&place.name, false)?;
-            let options = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).clone();
-            let mut copy = folder.open_with(&aside, &options)?.into_std();
-            Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
-            io::copy(&mut old, &mut copy).and_then(|_| sync(&copy))
-        };
-        copy().map_err(|error| match error.kind() {
+        self.copy(Path::new(&place.name), &aside).map_err(|error| match error.kind() {
             _ if is_shortage(&error) => error,
             kind => io::Error::new(
                 kind,
                 format!("the old file can be neither linked nor copied aside ({error}); remove it first"),
             ),
         })
+    }
+
+    /// The copy has the object's rights. It gets its name only once it is whole.
+    fn copy(&self, from: &Path, to: &str) -> io::Result<()> {
+        let (Drafts { folder, place }, part) = (self.drafts, self.drafts.path(&self.own(PART)));
+        let options = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).clone();
+        let (mut file, mut copy) =
+            (self.drafts.open_plain(from, false)?, folder.open_with(&part, &options)?.into_std());
+        Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
+        let copied = io::copy(&mut file, &mut copy).and_then(|_| sync(&copy));
+        drop(copy);
+        copied.and_then(|()| folder.rename(&part, folder, to)).inspect_err(|_| self.remove(&self.own(PART)))
     }
 
     fn take_the_turn(&self) -> io::Result<()> {
@@ -189,8 +209,8 @@ impl Commit<'_> {
     }
 
     /// Frees what the draft has replaced, once that is safe.
-    fn confirm(&self, earlier: &[String], version: Option<Version>, is_local: bool) -> io::Result<()> {
-        let (Drafts { folder, place }, old) = (self.drafts, self.own(OLD));
+    fn confirm(&self, earlier: &[String], is_local: bool) -> io::Result<()> {
+        let (folder, old) = (self.drafts.folder, self.own(OLD));
         if !patiently(|| self.is_at_its_path()).unwrap_or(false) {
             let aside = format!("lanebreak-replaced-{}", self.id);
             let is_kept = patiently(|| folder.rename(self.drafts.path(&old), folder, &aside)).is_ok();
@@ -201,17 +221,36 @@ impl Commit<'_> {
         }
         // A rename on a local file system does all or nothing, so the intent of one can do no harm.
         let is_harmless = |id: &str| is_local && writer_of(id, self.id) == Some(Writer::ThisMount);
-        let is_spent = |name: &&String| is_kept(name) || name.strip_suffix(INTENT).is_some_and(is_harmless);
-        for name in earlier.iter().filter(is_spent).chain([&old]) {
-            let path = self.drafts.path(name);
-            patiently(|| self.drafts.refresh(&path).and_then(|()| if_found(folder.remove_file(&path))))?;
-        }
-        // A late rename may have removed the new file, and its host may have put an older one back.
-        let current = || patiently(|| place.occupant(folder))?.map(|it| it.metadata()).transpose();
-        if has_an_intent(earlier) && current()?.map(|facts| version_of(&facts)) != version {
-            return Err(Displaced("another commit moved the new file just then".into()).into());
-        }
+        let is_spent = |name: &&String| {
+            name.ends_with(OLD) || name.ends_with(PART) || name.strip_suffix(INTENT).is_some_and(is_harmless)
+        };
+        let _ = self.remove_all(earlier.iter().filter(is_spent));
+        self.remove(&old);
         Ok(())
+    }
+
+    /// Removes the second names that no intent needs, and the folders if they are empty.
+    fn tidy(&self) -> io::Result<()> {
+        let (folder, names) = (self.drafts.folder, self.drafts.list("")?);
+        for id in names.iter().filter_map(|name| name.strip_suffix(NEW)).filter(|_| !has_an_intent(&names)) {
+            let old = format!("{id}{OLD}");
+            if names.contains(&old) && self.is_at_its_path().unwrap_or(false) {
+                self.remove(&old);
+            }
+            self.remove(&format!("{id}{NEW}"));
+        }
+        let _ = folder.remove_dir(self.drafts.path(TURN));
+        folder.remove_dir(self.drafts.path(""))
+    }
+
+    fn remove_all<'a>(&self, mut entries: impl Iterator<Item = &'a String>) -> io::Result<()> {
+        entries.try_for_each(|entry| {
+            let path = self.drafts.path(entry);
+            patiently(|| {
+                self.drafts.refresh(&path).and_then(|()| if_found(self.drafts.folder.remove_file(&path)))
+            })
+            .map(drop)
+        })
     }
 
     fn is_at_its_path(&self) -> io::Result<bool> {
@@ -256,78 +295,77 @@ impl Drafts<'_> {
 
     /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
     pub fn repair(self) -> io::Result<()> {
-        if self.list(TURN)?.is_empty() { Ok(()) } else { self.put_back() }
+        let had_a_file = |id: &String| self.list("").is_ok_and(|names| names.contains(&format!("{id}{OLD}")));
+        if self.list(TURN)?.iter().any(had_a_file) { self.put_back() } else { Ok(()) }
     }
 
-    /// Gives the object its name again, if a rename may have taken that. A link replaces nothing.
+    /// Gives the object its name again, if a rename may have taken that.
     fn put_back(self) -> io::Result<()> {
-        let name = &self.place.name;
         while self.place.occupant(self.folder)?.is_none()
-            && let Some((kept, _)) = self.kept()?
+            && let Some((spare, _)) = self.spare()?
         {
-            let linked = match self.folder.hard_link(&kept, self.folder, name) {
-                Err(error) if matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound) => Ok(()),
-                linked => linked,
-            };
-            if !unless_links_are_forbidden(linked)? && self.place.occupant(self.folder)?.is_none() {
-                self.folder.rename(&kept, self.folder, name)?;
-            }
+            self.link_back(&spare)?;
         }
         Ok(())
     }
 
-    /// A second name that stands for the object while no file has the first. No confirmed commit is later than its
-    /// file, since such a commit would have removed it.
-    fn kept(self) -> io::Result<Option<(String, Version)>> {
-        let mut names = Vec::new();
-        loop {
-            let listed = self.list("")?;
-            if listed == names {
-                return Ok(None);
-            }
-            names = listed;
-            let olds = names.iter().filter_map(|name| Some(format!("{}{OLD}", name.strip_suffix(INTENT)?)));
-            let spares = names.iter().filter(|name| name.ends_with(NEW) && has_an_intent(&names)).cloned();
-            for path in olds.chain(spares).map(|name| self.path(&name)) {
-                self.refresh(&path)?;
-                let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
-                if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
-                    return Ok(Some((path, version_of(&file.into_std().metadata()?))));
-                }
-            }
+    /// A link replaces nothing. Where there are none, a rename has to do.
+    fn link_back(self, path: &str) -> io::Result<()> {
+        let name = &self.place.name;
+        if self.place.occupant(self.folder)?.is_some() {
+            return Ok(());
         }
+        match unless_links_are_forbidden(self.folder.hard_link(path, self.folder, name)) {
+            Ok(false) => if_found(self.folder.rename(path, self.folder, name)).map(drop),
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                if_found(Err::<(), _>(error)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A second name that stands for the object while no file has the first. No later file has been renamed into place,
+    /// since its commit would first have removed this name.
+    fn spare(self) -> io::Result<Option<(String, Version)>> {
+        let mut tried = Vec::new();
+        loop {
+            let names = self.list("")?;
+            let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
+            let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
+            let path = self.path(name);
+            self.refresh(&path)?;
+            let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
+            if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
+                return Ok(Some((path, version_of(&file.into_std().metadata()?))));
+            }
+            tried.push(name.clone());
+        }
+    }
+
+    /// Whether the commit of the draft `id` has given it a second name.
+    pub fn has_spare(self, id: &str) -> bool {
+        self.folder.symlink_metadata(self.path(&format!("{id}{NEW}"))).is_ok()
     }
 
     /// The object's version, or an error if it is nothing that a transfer may replace.
     pub fn replaceable_version(self) -> io::Result<Option<Version>> {
-        let named = || self.place.replaceable_occupant(self.folder)?.map(|file| again_if_gone(file.metadata())).transpose();
+        let named = || {
+            self.place
+                .replaceable_occupant(self.folder)?
+                .map(|file| again_if_gone(file.metadata()))
+                .transpose()
+        };
         if let Some(facts) = named()? {
             return Ok(Some(version_of(&facts)));
         }
         // The file may have been put back, and its second name removed, between the two looks.
-        let kept = self.kept()?.map(|(_, version)| version);
+        let kept = self.spare()?.map(|(_, version)| version);
         Ok(named()?.map(|facts| version_of(&facts)).or(kept))
-    }
-
-    /// Removes the second names that no intent needs, and the folders if they are empty.
-    fn tidy(self) -> io::Result<()> {
-        let names = self.list("")?;
-        if !has_an_intent(&names) && self.place.occupant(self.folder)?.is_some() {
-            for name in names.iter().filter(|name| name.ends_with(NEW)) {
-                if_found(self.folder.remove_file(self.path(name)))?;
-            }
-        }
-        let _ = self.folder.remove_dir(self.path(TURN));
-        self.folder.remove_dir(self.path(""))
     }
 }
 
 fn has_an_intent(names: &[String]) -> bool {
     names.iter().any(|name| name.ends_with(INTENT))
-}
-
-fn is_kept(name: &str) -> bool {
-    name.ends_with(OLD) || name.ends_with(NEW)
 }
 
 /// Whether the link was made. FAT and many FUSE daemons have none, and `protected_hardlinks` forbids them to another user's file.

@@ -20,10 +20,10 @@ enum Design {
     NoOldFileAside,
     NoLookAtThePath,
     NoSpare,
-    AnyOldFileStandsIn,
+    NoIntent,
     NoStandIn,
     NoSecondLook,
-    NoLookAfterTheRename,
+    EarlierSparesStay,
     NoPuttingBack,
 }
 
@@ -42,6 +42,7 @@ enum Step {
     LookAgain,
     CheckOld,
     LinkSpare,
+    RemoveSpares,
     RemoveTarget,
     Rename,
     PutBack,
@@ -49,9 +50,9 @@ enum Step {
     RemoveOld,
     LookAtThePath,
     RemoveEarlier,
-    Confirm,
     RemoveIntent,
     ListToTidy,
+    LookAtThePathToTidy,
     Tidy,
     Done,
 }
@@ -62,8 +63,8 @@ struct Host {
     claim: Files,
     /// The files that its push has seen, and all that their pushes had seen. It may replace no other.
     follows: Files,
-    /// The hosts whose `.old` and `.new` it has listed, and whether it has listed an intent.
-    listed: ([bool; HOSTS], [bool; HOSTS], bool),
+    /// The hosts whose `.old` and `.new` it has listed.
+    listed: ([bool; HOSTS], [bool; HOSTS]),
     // These are on the file system.
     old: Files,
     has_intent: bool,
@@ -76,7 +77,7 @@ struct World {
     turn: Option<u8>,
     hosts: [Host; HOSTS],
     confirmed: Files,
-    /// What had the name when the folder was renamed.
+    /// The confirmed file that had the name when the folder was renamed.
     archived: Option<Files>,
 }
 
@@ -94,18 +95,10 @@ impl World {
         self.hosts.iter().any(|host| host.has_intent)
     }
 
-    /// The file behind one second name, if that may stand for the object. The spares come after the old files.
-    fn stand_in(&self, name: usize, design: Design) -> Files {
-        let host = &self.hosts[name % HOSTS];
-        match name / HOSTS {
-            0 if host.has_intent || design == Design::AnyOldFileStandsIn => host.old,
-            1 if host.has_spare && self.has_intent() => draft_of(name % HOSTS),
-            _ => 0,
-        }
-    }
-
-    fn has_stand_in(&self, design: Design) -> bool {
-        (0..2 * HOSTS).any(|name| self.stand_in(name, design) != 0)
+    /// The files that may stand for the object while its name is empty.
+    fn spares(&self) -> Files {
+        let spares = (0..HOSTS).filter(|&at| self.hosts[at].has_spare && self.has_intent());
+        spares.map(draft_of).sum()
     }
 
     /// `files`, and all that they may replace.
@@ -119,7 +112,10 @@ impl World {
             Some("an archived file is lost")
         } else if self.confirmed & !self.with_forebears(self.object | self.kept()) != 0 {
             Some("a confirmed file is lost")
-        } else if is_over && self.archived.is_none() && self.confirmed & !self.with_forebears(self.object) != 0 {
+        } else if is_over
+            && self.archived.is_none()
+            && self.confirmed & !self.with_forebears(self.object) != 0
+        {
             Some("a confirmed file is not at its name")
         } else {
             None
@@ -128,9 +124,9 @@ impl World {
 
     fn successors(self, design: Design, mut next: impl FnMut(Self)) {
         next(Self { turn: None, ..self });
-        next(Self { archived: self.archived.or(Some(self.object)), ..self });
-        for name in (0..2 * HOSTS).filter(|_| self.object == 0) {
-            next(Self { object: self.stand_in(name, design), ..self });
+        next(Self { archived: self.archived.or(Some(self.object & self.confirmed)), ..self });
+        for at in (0..HOSTS).filter(|_| self.object == 0) {
+            next(Self { object: self.spares() & draft_of(at), ..self });
         }
         for at in 0..HOSTS {
             // The hosts are alike, so they claim in order.
@@ -165,27 +161,36 @@ impl World {
             (FirstLook, 0) => only_if([0, host.claim].contains(&self.object), DeclareIntent),
             (LinkSpare, 1) => GiveUp,
             (DeclareIntent, 0) => {
-                host.has_intent = true;
+                host.has_intent = design != Design::NoIntent;
                 List
             }
             (List, 0) => {
-                let others = |has: fn(&Host) -> bool| std::array::from_fn(|at| at != me && has(&before.hosts[at]));
-                let intents: [bool; HOSTS] = others(|it| it.has_intent);
-                host.listed = (others(|it| it.old != 0), others(|it| it.has_spare), intents.contains(&true));
+                let others =
+                    |has: fn(&Host) -> bool| std::array::from_fn(|at| at != me && has(&before.hosts[at]));
+                host.listed = (others(|it| it.old != 0), others(|it| it.has_spare));
                 CheckTurn
             }
             (CheckTurn, 0) => only_if(has_turn && self.archived.is_none(), Look),
             (Look, 0) if self.object == 0 => LookAtKept,
             (Look, 0) => only_if(self.object == host.claim, CheckOld),
-            (LookAtKept, 0) if !self.has_stand_in(design) || design == Design::NoStandIn => LookAgain,
-            (LookAtKept, 0) => only_if((0..2 * HOSTS).any(|name| host.claim != 0 && self.stand_in(name, design) == host.claim), CheckOld),
+            (LookAtKept, 0) if self.spares() == 0 || design == Design::NoStandIn => LookAgain,
+            (LookAtKept, 0) => only_if(self.spares() & host.claim != 0, CheckOld),
             (LookAgain, 0) => only_if(self.object == 0 || design == Design::NoSecondLook, LinkSpare),
             (CheckOld, 0) => only_if(host.old != 0 || design == Design::NoOldFileAside, LinkSpare),
-            (LinkSpare, 0) if host.listed.2 && design != Design::NoSpare => {
-                host.has_spare = has_turn;
-                only_if(has_turn, RemoveTarget)
+            (LinkSpare, 0) => {
+                host.has_spare = has_turn && design != Design::NoSpare;
+                only_if(has_turn, RemoveSpares)
             }
-            (LinkSpare, 0) => RemoveTarget,
+            (RemoveSpares | Tidy, at)
+                if host.listed.1[at] && (design != Design::EarlierSparesStay || host.step == Tidy) =>
+            {
+                (host.listed.1[at], self.hosts[at].has_spare) = (false, false);
+                host.has_spare &= at != me;
+                host.step
+            }
+            (RemoveSpares, 0) if host.listed.1 == [false; HOSTS] || design == Design::EarlierSparesStay => {
+                RemoveTarget
+            }
             (RemoveTarget, 0 | 1) => {
                 self.object = [self.object, 0][choice];
                 Rename
@@ -199,46 +204,42 @@ impl World {
                 LookAtThePath
             }
             (Rename, 0) => only_if(design != Design::NoPuttingBack, PutBack),
-            (PutBack, 0) if self.object != 0 || !self.has_stand_in(design) => GiveUp,
+            (PutBack, 0) if self.object != 0 || self.spares() == 0 => {
+                self.object = if self.object == 0 { host.old } else { self.object };
+                GiveUp
+            }
             (GiveUp, 0) => {
                 self.turn = self.turn.filter(|_| !has_turn);
-                if ![0, draft_of(me)].contains(&self.object) { RemoveOld } else { RemoveIntent }
+                if self.object != 0 && !host.has_spare { RemoveOld } else { RemoveIntent }
             }
             (RemoveOld, 0) => {
                 host.old = 0;
                 RemoveIntent
             }
-            (LookAtThePath, 0) if self.archived.is_none() || design == Design::NoLookAtThePath => RemoveEarlier,
+            (LookAtThePath, 0) if self.archived.is_none() || design == Design::NoLookAtThePath => {
+                self.confirmed |= draft_of(me);
+                RemoveEarlier
+            }
             (LookAtThePath, 0) => RemoveIntent,
             (RemoveEarlier, at) if host.listed.0[at] => {
                 (host.listed.0[at], self.hosts[at].old) = (false, 0);
                 RemoveEarlier
             }
-            (RemoveEarlier, at) if host.listed.1[at] => {
-                (host.listed.1[at], self.hosts[at].has_spare) = (false, false);
-                RemoveEarlier
-            }
-            (RemoveEarlier, 0) if host.listed.0 == [false; HOSTS] && host.listed.1 == [false; HOSTS] => {
-                host.old = 0;
-                Confirm
-            }
-            (Confirm, 0) => {
-                let is_seen = self.object == draft_of(me) || design == Design::NoLookAfterTheRename;
-                self.confirmed |= if is_seen || !host.listed.2 { draft_of(me) } else { 0 };
-                RemoveIntent
-            }
+            (RemoveEarlier, 0) if host.listed.0 == [false; HOSTS] => RemoveOld,
             (RemoveIntent, 0) => {
                 (host.has_intent, host.listed) = (false, Default::default());
                 ListToTidy
             }
-            (ListToTidy, 0) if self.has_intent() || self.object == 0 => Done,
+            (ListToTidy, 0) if self.has_intent() => Done,
             (ListToTidy, 0) => {
                 host.listed.1 = self.hosts.map(|it| it.has_spare);
-                Tidy
+                LookAtThePathToTidy
             }
-            (Tidy, at) if host.listed.1[at] => {
-                (host.listed.1[at], self.hosts[at].has_spare) = (false, false);
-                host.has_spare &= at != me;
+            (LookAtThePathToTidy, 0) => {
+                for at in (0..HOSTS).filter(|&at| host.listed.1[at] && before.archived.is_none()) {
+                    self.hosts[at].old = 0;
+                }
+                host.old = self.hosts[me].old;
                 Tidy
             }
             (Tidy, 0) if host.listed.1 == [false; HOSTS] => Done,
@@ -258,7 +259,8 @@ impl World {
 
 /// How many states there are, or else the first fault with the states that lead to it.
 fn explore(design: Design) -> Result<usize, (&'static str, Vec<World>)> {
-    let first = World { object: FIRST, turn: None, hosts: Default::default(), confirmed: FIRST, archived: None };
+    let first =
+        World { object: FIRST, turn: None, hosts: Default::default(), confirmed: FIRST, archived: None };
     let (mut seen, mut found, mut at) = (HashSet::from([first]), vec![(first, 0)], 0);
     while let Some(&(world, _)) = found.get(at) {
         if let Some(fault) = world.fault() {
@@ -282,7 +284,10 @@ fn no_interleaving_of_three_hosts_loses_a_confirmed_or_an_archived_file() {
         Err((fault, path)) => {
             for world in path.iter().rev() {
                 let hosts = world.hosts.map(|host| (host.step, host.old, host.has_spare));
-                println!("object {}, turn {:?}, archived {:?}: {hosts:?}", world.object, world.turn, world.archived);
+                println!(
+                    "object {}, turn {:?}, archived {:?}: {hosts:?}",
+                    world.object, world.turn, world.archived
+                );
             }
             panic!("{fault}");
         }
@@ -292,7 +297,18 @@ fn no_interleaving_of_three_hosts_loses_a_confirmed_or_an_archived_file() {
 #[test]
 fn the_model_finds_a_fault_if_any_one_rule_is_left_out() {
     use Design::*;
-    for design in [NoTurn, OneNameInTheTurn, NoOldFileAside, NoLookAtThePath, NoSpare, AnyOldFileStandsIn, NoStandIn, NoSecondLook, NoLookAfterTheRename, NoPuttingBack] {
+    for design in [
+        NoTurn,
+        OneNameInTheTurn,
+        NoOldFileAside,
+        NoLookAtThePath,
+        NoSpare,
+        NoIntent,
+        NoStandIn,
+        NoSecondLook,
+        EarlierSparesStay,
+        NoPuttingBack,
+    ] {
         let (fault, path) = explore(design).expect_err(&format!("{design:?} has no fault"));
         println!("{design:?}: {fault}, after {} steps", path.len() - 1);
     }

@@ -1,10 +1,10 @@
-# A resume on a network file system copies its draft, and without room for that begins anew
+# A resume copies its draft, unless that is on a block device or in tmpfs
 
 Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: On a network file system a resume first copies its draft. It stalls for that long, gets no further if its receiver restarts sooner each time, and without room for both drafts begins anew. One that is killed as it copies another host's draft keeps only what it had copied.
+Users see: On a network file system, btrfs, ZFS or an overlay, a resume first copies its draft. It stalls for that long, unless the file system can clone a file, and gets no further if its receiver restarts sooner each time.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ No object is harmed, and local disks are not affected.
 
 ## Cause
 
-[The fix for hosts that share no locks](bug-hosts-that-share-no-locks-share-a-draft.md) gives each attempt a new draft, which `Gate::resume` fills. Nothing tells a host whether a copy of its virtual machine still writes to the old one.
+[The fix for hosts that share no locks](../fixed/bug-hosts-that-share-no-locks-share-a-draft.md) gives each attempt a new draft, which `Gate::resume` fills. Nothing tells a host whether a copy of its virtual machine still writes to the old one.
 That fix is kept, since a mix that is confirmed is worse than a transfer that is repeated.
 
 ## What was tried
@@ -31,8 +31,13 @@ Both were undone.
 | A host resumes its own draft in place, as it used to | It passes the test below. But `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix` commits a mix again |
 | A host renames its old draft, copies it from the end, and shortens it as it goes | It passes the test below and the other tests of shared folders. But it is still a copy, and one that was killed half way lost half of a draft of 3 MB, which the plain copy keeps. It may be worth finishing, for a disk without room only |
 
+## Since the commit protocol changed
+
+With [one commit protocol](../../decisions/one-commit-protocol.md) the copy is made wherever a free lock does not prove that the writer has gone: on all but block devices and tmpfs. That adds btrfs, ZFS and overlays.
+The second attempt above is now the fallback when the disk is full, so a resume needs no room for two drafts: `a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second` passes.
+
 ## Test
 
-`a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second`, in `crates/transfer/tests/transfers/rivals.rs`, is an expected failure. The slow copy and the killed one have no test.
+`a_draft_in_a_shared_folder_is_resumed_without_being_copied`, in `crates/transfer/tests/transfers/rivals.rs`, is an expected failure.
 
-    cargo test -p lanebreak-transfer --test transfers without_room_for_a_second
+    cargo test -p lanebreak-transfer --test transfers without_being_copied

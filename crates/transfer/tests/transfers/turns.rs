@@ -72,7 +72,7 @@ fn a_late_rename_that_removes_its_target_and_then_fails_loses_no_confirmed_file(
             }) else {
                 return;
             };
-            assert_eq!((result.is_ok(), &*contents(there.path())), (false, ["old", "1", "2"][rivals]));
+            assert_eq!((result.is_ok(), &*contents(there.path())), (false, ["first", "1", "2"][rivals]));
             assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
         }
     });
@@ -109,8 +109,9 @@ fn a_pull_finds_a_file_that_a_stopped_commit_has_moved_out_of_its_way() {
         }) else {
             return;
         };
-        assert_eq!(told.recv().unwrap().unwrap(), "old");
+        assert_eq!(told.recv().unwrap().unwrap(), "first");
         assert_eq!((result.is_ok(), &*contents(there.path())), (true, "first"));
+        assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
     });
 }
 

@@ -100,11 +100,14 @@ fn a_copy_waits_through_an_outage_of_seconds_and_resumes() {
         let (site, [from, to]) = (Site::new(), if is_a_push { [".", "served"] } else { ["served", "."] });
         let (server, peer) = site.serve(&own_address().to_string(), SLOW);
         let sent = site.write_random(&format!("{from}/file"), LENGTH);
-        let mut copy =
-            site.start(&if is_a_push { format!("cp file {peer}/") } else { format!("cp {peer}/file .") });
+        let mut copy = site.start(&if is_a_push {
+            format!("cp file {peer}/ {SLOW}")
+        } else {
+            format!("cp {peer}/file .")
+        });
         wait_for_draft(&site, to);
         drop(server);
-        copy.wait_for("waiting up to 60 s");
+        assert_says(&copy.wait_for("lanebreak: "), "waiting up to 60 s");
         std::thread::sleep(Duration::from_secs(3));
         let _server = site.serve(&peer.to_string(), "");
         assert_eq!(copy.wait().code(), Some(0));
@@ -120,8 +123,8 @@ fn a_copy_gives_up_after_its_wait_and_does_not_wait_for_a_server_that_has_never_
     let mut copy = site.start(&format!("cp file {peer}/file --wait 2"));
     wait_for_draft(&site, "served");
     drop(server);
-    copy.wait_for("waiting up to 2 s");
-    copy.wait_for("fallen silent");
+    assert_says(&copy.wait_for("lanebreak: "), "waiting up to 2 s");
+    assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
     assert_eq!(copy.wait().code(), Some(1));
 
     let mut copy = site.start(&format!("cp file {peer}/file"));

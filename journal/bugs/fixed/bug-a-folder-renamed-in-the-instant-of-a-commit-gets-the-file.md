@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Lost data
-
-Users see: Without Landlock, or under a seccomp filter, a folder that is both renamed and copied back to its path while a commit is paused at its rename has its file replaced. The copy keeps the old one. On a network file system it is enough that another host renames it then.
-
 ## How it showed
 
 A server's `rename` was held back with `strace`, and its folder was renamed meanwhile. The push then replaced the file under the folder's new name, as if it had committed first.
@@ -89,3 +85,13 @@ no reader saw a mix, and no finished draft outlasted the next commit. Commits al
 
 It found that a commit which was cancelled in its sync left its draft under the second name. Where a folder's number changes between mounts, as on FAT, that
 was never resumed or removed. Such a draft now keeps its first name. One whose commit ends between the two renames can still be left there, and is safe to delete.
+
+## Closed
+
+All of the above is of the first release.
+
+By [one commit protocol](../../decisions/one-commit-protocol.md). The old file has a second name until the new one is seen at the path. If it is not seen there, the old file stays in the
+renamed folder as `lanebreak-replaced-ID`, and the transfer fails as `Displaced`, naming it. Landlock has gone, and so has the rename by the whole path: a folder that is renamed in that instant on this host
+now gets both files too, where it used to keep only its old one.
+
+Tests: `a_folder_that_is_renamed_and_copied_back_after_a_commits_last_look_keeps_its_file`, `a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file`, and `scripts/test-file-systems`.

@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Wrong answers
-
-Users see: A file that is changed and changed back through a memory map while it is sent can arrive as a mix of its two versions: on tmpfs, if the map is on the server of a network file system, or in a sandbox that allows no sync, `FIEMAP` or direct read. Without direct reads, one change on such a server is enough if the client has the file mapped too.
-
 ## How it showed
 
 A mapped file had one version whenever its start was read, and another whenever its end was. The push succeeded, with bytes that the file never held at once.
@@ -92,3 +88,13 @@ It pushed, pulled and resumed nine files of 0 to 9 MB, one of them sparse, each 
 `squashfuse`, `fuse2fs`, `fuse-overlayfs` and `bindfs`, the last also with direct I/O, without `/proc`, and with `statx` or `fstatfs` refused.
 By reading, two harms remain, and each ends as `Changed`. A FUSE daemon that makes up new times whenever it is asked now fails every transfer, where a short one could pass before.
 And on an old kernel a `fork` during a direct read can spoil that reading.
+
+## Closed
+
+All of the above is of the first release.
+
+By [a read lease that is held](../../decisions/leases-on-sources.md). The two runs that look alike are now both refused: a file that is open or mapped for writing, a file in shared memory with no lease,
+and a file that a sandbox lets the sender neither lease nor write back. A map that no lease shows and no sync cleans, as on the server of a network file system, is
+[a precondition](../../decisions/what-no-transfer-can-see.md), and keeps its test.
+
+Tests: `cargo test -p lanebreak-transfer --test transfers maps::`.

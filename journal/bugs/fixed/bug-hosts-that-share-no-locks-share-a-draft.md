@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Lost data
-
-Users see: On a network file system that keeps each host's locks to itself, a virtual machine that is copied while it receives a file can commit a mix with its copy. And if that file system's own server receives too, a commit that is paused while two others arrive can be confirmed with another's bytes, or let an earlier one replace a later. A 9P mount of btrfs, ZFS, bcachefs, tmpfs, ramfs or an overlay may be taken for a local disk, and then has no guard but its locks.
-
 ## How it showed
 
 Two hosts had one folder, by a network file system that keeps each host's locks to itself. Both opened the draft of one name at once, and wrote to it. The commit of one succeeded, with bytes of both.
@@ -126,3 +122,12 @@ Such a mount is then a network file system to a sender too. Only that rule is te
 On those file systems, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. The listings grow with the folder, so filling one takes quadratic time: by `bindfs`, a draft of one byte and its commit took 4.7 ms in an empty folder, and 98 ms among 100,000 files.
 **Every resume there copies the draft**, even on the same host, which is [an open bug](bug-a-resume-in-a-shared-folder-copies-its-draft.md). Until the object arrives, each host that has tried may leave a draft.
 A host that has the folder on its own disk does not resume from the others' drafts, and lists the folder when it finds an empty draft.
+
+## Closed
+
+All of the above is of the first release.
+
+By [one commit protocol](../../decisions/one-commit-protocol.md), which has no gate and rests on no lock. Two of the three cases above, and the 9P mount that passed for a local disk, went with it.
+The machine that is cloned with a draft open is [a precondition](../../decisions/what-no-transfer-can-see.md), and keeps its test.
+
+Tests: `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft`, `turn_model_tests.rs`, `transfers/turns.rs`, and `scripts/test-file-systems`.

@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Lost data
-
-Users see: A server that may not look at its folder's path, or has called `chroot`, still replaces a file if a folder that it cannot see is renamed in the very instant of a commit. It refuses transfers once a link that it may not read is made anew, even with the same target.
-
 ## How it showed
 
 A server runs as a user who may not enter a folder above the one that it serves, or has called `chroot` since it opened its folder. Where any other [would refuse](../fixed/bug-a-server-followed-its-renamed-folder.md),
@@ -57,3 +53,12 @@ or if it calls `chroot` and got no such instance. After `chroot`, a folder that 
 
 An independent review made such a server look once more after its rename, and put the old file back if its folder had gone by then.
 It cannot tell whether the folder went just before the rename or just after, so it undid sound commits too, and with them what the host had written since. [That was removed](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#tried-putting-the-old-file-back).
+
+## Closed
+
+All of the above is of the first release.
+
+A server that cannot look up its path refuses, and says what to do. `clues.rs`, with its `/proc` and inotify, has gone. One that loses the right to look in the very instant of a commit
+keeps the old file aside, by [one commit protocol](../../decisions/one-commit-protocol.md). A program that calls `chroot` must now do so before `Folder::open`.
+
+Tests: `a_server_that_may_not_look_up_its_path_refuses_until_it_may` and `a_server_that_may_not_look_at_its_path_spares_a_folder_that_is_renamed_after_its_last_look`.

@@ -1,0 +1,225 @@
+//! Commits with rivals, pauses and kills on one real file system: `file-systems NAME TRUTH HOST HOST`.
+//!
+//! Each `HOST` is a mount of one folder with caches of its own, and `TRUTH` is that folder as its server has it.
+//! No scene depends on how fast the machine is.
+
+mod traced;
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::mem::MaybeUninit;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use lanebreak::{Endpoint, Key};
+use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Source, Store, TransferError};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+use self::traced::Child;
+
+/// A new folder that holds the file "a".
+struct Site {
+    truth: PathBuf,
+    hosts: [PathBuf; 2],
+    is_shared: bool,
+}
+
+fn main() {
+    let [_, name, truth, one, other] = &Vec::from_iter(std::env::args())[..] else {
+        panic!("see the top of this file")
+    };
+    let site = &|| {
+        let folder = format!("{:x}", fastrand::u64(..));
+        let [truth, one, other] = [truth, one, other].map(|path| Path::new(path).join(&folder));
+        fs::create_dir(&one).and_then(|()| fs::write(one.join("a"), "old")).unwrap();
+        Site { is_shared: one != other, truth, hosts: [one, other] }
+    };
+    let run = |scene: &str, play: &dyn Fn()| {
+        let began = Instant::now();
+        play();
+        println!("{name}: {scene} ({:.1} s)", began.elapsed().as_secs_f64());
+    };
+    run("a replaced name never vanishes", &|| name_never_vanishes(&site()));
+    run("a replacement keeps its rights", &|| rights_are_kept(&site()));
+    run("a folder that is renamed in a commit keeps its old file", &|| renamed_folder(&site()));
+    run("a dead host's turn is named", &|| dead_hosts_turn(&site()));
+    run("a kill at any step needs no operator", &|| at_every_step(site, killed));
+    run("a pause at any step loses no rival's file", &|| at_every_step(site, paused));
+    run("rivals that are killed lose no count", &|| rivals_count(&site()));
+    run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
+}
+
+fn put(host: &Path, text: &str) -> io::Result<()> {
+    let mut draft = Folder::open(host)?.draft("a", text.len() as u64)?;
+    draft.write_at(0, text.as_bytes())?;
+    draft.commit()
+}
+
+impl Site {
+    fn contents(&self) -> String {
+        fs::read_to_string(self.truth.join("a")).unwrap_or_else(|error| error.to_string())
+    }
+
+    fn hold(&self, step: Option<usize>) -> Option<Child> {
+        Child::hold(step, || put(&self.hosts[0], "held"))
+    }
+
+    fn remove_the_turn(&self) {
+        for entry in fs::read_dir(&self.truth).unwrap() {
+            let _ = fs::remove_dir_all(entry.unwrap().path().join("turn"));
+        }
+    }
+}
+
+fn name_never_vanishes(site: &Site) {
+    let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, &site.truth, WatchFlags::MOVED_FROM | WatchFlags::DELETE).unwrap();
+    for (nth, host) in site.hosts.iter().cycle().take(4).enumerate() {
+        put(host, &nth.to_string()).unwrap();
+        assert_eq!(site.contents(), nth.to_string());
+    }
+    let mut buffer = [MaybeUninit::uninit(); 4_096];
+    let mut events = inotify::Reader::new(watcher, &mut buffer);
+    while let Ok(event) = events.next() {
+        assert_ne!(event.file_name(), Some(c"a"), "the name has vanished");
+    }
+    assert_eq!(fs::read_dir(&site.truth).unwrap().count(), 1, "something is left");
+}
+
+fn rights_are_kept(site: &Site) {
+    let path = site.truth.join("a");
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+    let _ = chown(&path, Some(7), Some(8));
+    // All may read it but user 9. Not every file system has ACLs.
+    let entries: [[u16; 4]; 5] =
+        [[1, 6, !0, !0], [2, 0, 9, 0], [4, 4, !0, !0], [16, 4, !0, !0], [32, 4, !0, !0]];
+    let acl = Vec::from_iter([2, 0].iter().chain(entries.as_flattened()).flat_map(|word| word.to_le_bytes()));
+    let _ = rustix::fs::setxattr(&path, "system.posix_acl_access", &acl, rustix::fs::XattrFlags::empty());
+    let rights = || {
+        let (facts, mut acl) = (fs::metadata(&path).unwrap(), [0; 64]);
+        let _ = rustix::fs::getxattr(&path, "system.posix_acl_access", &mut acl);
+        (facts.uid(), facts.gid(), facts.mode(), acl)
+    };
+    let before = rights();
+    put(&site.hosts[1], "new").unwrap();
+    assert_eq!(rights(), before);
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+    put(&site.hosts[1], "newer").unwrap();
+    assert_eq!(rights().2 & 0o777, 0o600);
+}
+
+fn renamed_folder(site: &Site) {
+    let (held, archive) = (site.hold(None).unwrap(), site.truth.with_extension("archive"));
+    fs::rename(&site.truth, &archive).unwrap();
+    assert!(!held.finish(), "it was confirmed");
+    let files =
+        Vec::from_iter(fs::read_dir(archive).unwrap().flat_map(|entry| fs::read_to_string(entry?.path())));
+    assert!(files.contains(&"old".into()), "{files:?}");
+}
+
+fn dead_hosts_turn(site: &Site) {
+    site.hold(None).unwrap().kill();
+    if site.is_shared {
+        let error = put(&site.hosts[1], "second").unwrap_err().to_string();
+        assert!(error.contains("if that host is down"), "{error}");
+        fs::remove_dir_all(site.hosts[1].join(error.rsplit(' ').next().unwrap())).unwrap();
+    }
+    put(&site.hosts[1], "second").unwrap();
+    assert_eq!(site.contents(), "second");
+}
+
+fn at_every_step(new_site: &dyn Fn() -> Site, scene: fn(&Site, Child, usize)) {
+    for step in 0.. {
+        let site = new_site();
+        let Some(held) = site.hold(Some(step)) else { return assert!(step > 8, "it has only {step} steps") };
+        scene(&site, held, step);
+    }
+}
+
+fn killed(site: &Site, held: Child, step: usize) {
+    held.kill();
+    assert!(["old", "held"].contains(&&*site.contents()), "at step {step}: {}", site.contents());
+    put(&site.hosts[0], "second").unwrap_or_else(|error| panic!("at step {step}: {error}"));
+    assert_eq!(site.contents(), "second", "at step {step}");
+}
+
+/// A reader on the paused host makes the client of NFS move the rival's file away before it renames.
+fn paused(site: &Site, held: Child, step: usize) {
+    site.remove_the_turn();
+    let rival = put(&site.hosts[1], "rival");
+    let is_kept_out = rival.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+    assert!(rival.is_ok() || is_kept_out, "at step {step}: {rival:?}");
+    let _ = Folder::open(&site.hosts[0]).and_then(|folder| folder.version("a"));
+    let reader = File::open(site.hosts[0].join("a")).unwrap();
+    let is_confirmed = held.finish();
+    drop(reader);
+    assert!(rival.is_ok() || is_confirmed, "at step {step} neither has committed");
+    assert_eq!(site.contents(), if rival.is_ok() { "rival" } else { "held" }, "at step {step}");
+}
+
+/// Adds one to the count in "a", whose two halves must agree.
+fn add(host: &Path) -> io::Result<u64> {
+    let folder = Folder::open(host)?;
+    let mut draft = folder.draft("a", 8_192)?;
+    folder.version("a")?;
+    let old = fs::read(host.join("a"))?;
+    assert!(old.len() == 8_192 && old.chunks(16).all(|record| record == &old[..16]), "it is a mix");
+    let count = u64::from_le_bytes(old[..8].try_into().unwrap()) + 1;
+    let half = [count, fastrand::u64(..)].map(u64::to_le_bytes).as_flattened().repeat(256);
+    draft.write_at(0, &half).and_then(|()| draft.write_at(4_096, &half))?;
+    draft.commit().map(|()| count)
+}
+
+/// A count that is confirmed twice is a commit that was lost.
+fn rivals_count(site: &Site) {
+    fs::write(site.hosts[0].join("a"), [0; 8_192]).unwrap();
+    let (counts, writer) = io::pipe().unwrap();
+    let hosts = [&site.hosts[0], &site.hosts[1], &site.truth];
+    let start = |host: &Path, seed| {
+        Child::start(|| {
+            fastrand::seed(seed);
+            loop {
+                let began = Instant::now();
+                if let Ok(count) = add(host) {
+                    (&writer).write_all(format!("{count}\n").as_bytes())?;
+                }
+                // Each rests for about as long as a slow rival takes, so that all of them win at times.
+                let pace = began.elapsed().clamp(Duration::from_millis(100), Duration::from_millis(500));
+                std::thread::sleep(pace.mul_f64(3.0 * fastrand::f64()));
+            }
+        })
+    };
+    let mut rivals = Vec::from_iter(hosts.map(|host| start(host, fastrand::u64(..))));
+    let mut confirmed = Vec::new();
+    for line in BufReader::new(counts).lines().take(40) {
+        let count: u64 = line.unwrap().parse().unwrap();
+        assert!(!confirmed.contains(&count), "{count} is confirmed twice");
+        confirmed.push(count);
+        std::thread::sleep(Duration::from_millis(fastrand::u64(..100)));
+        let victim = confirmed.len() % hosts.len();
+        rivals.remove(victim).kill();
+        rivals.insert(victim, start(hosts[victim], fastrand::u64(..)));
+    }
+    rivals.into_iter().for_each(Child::kill);
+    let last = hosts.iter().cycle().take(6).find_map(|host| add(host).ok()).expect("no host can commit");
+    assert!(confirmed.iter().all(|count| *count < last), "the count has gone back to {last}");
+}
+
+fn pushed_and_pulled(site: &Site) {
+    let (key, [one, other]) = (Key::generate(), &site.hosts);
+    let server =
+        Endpoint::builder().keys(key.clone()).serve(Folder::open(one).unwrap()).bind("127.0.0.1:0").unwrap();
+    let client = Endpoint::builder().keys(key).bind("127.0.0.1:0").unwrap();
+    let sent = Vec::from_iter((0..200_000).map(|_| fastrand::u8(..)));
+    fs::write(other.join("source"), &sent).unwrap();
+    let finish = |mut transfer: lanebreak_transfer::Transfer<()>| loop {
+        match transfer.wait() {
+            Err(TransferError::Silent { .. }) => transfer.resume(),
+            result => return result.unwrap(),
+        }
+    };
+    finish(client.push(server.address(), "a", Source::file(other.join("source")).unwrap()));
+    finish(client.pull_to_file(server.address(), "a", other.join("copy")));
+    assert!(fs::read(site.truth.join("copy")).unwrap() == sent);
+}

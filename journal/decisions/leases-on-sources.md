@@ -1,0 +1,1 @@
+# leases-on-sources

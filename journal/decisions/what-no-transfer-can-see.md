@@ -1,0 +1,1 @@
+# what-no-transfer-can-see
