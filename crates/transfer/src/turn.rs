@@ -329,6 +329,7 @@ impl Drafts<'_> {
     fn spare(self) -> io::Result<Option<(String, Version)>> {
         let mut tried = Vec::new();
         loop {
+            self.refresh(&self.path(""))?;
             let names = self.list("")?;
             let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
             let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
