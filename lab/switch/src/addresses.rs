@@ -4,6 +4,7 @@
 //! switch has as many ports of its own, on every address. A host reaches a peer's nth port at the peer's IP address
 //! and its own switch's nth port, and the switch passes the packet on from the sender's IP address. So a packet
 //! always shows its true source and destination, and a reply to the address that it came from just works.
+//! A host may also send from any other port, which its switch translates.
 //!
 //! *On TUN ports*, every host has a network namespace and an address in 10/8, and reaches a peer at the address
 //! that the peer binds.
@@ -24,8 +25,14 @@ const PORTS: std::ops::Range<u16> = 10_240..32_768;
 /// How many consecutive UDP ports a host may send from and receive at, counting from the one in its address.
 pub const HOST_PORTS: u16 = 17;
 
+/// On loopback, how many other ports a host may be sending from in each lane at one time.
+pub(crate) const SLOTS_A_LANE: usize = 64;
+
+/// The ports of a switch on loopback: one for each of a host's, and one for each slot.
+pub(crate) const SWITCH_PORTS: u16 = HOST_PORTS + 2 * SLOTS_A_LANE as u16;
+
 /// The ports of all hosts, or of one switch, and then one that a [`Reservation`] holds.
-const BLOCK_PORTS: u16 = HOST_PORTS + 1;
+const BLOCK_PORTS: u16 = SWITCH_PORTS + 1;
 
 pub(crate) const FIRST_LOOPBACK_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const FIRST_TUN_HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);
@@ -59,8 +66,8 @@ impl AddressPlan {
     pub fn reserve(fabric: Fabric) -> io::Result<(Self, Reservation)> {
         let claim = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).ok();
         let claim_block = |first: u16| {
-            let guard = claim(first + HOST_PORTS)?;
-            (first..first + HOST_PORTS).all(|port| claim(port).is_some()).then_some((first, guard))
+            let guard = claim(first + SWITCH_PORTS)?;
+            (first..first + SWITCH_PORTS).all(|port| claim(port).is_some()).then_some((first, guard))
         };
         let blocks = (PORTS.start..=PORTS.end - BLOCK_PORTS).step_by(BLOCK_PORTS.into()).rev();
         let (first_ports, guards): (Vec<_>, _) =

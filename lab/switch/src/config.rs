@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::AddressPlan;
 use crate::model::Flow;
+use crate::{AddressPlan, HOST_PORTS};
 
 /// The settings of one rack's switch. A switch that is started again with the same ones takes over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,13 +38,14 @@ pub struct Config {
 pub struct Flaws {
     /// It sets every packet's DSCP to 0. On loopback only.
     pub clears_dscp: bool,
-    /// A firewall drops what is not both from and to one of a host's first so many ports.
+    /// Of a host's fixed ports, a firewall closes all but the first so many.
     pub open_ports: Option<u16>,
 }
 
 impl Flaws {
     pub(crate) fn blocks(&self, flow: Flow) -> bool {
-        self.open_ports.is_some_and(|open| flow.source_port.max(flow.destination_port) >= open)
+        let closed = self.open_ports.unwrap_or(HOST_PORTS)..HOST_PORTS;
+        closed.contains(&flow.source_port) || closed.contains(&flow.destination_port)
     }
 }
 

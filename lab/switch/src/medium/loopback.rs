@@ -10,7 +10,7 @@ use super::readable::Readable;
 use super::sockets::Sockets;
 use super::{Arrival, DropCount, Headers, Medium, Received, Run, ipv4};
 use crate::Config;
-use crate::addresses::HOST_PORTS;
+use crate::addresses::SWITCH_PORTS;
 
 pub(crate) struct Loopback {
     sockets: Sockets,
@@ -26,7 +26,7 @@ impl Medium for Loopback {
             sockets.own_ports().skip(1).try_for_each(|port| others.add(sockets.at(port), port.into()))?;
             Ok(Self { sockets, others })
         };
-        Sockets::open(config, HOST_PORTS)?.into_iter().map(watch).collect()
+        Sockets::open(config, SWITCH_PORTS)?.into_iter().map(watch).collect()
     }
 
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {

@@ -4,6 +4,7 @@ mod ipv4;
 mod loopback;
 mod readable;
 mod sockets;
+mod translation;
 mod tun;
 
 use std::io;

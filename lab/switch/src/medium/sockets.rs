@@ -11,8 +11,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak_udp::{Batch, Envelope, Options, Socket};
 
+use super::translation::Translation;
 use super::{Arrival, DropCount, Received};
-use crate::addresses::{FIRST_LOOPBACK_HOST, HOST_PORTS, nth_ip};
+use crate::addresses::{FIRST_LOOPBACK_HOST, HOST_PORTS, SWITCH_PORTS, nth_ip};
 use crate::config::Partition;
 use crate::model::{Ecn, Flow, IPV4_UDP_HEADER_BYTES};
 use crate::{AddressPlan, Config, Lane};
@@ -30,6 +31,8 @@ const STAMP_PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Sockets {
     /// By port, then by partition of the port's lane.
     groups: Arc<[Vec<Socket>]>,
+    /// For each host of the rack.
+    translations: Arc<[Translation]>,
     plan: AddressPlan,
     rack: usize,
     pub(super) partition: Partition,
@@ -42,7 +45,10 @@ impl Sockets {
         let group = |port| bind_group(first_port + port, config.partitions(Lane::of_port(port)).len());
         let groups = (0..ports).map(group).collect::<io::Result<Arc<[_]>>>()?;
         await_stamps()?;
+        let translations =
+            Arc::from_iter(config.plan.fabric().hosts_in(config.rack).map(|_| Translation::default()));
         let share = |partition| Self {
+            translations: Arc::clone(&translations),
             groups: groups.clone(),
             plan: config.plan.clone(),
             rack: config.rack,
@@ -90,7 +96,15 @@ impl Sockets {
     pub(super) fn ends(&self, flow: Flow) -> (SocketAddrV4, SocketAddrV4) {
         let address = |host, port| SocketAddrV4::new(nth_ip(FIRST_LOOPBACK_HOST, host), port);
         let from = address(flow.source, self.plan.switch_port(self.rack) + flow.source_port);
-        (from, address(flow.destination, self.first_port_toward(flow.destination) + flow.destination_port))
+        let translated = self.translation(flow.destination).filter(|_| flow.destination_port >= HOST_PORTS);
+        let port = translated.and_then(|slots| slots.port_in(flow.destination_port));
+        let port = port.unwrap_or(self.first_port_toward(flow.destination) + flow.destination_port);
+        (from, address(flow.destination, port))
+    }
+
+    /// Only a host of this rack has one here.
+    fn translation(&self, host: usize) -> Option<&Translation> {
+        self.translations.get(host.wrapping_sub(self.plan.fabric().hosts_in(self.rack).start))
     }
 
     pub(super) fn kernel_drops(&self) -> DropCount {
@@ -108,8 +122,11 @@ impl Sockets {
     fn describe(&self, batch: &Batch, destination_port: u16) -> Option<Arrival> {
         let host_at = |ip| self.plan.host_counting_from(FIRST_LOOPBACK_HOST, ip);
         let (source, destination) = (host_at(batch.from.ip())?, host_at(batch.to?)?);
-        let source_port = batch.from.port().wrapping_sub(self.first_port_toward(source));
-        (source_port < HOST_PORTS).then_some(Arrival {
+        let mut source_port = batch.from.port().wrapping_sub(self.first_port_toward(source));
+        if let Some(slots) = self.translation(source).filter(|_| source_port >= HOST_PORTS) {
+            source_port = slots.slot_of(batch.from.port(), Lane::of_port(destination_port));
+        }
+        (source_port < SWITCH_PORTS).then_some(Arrival {
             flow: Flow { source, destination, source_port, destination_port },
             dscp: batch.dscp,
             ecn: batch.ecn,

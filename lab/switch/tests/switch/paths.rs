@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak_switch::model::{FAULTY_PATH, Fabric, Flow};
 use lanebreak_switch::{Counter, HOST_PORTS, PortId};
-use lanebreak_udp::Envelope;
+use lanebreak_udp::{Envelope, Options, Socket};
 
 use crate::network::{Host, Network, eventually, fast_fabric, on_port, payload};
 use crate::tun::on_each_medium;
@@ -31,6 +31,28 @@ fn any_port_of_a_host_reaches_any_port_of_another_and_is_seen_as_itself() {
                     packet.from,
                     on_port(network.plan.peer_address(receiver.number, 0), packet.number())
                 );
+            }
+        }
+    }
+}
+
+/// More ports come and go than a switch has slots for.
+#[test]
+fn the_answer_to_a_port_that_the_kernel_chose_comes_back_to_it() {
+    for network in on_each_medium(fast_fabric()) {
+        for (peer, lane) in [(1, 0), (1, 1), (5, 0), (5, 1)] {
+            let server = network.host_on_port(peer, lane);
+            let open = || Socket::bind((network.plan.bind_address(0).ip(), 0).into(), &Options::default());
+            let caller =
+                || Host { socket: network.on_host(0, open).unwrap(), ..network.host_on_port(0, lane) };
+            for number in 0..80 {
+                let caller = caller();
+                caller.send(peer, 7, number..number + 1);
+                let to = server.receive(1)[0].from;
+                server.socket.send(&Envelope { to, ..server.envelope(0, 7) }, &payload(number)).unwrap();
+                let answer = &caller.receive(1)[0];
+                let dialled = on_port(network.plan.peer_address(0, peer), lane);
+                assert_eq!((answer.from, answer.number()), (dialled, number));
             }
         }
     }
