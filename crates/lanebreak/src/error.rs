@@ -6,21 +6,43 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{fmt, io};
 
-use lanebreak_proto::{ConfigError, Failure, Fault, Outcome, Status};
+use lanebreak_proto::{ConfigError, Doubt, Failure, Fault, MAX_TIMEOUT, Outcome, Refusal, Status};
+use lanebreak_udp::SendError;
 
 use crate::KEY_FILE_VARIABLE;
 
 /// A call that has no response. Lanebreak never sends it again: that is the caller's choice.
 #[derive(Clone, PartialEq, Eq, thiserror::Error)]
-#[error("call{}: {failure}", peer.map(|peer| format!(" to {peer}")).unwrap_or_default())]
+#[error(
+    "call{}: {failure}{}",
+    peer.map(|peer| format!(" to {peer}")).unwrap_or_default(),
+    send_error.map(|error| format!("; {error}")).unwrap_or_default()
+)]
 pub struct CallError {
     /// Whom it was for. `None` if its name could not be resolved.
     pub peer: Option<SocketAddr>,
     /// What happened.
     pub failure: Failure,
+    /// If the peer fell silent: why this host's kernel has lately refused packets for it, if it has.
+    pub send_error: Option<SendError>,
 }
 
 impl CallError {
+    /// An error of which the kernel has said nothing.
+    pub const fn new(peer: Option<SocketAddr>, failure: Failure) -> Self {
+        Self { peer, failure, send_error: None }
+    }
+
+    /// The error of a call that has just ended.
+    pub(crate) fn with_send_error(self) -> Self {
+        let is_silence = matches!(
+            self.failure,
+            Failure::NotExecuted(Refusal::Unreachable) | Failure::Unknown(Doubt::TimedOut)
+        );
+        let silent_peer = self.peer.filter(|_| is_silence);
+        Self { send_error: silent_peer.and_then(|peer| SendError::toward(peer.ip(), MAX_TIMEOUT)), ..self }
+    }
+
     /// Whether the handler ran. Only after [`Outcome::NotExecuted`] is it always safe to call again.
     pub fn outcome(&self) -> Outcome {
         self.failure.outcome()

@@ -102,7 +102,7 @@ pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
     ParseKeyError, Payload, Refusal, Status,
 };
-pub use lanebreak_udp::Fallback;
+pub use lanebreak_udp::{Fallback, SendError};
 
 pub use self::arrivals::Arrivals;
 pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};

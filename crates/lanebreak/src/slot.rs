@@ -30,7 +30,7 @@ pub(crate) struct Slot {
 
 #[derive(Default)]
 struct Contents {
-    result: Option<Result<Bytes, Box<Failure>>>,
+    result: Option<Result<Bytes, Box<CallError>>>,
     /// How one leg of a hedged call has failed, while the other goes on.
     foreseen: Option<Box<Failure>>,
     /// The caller's own buffer, filled.
@@ -96,8 +96,8 @@ impl Slot {
     }
 
     fn report(&self, contents: &Contents) {
-        if let (Some(Err(failure)), Some(&peer)) = (&contents.result, self.peer.get()) {
-            contents.name.upgrade().inspect(|name| name.report(peer, failure));
+        if let (Some(Err(error)), Some(&peer)) = (&contents.result, self.peer.get()) {
+            contents.name.upgrade().inspect(|name| name.report(peer, &error.failure));
         }
     }
 
@@ -118,7 +118,7 @@ impl Slot {
 
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {
         let result = self.has_ended().then(|| self.contents().result.take())??;
-        Some(result.map_err(|failure| CallError { peer: self.peer.get().copied(), failure: *failure }))
+        Some(result.map_err(|error| *error))
     }
 
     /// Keeps the caller's filled buffer for it, or drops the buffer if the call has failed meanwhile.
@@ -148,7 +148,8 @@ impl Slot {
             return;
         }
         let unwanted = contents.buffer.take_if(|_| result.is_err());
-        contents.result = Some(result.map_err(Box::new));
+        let error = |failure| CallError::new(self.peer.get().copied(), failure).with_send_error();
+        contents.result = Some(result.map_err(error).map_err(Box::new));
         self.report(&contents);
         self.ended.store(true, Release);
         let waker = contents.waker.take();

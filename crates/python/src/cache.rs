@@ -22,7 +22,7 @@ use crate::{error, lock, message};
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct CacheClient(ThisProcess<Mutex<Option<Arc<Client>>>>);
 
-const CLOSED: CallError = CallError { peer: None, failure: Failure::NotExecuted(Refusal::Closed) };
+const CLOSED: CallError = CallError::new(None, Failure::NotExecuted(Refusal::Closed));
 
 #[pymethods]
 impl CacheClient {

@@ -246,7 +246,7 @@ impl Endpoint {
     fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {
         let (timeout, fail_fast, metadata) = terms;
         let client = Client::new(&self.on((None, fail_fast, metadata))?, &*peer.0, method.0);
-        let too_large = CallError { peer: None, failure: Failure::NotExecuted(Refusal::TooLarge) };
+        let too_large = CallError::new(None, Failure::NotExecuted(Refusal::TooLarge));
         let refusal = || shielded(request.py(), || error::call(request.py(), &too_large, Some(&method.1)));
         self.0.get()?.streams.open(client, stream::copy_of(request)?.ok_or_else(refusal)?, timeout)
     }

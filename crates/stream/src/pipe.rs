@@ -114,9 +114,7 @@ impl Pipe {
             contents.pieces.push_back(piece);
         }
         contents.end = match end {
-            Some(Ok(_)) if contents.is_mid_item => {
-                Some(Err(CallError { peer: None, failure: Malformed.into() }))
-            }
+            Some(Ok(_)) if contents.is_mid_item => Some(Err(CallError::new(None, Malformed.into()))),
             end => end,
         };
         let (reader, has_ended) = (contents.reader.take(), contents.end.is_some());

@@ -255,7 +255,7 @@ impl Ask {
 impl Chunk {
     /// Whoever reads it knows the peer.
     pub fn failing(failure: Failure) -> Self {
-        Self { pieces: Vec::new(), end: Some(Err(CallError { peer: None, failure })) }
+        Self { pieces: Vec::new(), end: Some(Err(CallError::new(None, failure))) }
     }
 
     pub fn encode(&self) -> Bytes {

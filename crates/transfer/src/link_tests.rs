@@ -85,7 +85,7 @@ fn a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again() {
 
     let began = Instant::now() - RESTART_GRACE;
     link.draining = Some(began..began + PAUSE);
-    let refusal = CallError { peer: None, failure: Failure::NotExecuted(Refusal::Draining) };
+    let refusal = CallError::new(None, Failure::NotExecuted(Refusal::Draining));
     assert!(matches!(link.judge(Err(refusal), true), Ok(Reply::Later(_))));
 }
 
@@ -127,7 +127,7 @@ fn a_draft_that_is_held_on_this_host_is_not_waited_for_for_ever() {
 fn a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are() {
     let (client, controls) = (endpoint(&Key::generate()), Controls::default());
     let mut link = Link::new(&client, &client.address().to_string(), "object", &controls).unwrap();
-    let refusal = || CallError { peer: None, failure: Failure::NotExecuted(Refusal::Draining) };
+    let refusal = || CallError::new(None, Failure::NotExecuted(Refusal::Draining));
     for _ in 0..2 {
         let waits = (0..100).take_while(|_| {
             let last = Instant::now() - LONGEST_GAP_IN_A_DRAIN;

@@ -30,7 +30,7 @@ impl Direction for Script<'_> {
         Ok(Box::pin(async move {
             sleep(takes);
             let timed_out = lanebreak::Failure::Unknown(lanebreak::Doubt::TimedOut);
-            gets_through.then(Bytes::new).ok_or(lanebreak::CallError { peer: None, failure: timed_out })
+            gets_through.then(Bytes::new).ok_or(lanebreak::CallError::new(None, timed_out))
         }))
     }
 }

@@ -88,7 +88,7 @@ impl Watch {
                 return Err(if is_silence(failure) {
                     TransferError::Silent { peer }
                 } else {
-                    TransferError::Call(CallError { peer: Some(peer), failure: failure.clone() })
+                    TransferError::Call(CallError::new(Some(peer), failure.clone()))
                 });
             }
             _ if now < state.due_at() => {}

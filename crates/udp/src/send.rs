@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use crate::ancillary::Ancillary;
 use crate::sys::{RawAddress, check, message_header};
-use crate::{Ecn, Fallback, Socket};
+use crate::{Ecn, Fallback, SendError, Socket};
 
 /// The most bytes that one system call sends: the largest UDP payload over IPv4.
 pub const MAX_BATCH_BYTES: usize = 65_507;
@@ -33,6 +33,10 @@ impl Socket {
     /// Fails with `WouldBlock` when the send buffer is full. If the batch had to be split (it is longer than
     /// [`Socket::max_segments`] or [`MAX_BATCH_BYTES`]), its first packets may have left by then.
     pub fn send(&self, envelope: &Envelope, bytes: &[u8]) -> io::Result<()> {
+        self.send_in_batches(envelope, bytes).inspect_err(|error| SendError::note(envelope.to.ip(), error))
+    }
+
+    fn send_in_batches(&self, envelope: &Envelope, bytes: &[u8]) -> io::Result<()> {
         if bytes.len() <= envelope.segment_bytes {
             return self.send_once(envelope, bytes);
         }

@@ -92,7 +92,7 @@ impl Streams {
                 let _polling = Polling(IS_POLLING.replace(true));
                 load.as_mut().poll(context).map(Ok)
             }
-            _ => Poll::Ready(Err(CallError { peer: None, failure: Failure::Unknown(Doubt::Closed) })),
+            _ => Poll::Ready(Err(CallError::new(None, Failure::Unknown(Doubt::Closed)))),
         })
         .await
     }

@@ -73,7 +73,7 @@ pub(crate) fn inspect(
     let ours = settings.watch.end(peer).map(|sockets| View::blind(settings).with(sockets));
     let both = ours.zip(View::parse(&theirs?)).map(|(ours, theirs)| Inspection { ours, theirs });
     let failure = Failure::Executed(Fault::Handler("another inspection took over; try again".into()));
-    both.ok_or(CallError { peer: Some(peer), failure })
+    both.ok_or(CallError::new(Some(peer), failure))
 }
 
 pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {

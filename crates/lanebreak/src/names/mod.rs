@@ -96,7 +96,7 @@ impl Names {
             Ok(_) => resolver::look_up(text, &self.lanes).map_err(|miss| miss.failure),
             Err(_) => self.name(text).and_then(wait_for),
         };
-        found.map_err(|failure| CallError { peer: None, failure })
+        found.map_err(|failure| CallError::new(None, failure))
     }
 
     fn name(&self, text: &str) -> Result<Arc<Name>, Failure> {

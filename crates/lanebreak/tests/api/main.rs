@@ -19,6 +19,7 @@ mod paths;
 mod pieces;
 mod readers;
 mod readiness;
+mod send_errors;
 mod steps;
 mod taking_over;
 

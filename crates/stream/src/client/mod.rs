@@ -110,7 +110,7 @@ impl Client {
         let first = requests.rewind().then(|| requests.pipe.take_first());
         let is_whole = |end: &End| end.is_ok() && !is_shutting_down();
         let Some(first) = first.filter(|first| first.end.as_ref().is_none_or(is_whole)) else {
-            return Err(CallError { peer: None, failure: Failure::NotExecuted(Refusal::Cancelled) });
+            return Err(CallError::new(None, Failure::NotExecuted(Refusal::Cancelled)));
         };
         let (opened_at, unsent) = (Instant::now(), first.end.is_none().then_some(requests));
         let deadline = Deadline::after(self.timeout, opened_at);
@@ -169,7 +169,7 @@ impl Opened {
 
     fn error(&self, failure: Failure) -> CallError {
         let peer = if let Target::Address(address) = self.client.peer { Some(address) } else { None };
-        CallError { peer, failure }
+        CallError::new(peer, failure)
     }
 }
 

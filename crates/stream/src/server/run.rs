@@ -64,7 +64,7 @@ impl Run {
                 (handler.await, Chunk { pieces: Vec::new(), end })
             }
         };
-        let failed = |fault| Err(CallError { peer: None, failure: Failure::Executed(fault) });
+        let failed = |fault| Err(CallError::new(None, Failure::Executed(fault)));
         let end = match result {
             Ok(Ok(())) if is_shutting_down() => failed(Fault::Interrupted),
             Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),

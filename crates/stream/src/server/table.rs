@@ -202,13 +202,7 @@ impl Stream {
     /// still end them cleanly.
     fn break_off(&self) {
         for pipe in [&self.responses, &self.requests] {
-            pipe.add(
-                [],
-                Some(Err(CallError {
-                    peer: Some(self.client),
-                    failure: Failure::Executed(Fault::Interrupted),
-                })),
-            );
+            pipe.add([], Some(Err(CallError::new(Some(self.client), Failure::Executed(Fault::Interrupted)))));
         }
     }
 }
