@@ -1,0 +1,383 @@
+//! The commit: how a finished draft becomes the object. It is the same on every file system, and rests on no lock.
+//!
+//! | In the [hidden folder](crate::drafts) | What it is |
+//! |---|---|
+//! | `turn/ID` | The draft whose commit has the turn |
+//! | `ID.old` | A second name of the file that `ID` replaces |
+//! | `ID.intent` | An empty file. `ID` may still issue its rename |
+//! | `ID.new` | A second name of the file that `ID` commits |
+//!
+//! 1. **One committer.** A commit renames its draft's folder to `turn`, which the file system refuses while `turn` has
+//!    anything in it. It looks at the object, and renames `turn/ID` into place, which also frees the turn. So nobody
+//!    commits between another's look and its rename, and a holder whose draft is taken out of the turn commits nothing.
+//! 2. **The old file is freed only after the new one is seen at the path.** The folder may have become an archive.
+//! 3. **A rename may remove its target and then fail.** The clients of NFS and FUSE first move a target that is open on
+//!    their host out of the way. So while any intent is there, the latest file keeps its second name, and can be put back.
+//!
+//! `turn_model_tests.rs` tries every interleaving of these steps, and `journal/decisions/one-commit-protocol.md` has the reasons.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
+
+use crate::Version;
+use crate::commit::{is_withdrawn, publish, start_again};
+use crate::descriptors::{is_shortage, patiently};
+use crate::draft_id::{Writer, writer_of};
+use crate::drafts::Drafts;
+use crate::error::Displaced;
+use crate::file_draft::sync;
+use crate::locality::is_local;
+use crate::locked::Locked;
+use crate::place::version_of;
+use crate::rights::Rights;
+use crate::store::{again_if_gone, if_found};
+
+const TURN: &str = "turn";
+const OLD: &str = ".old";
+const INTENT: &str = ".intent";
+const PART: &str = ".part";
+const NEW: &str = ".new";
+/// A turn lasts for a few dozen requests to the file system, and for no sync.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+const TRY_EVERY: Duration = Duration::from_millis(5);
+
+/// One attempt to make a draft the object.
+pub(crate) struct Commit<'a> {
+    pub drafts: Drafts<'a>,
+    pub id: &'a str,
+    /// The version that it may replace. Where there is no object, there is nothing to lose.
+    pub replaces: Option<Version>,
+    /// The rights that the draft gets if the object has gone.
+    pub rights: Option<&'a Rights>,
+}
+
+impl Commit<'_> {
+    /// Commits `draft`, which is synced. The caller syncs the folder.
+    pub fn run(&self, draft: Locked) -> io::Result<()> {
+        let result = again_if_gone(self.rename(&draft));
+        let is_local = is_local(&*draft);
+        let result = match result {
+            Ok(earlier) => {
+                // A pull waits for the object's writers.
+                drop(draft);
+                self.confirm(&earlier, is_local)
+            }
+            Err(error) => {
+                let _ = patiently(|| self.drafts.give_back_the_turn(self.id));
+                // A spare may yet be put in the old file's place, so the two go together.
+                let occupant = patiently(|| self.drafts.place.occupant(self.drafts.folder));
+                if occupant.is_ok_and(|file| file.is_some()) && !self.drafts.has_spare(self.id) {
+                    self.remove(&self.own(OLD));
+                }
+                Err(error)
+            }
+        };
+        self.remove(&self.own(INTENT));
+        let _ = patiently(|| self.tidy());
+        result
+    }
+
+    /// Does all up to the rename. Returns the names that other commits had left by then.
+    fn rename(&self, draft: &File) -> io::Result<Vec<String>> {
+        let Drafts { folder, place } = self.drafts;
+        let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
+        if patiently(|| self.look())? {
+            patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
+        }
+        patiently(|| self.take_the_turn())?;
+        let mut earlier = patiently(|| {
+            self.look()?;
+            self.drafts.remove_others(self.id)?;
+            folder.create(self.drafts.path(&self.own(INTENT)))?;
+            Rights::of(folder, &place.name)?
+                .as_ref()
+                .or(self.rights)
+                .map_or(Ok(()), |it| it.give_to(draft))?;
+            self.drafts.list("")
+        })?;
+        earlier.retain(|name| !name.starts_with(self.id));
+        let (version, spare) = (version_of(&draft.metadata()?), self.drafts.path(&self.own(NEW)));
+        // The turn is opened now, so that the last steps need no descriptor.
+        let turn = patiently(|| {
+            self.drafts.refresh(&in_turn)?;
+            let is_old_kept = || folder.symlink_metadata(self.drafts.path(&self.own(OLD))).is_ok();
+            let is_ready = self.is_at_its_path()? && self.drafts.is_named(&in_turn, draft)?;
+            if is_ready && (!self.look()? || is_old_kept()) {
+                folder.open_dir(self.drafts.path(TURN))
+            } else {
+                Err(start_again())
+            }
+        })?;
+        publish(|| {
+            // Without links, a copy is worth its cost only if another's rename may still come.
+            if !unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?
+                && has_an_intent(&earlier)
+            {
+                self.copy(Path::new(&in_turn), &spare)?;
+            }
+            self.remove_all(earlier.iter().filter(|name| name.ends_with(NEW)))?;
+            #[cfg(test)]
+            crate::file_draft::tests::before_rename();
+            let renamed = turn.rename(self.id, folder, &place.name);
+            #[cfg(test)]
+            crate::file_draft::tests::after_rename();
+            renamed.inspect_err(|_| {
+                let _ = patiently(|| {
+                    self.drafts
+                        .put_back()
+                        .and_then(|()| self.drafts.link_back(&self.drafts.path(&self.own(OLD))))
+                });
+            })?;
+            // If somebody has put the spare in place meanwhile, both names led to one file, and the rename did nothing.
+            if turn.symlink_metadata(self.id).is_ok() {
+                turn.remove_file(self.id)?;
+            }
+            Ok(version)
+        })?;
+        Ok(earlier)
+    }
+
+    /// Fails unless the object may be replaced. Returns whether there is one.
+    fn look(&self) -> io::Result<bool> {
+        let current = self.drafts.replaceable_version()?;
+        if current.is_none() || current == self.replaces { Ok(current.is_some()) } else { Err(start_again()) }
+    }
+
+    /// The old file is linked, and never held open, since the client of NFS would then move it out of the way.
+    fn set_old_aside(&self) -> io::Result<()> {
+        let (Drafts { folder, place }, aside) = (self.drafts, self.drafts.path(&self.own(OLD)));
+        if unless_links_are_forbidden(folder.hard_link(&place.name, folder, &aside))? {
+            return Ok(());
+        }
+        if let Ok(target) = folder.read_link_contents(&place.name) {
+            return folder.symlink_contents(target, &aside);
+        }
+        self.copy(Path::new(&place.name), &aside).map_err(|error| match error.kind() {
+            _ if is_shortage(&error) => error,
+            kind => io::Error::new(
+                kind,
+                format!("the old file can be neither linked nor copied aside ({error}); remove it first"),
+            ),
+        })
+    }
+
+    /// The copy has the object's rights. It gets its name only once it is whole.
+    fn copy(&self, from: &Path, to: &str) -> io::Result<()> {
+        let (Drafts { folder, place }, part) = (self.drafts, self.drafts.path(&self.own(PART)));
+        let options = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).clone();
+        let (mut file, mut copy) =
+            (self.drafts.open_plain(from, false)?, folder.open_with(&part, &options)?.into_std());
+        Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
+        let copied = io::copy(&mut file, &mut copy).and_then(|_| sync(&copy));
+        drop(copy);
+        copied.and_then(|()| folder.rename(&part, folder, to)).inspect_err(|_| self.remove(&self.own(PART)))
+    }
+
+    fn take_the_turn(&self) -> io::Result<()> {
+        let (folder, turn) = (self.drafts.folder, self.drafts.path(TURN));
+        let (mut holders, mut since) = (Vec::new(), Instant::now());
+        while let Err(error) = folder.rename(self.drafts.path(self.id), folder, &turn) {
+            let now = self.drafts.list(TURN)?;
+            let was_taken =
+                matches!(error.kind(), io::ErrorKind::DirectoryNotEmpty | io::ErrorKind::AlreadyExists);
+            if now.iter().any(|id| id == self.id) {
+                break;
+            } else if is_withdrawn() {
+                return Err(start_again());
+            } else if now.is_empty() && folder.remove_dir(&turn).is_err() && !was_taken {
+                return Err(error);
+            } else if now != holders {
+                (holders, since) = (now, Instant::now());
+            } else if since.elapsed() > LONGEST_TURN {
+                self.drafts.free_a_dead_turn(self.id)?;
+                if self.drafts.list(TURN)? == holders {
+                    let host = holders.first().and_then(|id| id.split('.').next()).unwrap_or_default();
+                    let turn = self.drafts.place.path_of_folder().join(turn);
+                    return Err(io::Error::other(format!(
+                        "the host {host:?} has stopped in a commit of it; if that host is down, remove the folder {}",
+                        turn.display()
+                    )));
+                }
+            }
+            std::thread::sleep(TRY_EVERY);
+        }
+        Ok(())
+    }
+
+    /// Frees what the draft has replaced, once that is safe.
+    fn confirm(&self, earlier: &[String], is_local: bool) -> io::Result<()> {
+        let (folder, old) = (self.drafts.folder, self.own(OLD));
+        if !patiently(|| self.is_at_its_path()).unwrap_or(false) {
+            let aside = format!("lanebreak-replaced-{}", self.id);
+            let is_kept = patiently(|| folder.rename(self.drafts.path(&old), folder, &aside)).is_ok();
+            let old = if is_kept { format!(", and the old one as {aside}") } else { String::new() };
+            return Err(
+                Displaced(format!("its folder was renamed just then, and has the new file{old}")).into()
+            );
+        }
+        // A rename on a local file system does all or nothing, so the intent of one can do no harm.
+        let is_harmless = |id: &str| is_local && writer_of(id, self.id) == Some(Writer::ThisMount);
+        let is_spent = |name: &&String| {
+            name.ends_with(OLD) || name.ends_with(PART) || name.strip_suffix(INTENT).is_some_and(is_harmless)
+        };
+        let _ = self.remove_all(earlier.iter().filter(is_spent));
+        self.remove(&old);
+        Ok(())
+    }
+
+    /// Removes the second names that no intent needs, and the folders if they are empty.
+    fn tidy(&self) -> io::Result<()> {
+        let (folder, names) = (self.drafts.folder, self.drafts.list("")?);
+        for id in names.iter().filter_map(|name| name.strip_suffix(NEW)).filter(|_| !has_an_intent(&names)) {
+            let old = format!("{id}{OLD}");
+            if names.contains(&old) && self.is_at_its_path().unwrap_or(false) {
+                self.remove(&old);
+            }
+            self.remove(&format!("{id}{NEW}"));
+        }
+        let _ = folder.remove_dir(self.drafts.path(TURN));
+        folder.remove_dir(self.drafts.path(""))
+    }
+
+    fn remove_all<'a>(&self, mut entries: impl Iterator<Item = &'a String>) -> io::Result<()> {
+        entries.try_for_each(|entry| {
+            let path = self.drafts.path(entry);
+            patiently(|| {
+                self.drafts.refresh(&path).and_then(|()| if_found(self.drafts.folder.remove_file(&path)))
+            })
+            .map(drop)
+        })
+    }
+
+    fn is_at_its_path(&self) -> io::Result<bool> {
+        let identity = |folder: &Dir| folder.dir_metadata().map(|facts| (facts.dev(), facts.ino()));
+        Ok(identity(&self.drafts.place.fresh_folder()?)? == identity(self.drafts.folder)?)
+    }
+
+    fn own(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.id)
+    }
+
+    fn remove(&self, entry: &str) {
+        let _ = patiently(|| self.drafts.folder.remove_file(self.drafts.path(entry)));
+    }
+}
+
+impl Drafts<'_> {
+    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process lives.
+    pub fn free_a_dead_turn(self, own_id: &str) -> io::Result<()> {
+        for id in self.list(TURN)? {
+            let is_this_hosts = writer_of(&id, own_id).is_some_and(|writer| writer != Writer::OtherHost);
+            if is_this_hosts && self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?.is_some() {
+                self.repair()?;
+                self.give_back_the_turn(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `turn/ID` a plain draft again. The turn's folder is never renamed, since by now it may be another's.
+    fn give_back_the_turn(self, id: &str) -> io::Result<()> {
+        if self.list(TURN)?.iter().any(|holder| holder == id) {
+            let in_turn = self.path(&format!("{TURN}/{id}"));
+            let moved =
+                self.make_folder(id).and_then(|()| self.folder.rename(&in_turn, self.folder, self.draft(id)));
+            if_found(moved.or_else(|error| {
+                if is_shortage(&error) { Err(error) } else { self.folder.remove_file(&in_turn) }
+            }))?;
+        }
+        Ok(())
+    }
+
+    /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
+    pub fn repair(self) -> io::Result<()> {
+        let had_a_file = |id: &String| self.list("").is_ok_and(|names| names.contains(&format!("{id}{OLD}")));
+        if self.list(TURN)?.iter().any(had_a_file) { self.put_back() } else { Ok(()) }
+    }
+
+    /// Gives the object its name again, if a rename may have taken that.
+    fn put_back(self) -> io::Result<()> {
+        while self.place.occupant(self.folder)?.is_none()
+            && let Some((spare, _)) = self.spare()?
+        {
+            self.link_back(&spare)?;
+        }
+        Ok(())
+    }
+
+    /// A link replaces nothing. Where there are none, a rename has to do.
+    fn link_back(self, path: &str) -> io::Result<()> {
+        let name = &self.place.name;
+        if self.place.occupant(self.folder)?.is_some() {
+            return Ok(());
+        }
+        match unless_links_are_forbidden(self.folder.hard_link(path, self.folder, name)) {
+            Ok(false) => if_found(self.folder.rename(path, self.folder, name)).map(drop),
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                if_found(Err::<(), _>(error)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A second name that stands for the object while no file has the first. No later file has been renamed into place,
+    /// since its commit would first have removed this name.
+    fn spare(self) -> io::Result<Option<(String, Version)>> {
+        let mut tried = Vec::new();
+        loop {
+            self.refresh(&self.path(""))?;
+            let names = self.list("")?;
+            let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
+            let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
+            let path = self.path(name);
+            self.refresh(&path)?;
+            let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
+            if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
+                return Ok(Some((path, version_of(&file.into_std().metadata()?))));
+            }
+            tried.push(name.clone());
+        }
+    }
+
+    /// Whether the commit of the draft `id` has given it a second name.
+    pub fn has_spare(self, id: &str) -> bool {
+        self.folder.symlink_metadata(self.path(&format!("{id}{NEW}"))).is_ok()
+    }
+
+    /// The object's version, or an error if it is nothing that a transfer may replace.
+    pub fn replaceable_version(self) -> io::Result<Option<Version>> {
+        let named = || {
+            self.place
+                .replaceable_occupant(self.folder)?
+                .map(|file| again_if_gone(file.metadata()))
+                .transpose()
+        };
+        if let Some(facts) = named()? {
+            return Ok(Some(version_of(&facts)));
+        }
+        // The file may have been put back, and its second name removed, between the two looks.
+        let kept = self.spare()?.map(|(_, version)| version);
+        Ok(named()?.map(|facts| version_of(&facts)).or(kept))
+    }
+}
+
+fn has_an_intent(names: &[String]) -> bool {
+    names.iter().any(|name| name.ends_with(INTENT))
+}
+
+/// Whether the link was made. FAT and many FUSE daemons have none, and `protected_hardlinks` forbids them to another user's file.
+fn unless_links_are_forbidden(linked: io::Result<()>) -> io::Result<bool> {
+    use libc::{EACCES, EMLINK, ENOSYS, EOPNOTSUPP, EPERM, EXDEV};
+    match linked.as_ref().map_err(io::Error::raw_os_error) {
+        Err(Some(EPERM | EACCES | EOPNOTSUPP | ENOSYS | EMLINK | EXDEV)) => Ok(false),
+        _ => linked.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+#[path = "turn_model_tests.rs"]
+mod model_tests;
