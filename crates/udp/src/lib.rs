@@ -18,6 +18,7 @@ mod resolver;
 mod routes;
 mod scheduling;
 mod send;
+mod send_errors;
 mod socket;
 mod sys;
 mod wait;
@@ -34,6 +35,7 @@ pub use resolver::is_denial;
 pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
 pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
+pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;
