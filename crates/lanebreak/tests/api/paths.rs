@@ -20,7 +20,7 @@ fn assert_echoes(caller: &Endpoint, server: &Endpoint) {
 #[test]
 fn a_server_answers_each_path_in_both_lanes_and_knows_its_caller_by_one_name() {
     let name = Handler::inline(|request| Ok(request.peer().to_string().into()));
-    let server = echo_builder().handler("name", name).bind(own_address()).unwrap();
+    let server = echo_builder().handle("name", name).bind(own_address()).unwrap();
     for path in 1..Path::COUNT {
         let (caller, challenged) =
             (keeping_to(path).bind(own_address()).unwrap(), server.stats().counters.challenges_sent);
