@@ -13,8 +13,9 @@ NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x010203040506070
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
 TOKEN = bytes([10, 11, 12, 13])
+UNMARKED, HAS_CHUNKS = 1 << 15, 1 << 14
 SIGHTING = CALLER + TOKEN
-PARAMETERS = pack(">6H", 1472, 8192, 1391, 2048, 8192, 65535)
+PARAMETERS = pack(">7H", 1472, 8192, 1387, 2048, 8192, 65535, 9188)
 
 
 def expand(key, info, length):
@@ -46,7 +47,7 @@ def frame(kind, fields=b""):
 
 
 def piece(flags, length, offset, data):
-    return pack(">BIH", flags, length, offset) + data
+    return pack(">BIHH", flags, length, offset, 1436) + data
 
 
 STAMP = pack(">I", 3)
@@ -67,7 +68,7 @@ FRAMES = {
     "clock": frame(11, READING),
     "closed": frame(12),
     "relay": frame(13, b"packet"),
-    "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
+    "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 13)),
 }
 
 
@@ -77,8 +78,8 @@ def packets(key):
         key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32
     )
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
-    hello = pack(">BB16sIQQ12s18sI", 1, 3, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
-    welcome = pack(">BB16sQQ16s12s4sI", 2, 3, NONCE, 1000, SESSION, INCARNATION, PARAMETERS, READING, 4)
+    hello = pack(">BB16sIQQ14s18sI", 1, 3, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
+    welcome = pack(">BB16sQQ16s14s4sI", 2, 3, NONCE, 1000, SESSION, INCARNATION, PARAMETERS, READING, 4)
     message = pack(">Q", 2 * SEQ + 1)
     tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
 
@@ -87,8 +88,8 @@ def packets(key):
             return packet + checksum(bytes(16), packet, b"")
         return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), packet, "sha256")[:16]
 
-    def challenge(start):
-        return start + SIGHTING + expand(secret, b"signed" + start + SIGHTING, 16)
+    def signed(header):
+        return header + expand(secret, b"signed" + header, 16)
 
     def seal(info, number, header, body):
         material = expand(secret, info, 32)
@@ -98,8 +99,8 @@ def packets(key):
         return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
-        token = TOKEN if kind == 5 else bytes(4)
-        header = pack(">BQQH4s", kind, SESSION, path << 61 | number, 2, token)
+        token, terms = (TOKEN, 1472) if kind == 5 else (bytes(4), HAS_CHUNKS | 1472)
+        header = pack(">BQQH4sH", kind, SESSION, path << 61 | number, 2, token, terms)
         return seal(label + pack(">Q", number >> 24), number, header, body)
 
     def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0):
@@ -107,11 +108,13 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(hello + pack(">HH16x", 7400, 7401)),
-        "welcome": sign(welcome + SIGHTING),
-        "challenge": challenge(pack(">BQQ", 8, SESSION, 5 << 61 | 3)),
-        "bulk_challenge": challenge(pack(">BB8s", 0x14, 5, tag)),
-        "bulk_echo": challenge(pack(">BB8s", 0x15, 5, tag)),
+        "hello": sign(hello + pack(">HHH16x", 7400, 7401, UNMARKED)),
+        "welcome": sign(welcome + SIGHTING + pack(">H", UNMARKED)),
+        "challenge": signed(pack(">BQQ", 8, SESSION, 5 << 61 | 3) + SIGHTING),
+        "bulk_challenge": signed(pack(">BB8s", 0x14, 5, tag) + SIGHTING),
+        "bulk_echo": signed(pack(">BB8s", 0x15, 5, tag) + SIGHTING),
+        "test": signed(pack(">BQHHB", 9, SESSION, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
+        "tested": signed(pack(">BQHHB", 10, SESSION, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
@@ -120,6 +123,7 @@ def packets(key):
         "grant_by_path_5": bulk(0x10, b"grants", 7, 2, 40, body=pack(">QHI", 1, 0, 0), path=5),
         "done": bulk(0x11, b"grants", 7, 0, 2**32 - 1),
         "data": bulk(0x12, b"data", 7, 2, 40, held_us=9, body=b"tail"),
+        "part": bulk(0x12, b"data", 7, 2, 3 << 27 | 1 << 22 | 40, held_us=9, body=b"tail"),
         "marker": bulk(0x13, b"data", 7, 2, 2**32 - 1 - 7),
     }
 
@@ -127,7 +131,7 @@ def packets(key):
 HINTS = {
     "reject": b"\x03\x03" + NONCE,
     "misdirected": b"\x07\x03" + NONCE,
-    "reset": pack(">BQ", 4, SESSION) + bytes(99),
+    "reset": pack(">BQ", 4, SESSION) + bytes(103),
 }
 for prefix, vectors in [
     ("", HINTS),

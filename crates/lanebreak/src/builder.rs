@@ -251,7 +251,8 @@ impl Builder {
         let reported_gbps = link.bits_per_second.map(|bits| bits as f64 / 1e9);
         let config = &mut self.settings.config;
         config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
-        config.mtu = self.mtu.unwrap_or(link.mtu);
+        (config.mtu, config.may_grow) = (self.mtu.unwrap_or(link.mtu), self.mtu.is_none());
+        config.route_mtu = crate::link::route_mtu;
         config.validate()?;
         if !lanebreak_udp::can_sort() {
             self.settings.bulk_threads = 1;

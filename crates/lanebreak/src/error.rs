@@ -37,7 +37,9 @@ impl CallError {
     pub(crate) fn with_send_error(self) -> Self {
         let is_silence = matches!(
             self.failure,
-            Failure::NotExecuted(Refusal::Unreachable) | Failure::Unknown(Doubt::TimedOut)
+            Failure::NotExecuted(Refusal::Unreachable | Refusal::Blocked { .. })
+                | Failure::Executed(Fault::ResponseBlocked { .. })
+                | Failure::Unknown(Doubt::TimedOut)
         );
         let silent_peer = self.peer.filter(|_| is_silence);
         Self { send_error: silent_peer.and_then(|peer| SendError::toward(peer.ip(), MAX_TIMEOUT)), ..self }

@@ -4,11 +4,11 @@
 //! leads to the slow management port. A rate is a limit and a reason to refuse messages, and an MTU that is too
 //! large loses every full packet. So only what holds for every interface is assumed.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use lanebreak_udp::Link;
 
-/// Jumbo frames have to be asked for: one hop that lacks them would swallow every full packet.
+/// A session begins with no more than this, and grows to jumbo frames once a test has shown that its path has them.
 const DEFAULT_MTU: usize = 1_500;
 /// Every IPv4 host takes packets of this size. An interface with a smaller MTU leads to no cluster.
 const LEAST_MTU: usize = 576;
@@ -20,6 +20,11 @@ pub(crate) fn assumed_at(local: IpAddr) -> Link {
     } else {
         common_to(lanebreak_udp::link_of(local).as_slice())
     }
+}
+
+/// The MTU of the route to `peer`. Loopback gains nothing by large packets, and the lab's switches there model Ethernet.
+pub(crate) fn route_mtu(peer: SocketAddr, local: Option<IpAddr>) -> Option<usize> {
+    (!peer.ip().is_loopback()).then(|| lanebreak_udp::route_mtu(peer, local).ok())?
 }
 
 /// The smallest MTU, and a rate only if there is one link. Several of one rate carry more together.

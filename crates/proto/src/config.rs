@@ -1,15 +1,13 @@
 //! What an endpoint is told about its host, and the few settings that experiments vary.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::Rate;
-use crate::wire::{self, Features, MAX_HEAD_BYTES, MIN_MTU};
+use crate::wire::{self, Features, MAX_HEAD_BYTES, MAX_MTU, MIN_MTU, MIN_PACKET_BYTES};
 
-/// The largest jumbo frame in common use.
-const MAX_MTU: usize = 9_216;
 /// The least of a long message that its head holds. Thousands of such heads fit in a port, and fifty delay a short call
 /// by a few microseconds.
 const MIN_PREFIX_BYTES: usize = 64;
@@ -26,8 +24,12 @@ pub struct Config {
     pub partition: u8,
     /// How many there are. Each has that part of the endpoint's limits.
     pub partitions: usize,
-    /// The largest IP packet. A session uses the smaller of its two ends'.
+    /// The largest IP packet to begin with. A session starts from the smaller of its two ends'.
     pub mtu: usize,
+    /// Whether sessions grow beyond that, as far as their paths allow.
+    pub may_grow: bool,
+    /// Asks the host for the MTU of its route to a peer, from a local address.
+    pub route_mtu: fn(SocketAddr, Option<IpAddr>) -> Option<usize>,
     /// The link's rate, if known. Senders pace to it, and receivers start from it.
     pub link: Option<Rate>,
     /// The memory for long messages that are arriving. One peer may use half.
@@ -46,6 +48,8 @@ impl Default for Config {
             partition: 0,
             partitions: 1,
             mtu: 1_500,
+            may_grow: false,
+            route_mtu: |_, _| None,
             link: None,
             memory_bytes: 2 << 30,
             features: Features::default(),
@@ -143,7 +147,18 @@ impl Config {
             short_bytes: (self.tuning.short_bytes as u16).into(),
             prefix_bytes: (prefix_bytes.clamp(MIN_PREFIX_BYTES, MAX_HEAD_BYTES) as u16).into(),
             cutoffs: self.tuning.cutoffs.map(Into::into),
+            max_packet_bytes: ((self.max_mtu() - wire::ip_and_udp_bytes(peer)) as u16).into(),
         }
+    }
+
+    pub(crate) fn max_mtu(&self) -> usize {
+        if self.may_grow { MAX_MTU } else { self.mtu }
+    }
+
+    /// The longest packet that the host's route to `peer` is known to take.
+    pub(crate) fn route_packet_bytes(&self, peer: SocketAddr, local: Option<IpAddr>) -> u16 {
+        let mtu = (self.route_mtu)(peer, local).unwrap_or(self.mtu).min(MAX_MTU);
+        mtu.saturating_sub(wire::ip_and_udp_bytes(peer)).max(MIN_PACKET_BYTES) as u16
     }
 
     /// The most payload that the link can carry, if its rate is known.

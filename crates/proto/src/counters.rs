@@ -83,6 +83,16 @@ counters! {
     challenges_sent,
     /// Bulk packets that went by the express lane, because their caller had no flow open.
     packets_relayed,
+    /// Packets sent to test a path's MTU, or whether it drops marked packets.
+    path_tests_sent,
+    /// Times that a session's packets became smaller, because larger ones did not get through.
+    mtu_lowered,
+    /// Times that a session's packets became larger.
+    mtu_raised,
+    /// Times that a session stopped using DSCP and ECN, because marked packets did not get through.
+    marks_given_up,
+    /// Chunks that arrived in parts, because the MTU fell while their messages were under way.
+    chunks_in_parts,
     /// Unscheduled parts of requests and responses sent again.
     retransmits,
     /// Scheduled grants sent.

@@ -1,9 +1,10 @@
 //! How a call can fail. Every failure says what is known about whether the handler ran.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::MAX_MESSAGE_BYTES;
+use crate::{MAX_MESSAGE_BYTES, bulk_address};
 
 /// What is known about a call that failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,10 @@ pub enum Refusal {
     UnknownMethod,
     #[error("it could not have finished in time under the present load; retry in {retry_after:?}")]
     Overloaded { retry_after: Duration },
+    #[error(
+        "the peer answers, but nothing of a long request reaches it; check that UDP passes to its port {port}, and back"
+    )]
+    Blocked { port: u16 },
     #[error("the peer is shutting down; try another")]
     Draining,
     #[error("its time ran out before it could start")]
@@ -85,6 +90,10 @@ pub enum Fault {
     Interrupted,
     #[error("the response could not have arrived in time under the present load")]
     ResponseRefused,
+    #[error(
+        "nothing of the long response arrives; check that UDP passes to the peer's port {port}, and back"
+    )]
+    ResponseBlocked { port: u16 },
     #[error(
         "the response is larger than {MAX_MESSAGE_BYTES} bytes or this endpoint's memory; use a transfer"
     )]
@@ -144,10 +153,13 @@ pub enum Verdict {
     ResponseTooLarge,
     /// Unknown: the number is recorded, but what became of it is no longer kept.
     Forgotten,
+    /// Not executed: nothing came in the bulk lane.
+    Blocked,
 }
 
-impl From<Verdict> for Failure {
-    fn from(verdict: Verdict) -> Self {
+impl Failure {
+    /// What the verdict of the server at `peer` means.
+    pub fn of_verdict(verdict: Verdict, peer: SocketAddr) -> Self {
         match verdict {
             Verdict::UnknownMethod => Self::NotExecuted(Refusal::UnknownMethod),
             Verdict::Overloaded { retry_after } => Self::NotExecuted(Refusal::Overloaded { retry_after }),
@@ -159,6 +171,7 @@ impl From<Verdict> for Failure {
             Verdict::Interrupted => Self::Executed(Fault::Interrupted),
             Verdict::ResponseRefused => Self::Executed(Fault::ResponseRefused),
             Verdict::ResponseTooLarge => Self::Executed(Fault::ResponseTooLarge),
+            Verdict::Blocked => Self::NotExecuted(Refusal::Blocked { port: bulk_address(peer).port() }),
             Verdict::Forgotten => Self::Unknown(Doubt::TimedOut),
         }
     }

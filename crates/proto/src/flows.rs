@@ -1,11 +1,11 @@
-//! What the two lanes share of one session: where its bulk packets may go (rules V4 and V5).
+//! What the two lanes share of one session: where its bulk packets may go (rules V4 and V5), and on what terms (section T).
 //!
 //! A *flow* is the packets between one of a caller's ports and the port that it calls. Only the caller opens one. A server
 //! sends on it only to an address that has been validated, and speaks first only while firewalls are sure to remember it.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -13,11 +13,15 @@ use crate::crypto::TokenKey;
 use crate::own_addresses::OwnAddresses;
 use crate::path::Path;
 use crate::units::Time;
+use crate::wire::terms::Terms;
 
 /// A third of the time for which Linux tracks an idle UDP flow, and the least that other firewalls do.
 const OPEN_FOR: Duration = Duration::from_secs(10);
 /// A flow that leaves grants unanswered for this long may have been rebound. It is over the longest that a grant is held.
 const UNANSWERED_FOR: Duration = Duration::from_millis(100);
+
+/// A message that waits its turn usually gets a chunk several times in this long.
+const CHUNKS_WITHIN: Duration = Duration::from_millis(200);
 
 /// One session's flows in the bulk lane. They last from its first long message to its end.
 #[derive(Debug)]
@@ -25,6 +29,11 @@ pub(crate) struct Flows {
     pub end: End,
     /// The grants that this end has sent, and that are in no [tally](crate::Tally) yet.
     pub grants_sent: AtomicU64,
+    /// Set by the express lane.
+    packet_bytes: AtomicU16,
+    is_marked: AtomicBool,
+    /// When a chunk last arrived.
+    chunk_at: AtomicU64,
     by_path: Mutex<[Flow; Path::COUNT]>,
 }
 
@@ -52,10 +61,38 @@ struct Flow {
 
 impl Flows {
     /// At a server, `first` is the caller's address on the first path, if the handshake has validated that.
-    pub fn new(end: End, first: Option<SocketAddr>) -> Self {
+    pub fn new(end: End, first: Option<SocketAddr>, terms: Terms) -> Self {
         let mut by_path = [Flow::default(); Path::COUNT];
         by_path[Path::FIRST.index()].address = first;
-        Self { end, grants_sent: 0.into(), by_path: by_path.into() }
+        let (packet_bytes, is_marked) = (terms.packet_bytes.into(), terms.is_marked.into());
+        Self {
+            end,
+            grants_sent: 0.into(),
+            packet_bytes,
+            is_marked,
+            chunk_at: 0.into(),
+            by_path: by_path.into(),
+        }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { packet_bytes: self.packet_bytes.load(Relaxed), is_marked: self.is_marked.load(Relaxed) }
+    }
+
+    pub fn set_terms(&self, terms: Terms) {
+        self.packet_bytes.store(terms.packet_bytes, Relaxed);
+        self.is_marked.store(terms.is_marked, Relaxed);
+    }
+
+    /// Takes a chunk other than a message's last, which may be short enough to pass where no other does.
+    pub fn on_full_chunk(&self, now: Time) {
+        self.chunk_at.store(now.0, Relaxed);
+    }
+
+    /// Whether such chunks are arriving.
+    pub fn has_chunks(&self, now: Time) -> bool {
+        let at = Time(self.chunk_at.load(Relaxed));
+        at > Time(0) && now < at + CHUNKS_WITHIN
     }
 
     /// Where packets on `path` go, if anywhere yet.

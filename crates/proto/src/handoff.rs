@@ -138,6 +138,8 @@ pub(crate) enum Report {
     },
     /// This sender was told to stop a request whose last chunk had never left. So no server will ever have all of it.
     CutShort,
+    /// This receiver refused it after nothing at all had come in its session's flows. That is no matter of load.
+    Blocked,
     /// This receiver could never hold it.
     TooLarge,
     /// This server has no open flow by which to send this packet.

@@ -26,6 +26,8 @@ impl Route {
     pub const BITS: u32 = 4;
     /// The first byte of a hello, which is for a server.
     pub const HELLO: u8 = kind::HELLO;
+    /// The first byte of a test of a path, which is for a server too.
+    pub const TEST: u8 = kind::TEST;
     /// The first byte of every other packet for a server.
     pub const FROM_CALLER: u8 = kind::FROM_CALLER;
 
@@ -55,7 +57,7 @@ impl Destination {
     /// A packet that is too short to have a route goes to a partition that will find it malformed.
     pub fn of(packet: &[u8]) -> Self {
         match *packet {
-            [kind::HELLO | kind::FROM_CALLER, _, route, ..] => Self::Server(Route(route)),
+            [kind::HELLO | kind::FROM_CALLER | kind::TEST, _, route, ..] => Self::Server(Route(route)),
             [_, _, route, ..] => Self::Caller(Route(route)),
             _ => Self::Caller(Route(0)),
         }

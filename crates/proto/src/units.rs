@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use zerocopy::network_endian::U16;
+use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A moment on the driver's monotonic clock, in nanoseconds from any zero.
@@ -300,6 +300,15 @@ impl From<SocketAddr> for WireAddress {
     fn from(address: SocketAddr) -> Self {
         Self { ip: mapped(address.ip()), port: address.port().into() }
     }
+}
+
+/// What a server sends to an address. Only whoever is there can know it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Token(pub U32);
+
+impl Token {
+    pub const NONE: Self = Self(U32::ZERO);
 }
 
 /// An address as the wire has it, where one of IPv4 is mapped.

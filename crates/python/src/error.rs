@@ -89,7 +89,7 @@ fn class_of(failure: &Failure) -> &'static str {
     match failure {
         Failure::NotExecuted(refusal) => match refusal {
             Refusal::Unresolved(_) => "Unresolved",
-            Refusal::Unreachable => "Unreachable",
+            Refusal::Unreachable | Refusal::Blocked { .. } => "Unreachable",
             Refusal::KeyMismatch => "KeyMismatch",
             Refusal::UnknownAddress => "UnknownAddress",
             Refusal::VersionMismatch { .. } => "VersionMismatch",
@@ -104,7 +104,7 @@ fn class_of(failure: &Failure) -> &'static str {
         Failure::Executed(fault) => match fault {
             Fault::Handler(_) | Fault::Panicked => "HandlerFailed",
             Fault::Interrupted => "Interrupted",
-            Fault::ResponseRefused => "ResponseRefused",
+            Fault::ResponseRefused | Fault::ResponseBlocked { .. } => "ResponseRefused",
             Fault::ResponseTooLarge | Fault::BufferTooSmall { .. } => "ResponseTooLarge",
             _ => "Executed",
         },

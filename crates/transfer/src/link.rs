@@ -312,7 +312,10 @@ impl<'a> Link<'a> {
                 Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
                     return Ok(Reply::Later(*retry_after));
                 }
-                Failure::Executed(Fault::ResponseRefused) => return Ok(Reply::Later(PAUSE)),
+                Failure::NotExecuted(Refusal::Blocked { .. })
+                | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. }) => {
+                    return Ok(Reply::Later(PAUSE));
+                }
                 Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
                 | Failure::Executed(
                     Fault::Interrupted | Fault::ResponseTooLarge | Fault::BufferTooSmall { .. },
@@ -380,7 +383,8 @@ fn choose(mut addresses: Vec<SocketAddr>, silences: usize, endpoint: &Endpoint) 
 fn is_shed(error: &CallError) -> bool {
     matches!(
         error.failure,
-        Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
+        Failure::NotExecuted(Refusal::Overloaded { .. } | Refusal::Blocked { .. })
+            | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. })
     )
 }
 

@@ -14,7 +14,7 @@ use crate::relay::count;
 const HELLO: u8 = 0x01;
 const RESET: u8 = 0x04;
 const FROM_CALLER: u8 = 0x05;
-const RESET_BYTES: usize = 92;
+const RESET_BYTES: usize = 112;
 /// Any stretch of a payload that is a word longer than this holds a landmark.
 const LANDMARK_SPACING: usize = 512;
 

@@ -23,6 +23,8 @@ pub(crate) struct Script<'a> {
     /// By row. Most rows have none.
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
+    /// With any, every nonce is checked too.
+    pub middleboxes: Vec<Middlebox>,
     pub replay: Option<Replay>,
     /// A process that is killed closes its endpoint first, unless it is paused.
     pub says_goodbye: bool,
@@ -65,6 +67,23 @@ pub(crate) struct OneWayCut {
     pub span_ns: Range<u64>,
 }
 
+/// Something on a host's link that drops some packets in silence, both ways, from some time on.
+#[derive(Clone, Debug)]
+pub(crate) struct Middlebox {
+    pub host: Host,
+    pub from_ns: u64,
+    pub drops: Drops,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Drops {
+    Over {
+        ip_bytes: u32,
+    },
+    /// Those with a DSCP or ECN.
+    Marked,
+}
+
 /// Some packets are delivered a second time, up to minutes later.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Replay {
@@ -101,6 +120,7 @@ impl<'a> Script<'a> {
             hosts: (0..topology.hosts()).map(host).collect(),
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
+            middleboxes: Vec::new(),
             replay: None,
             says_goodbye: false,
             checks_deadlines: false,

@@ -75,6 +75,7 @@ impl Port {
         let sorting = [
             Sorting { sockets: 2 * each..2 * each + 1, ..by_route(Some(Route::HELLO), 0, 0) },
             by_route(Some(Route::FROM_CALLER), Route::BITS, each),
+            by_route(Some(Route::TEST), Route::BITS, each),
             by_route(None, 0, 0),
         ];
         let open = |(index, socket): (usize, Socket)| {

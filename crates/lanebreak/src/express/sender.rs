@@ -105,8 +105,8 @@ impl Partition {
             to: transmit.to,
             from: transmit.from.filter(|_| lanes.address.ip().is_unspecified()),
             segment_bytes: transmit.segment_bytes,
-            dscp: lanes.settings.dscp[transmit.priority.level()],
-            ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
+            dscp: transmit.dscp(&lanes.settings.dscp),
+            ecn: if transmit.is_ect() { Ecn::Ect0 } else { Ecn::NotEct },
         };
         let sent = socket.send(&envelope, bytes).or_else(|error| {
             let may_pass = error.kind() == ErrorKind::WouldBlock

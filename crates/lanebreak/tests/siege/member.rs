@@ -63,8 +63,14 @@ fn expand(key: &[u8], info: &[&[u8]]) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &[&info.concat(), &[1][..]].concat())
 }
 
+/// Rule W3.
+fn frame(kind: u8, seq: u64, fields: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(8 + fields.len() as u16).to_be_bytes(), &seq.to_be_bytes(), fields].concat()
+}
+
 struct Session {
     name: [u8; 8],
+    token: [u8; 4],
     iv: Vec<u8>,
     packets: u64,
     /// By their numbers.
@@ -73,17 +79,23 @@ struct Session {
 
 impl Session {
     /// Rules W2, K2 and K3.
-    fn open(server: SocketAddr, nonce: [u8; 16], exchange: impl FnOnce(&[u8]) -> [u8; 100]) -> Self {
+    fn open(server: SocketAddr, nonce: [u8; 16], exchange: impl FnOnce(&[u8]) -> [u8; 200]) -> Self {
         let SocketAddr::V4(server) = server else { unreachable!() };
         let server = [&server.ip().to_ipv6_mapped().octets()[..], &server.port().to_be_bytes()].concat();
-        let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX].map(u16::to_be_bytes);
+        let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX, 1_472].map(u16::to_be_bytes);
         let hello =
-            [&[1, lanebreak_proto::VERSION][..], &nonce, &[0; 20], terms.as_flattened(), &[0; 4], &server];
+            [&[1, lanebreak_proto::VERSION][..], &nonce, &[0; 20], terms.as_flattened(), &server, &[0; 26]];
         let welcome = exchange(&with_trailer(&[0; 8], &hello.concat(), &[]));
         let (name, incarnation) = (&welcome[26..34], &welcome[34..50]);
         let secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, name]);
         let iv = expand(secret.as_ref(), &[b"caller", &[0; 8]]).as_ref()[16..].to_vec();
-        Self { name: name.try_into().unwrap(), iv, packets: 0, requests: Vec::new() }
+        Self {
+            name: name.try_into().unwrap(),
+            token: welcome[90..94].try_into().unwrap(),
+            iv,
+            packets: 0,
+            requests: Vec::new(),
+        }
     }
 
     /// A packet with as many frames as fit.
@@ -97,7 +109,19 @@ impl Session {
 
     fn seal(&mut self, body: &[u8]) -> Vec<u8> {
         self.packets += 1;
-        with_trailer(&self.iv, &[&[5][..], &self.name, &self.packets.to_be_bytes()].concat(), body)
+        with_trailer(
+            &self.iv,
+            &[
+                &[5][..],
+                &self.name,
+                &self.packets.to_be_bytes(),
+                &[0; 2],
+                &self.token,
+                &1_472_u16.to_be_bytes(),
+            ]
+            .concat(),
+            body,
+        )
     }
 
     /// Rule W3.
@@ -116,7 +140,7 @@ impl Session {
             Act::Cancel => (3, old, vec![0; 4]),
             Act::Ack => (4, old, next.to_be_bytes().into()),
         };
-        [&[kind][..], &seq.to_be_bytes(), &fields].concat()
+        frame(kind, seq, &fields)
     }
 }
 
@@ -134,8 +158,8 @@ impl Request {
         let Self { method, one_way, length, sent } = self;
         let (above_floor, method) =
             ((above_floor as u32).to_be_bytes(), Method::named(method).0.to_be_bytes());
-        let piece =
-            [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 2], &sent.to_be_bytes()].concat();
+        let piece = [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 2], &1_436_u16.to_be_bytes()]
+            .concat();
         // A server's clock starts at 0, and no test lasts until it shows this.
         let (time_left, start_by) = (1_900_000_u32.to_be_bytes(), 2_000_000_000_u32.to_be_bytes());
         [&[0; 4][..], &above_floor, &method, &time_left, &start_by, &piece, &vec![0; sent.into()]].concat()
@@ -185,7 +209,7 @@ fn attack(server: SocketAddr, habits: &Habits, mut dice: Rng) -> usize {
     socket.connect(server).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
     let exchange = |hello: &[u8]| {
-        let mut welcome = [0; 100];
+        let mut welcome = [0; 200];
         socket.send(hello).and_then(|_| socket.recv(&mut welcome)).unwrap();
         welcome
     };
@@ -268,13 +292,13 @@ fn assert_sessions_hold_what_is_counted(sessions: u16, frames: impl Iterator<Ite
 }
 
 fn ack(seq: u64, end: u64) -> Vec<u8> {
-    [&[4][..], &seq.to_be_bytes(), &end.to_be_bytes()].concat()
+    frame(4, seq, &end.to_be_bytes())
 }
 
 #[test]
 fn sessions_that_were_full_do_not_keep_the_memory_of_calls_that_have_ended() {
     for left in [0, 1, 10] {
-        let cancels = (0..20_000_u64).map(|seq| [&[3][..], &seq.to_be_bytes(), &[0; 4]].concat());
+        let cancels = (0..20_000_u64).map(|seq| frame(3, seq, &[0; 4]));
         assert_sessions_hold_what_is_counted(20, cancels.chain([ack(left, 20_000)]));
     }
 }

@@ -7,6 +7,7 @@ use crate::handoff::LongMessage;
 use crate::path::Path;
 use crate::units::{Tag, Time};
 use crate::wire::Transmit;
+use crate::wire::bulk::chunk_bytes_in;
 
 /// A message as it was announced, and what this lane derives from that.
 #[derive(Clone, Debug, Deref)]
@@ -32,11 +33,17 @@ impl Identity {
     /// A send to the other end of one packet without data.
     pub fn control(&self, path: Path, bytes: usize) -> Transmit {
         Transmit::control(self.local, self.flows.destination(path), path, bytes)
+            .marked(self.flows.terms().is_marked)
+    }
+
+    /// In how many parts each chunk travels now (rule T5).
+    pub fn parts(&self) -> usize {
+        self.layout.chunk_bytes.div_ceil(chunk_bytes_in(self.flows.terms().packet_bytes.into()))
     }
 
     /// Whether a packet for this message, by this `path`, goes the same way as those of a `run`.
     pub fn shares_send(&self, path: Path, run: &Transmit) -> bool {
-        let Transmit { to, from, .. } = self.control(path, 0);
-        (to, from, path) == (run.to, run.from, run.path)
+        let Transmit { to, from, is_marked, .. } = self.control(path, 0);
+        (to, from, path, is_marked) == (run.to, run.from, run.path, run.is_marked)
     }
 }

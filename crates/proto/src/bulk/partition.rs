@@ -64,7 +64,7 @@ impl Context {
     /// Tells the express lane what became of a message.
     pub fn report(&mut self, message: &Identity, report: Report) {
         self.counters.messages_shed +=
-            u64::from(matches!(report, Report::Refused { .. } | Report::Withdrawn { .. }));
+            u64::from(matches!(report, Report::Refused { .. } | Report::Blocked | Report::Withdrawn { .. }));
         self.handoffs.push_back(ToExpress { peer: message.peer, id: message.id, report });
     }
 }

@@ -16,14 +16,19 @@ use super::feedback::{Allowance, Arrival, Event, Feedback};
 use super::identity::Identity;
 use super::ledger::Ledger;
 use super::partition::Context;
+use super::parts::Parts;
 use crate::Stall;
 use crate::config::Config;
+use crate::crypto::Cipher;
 use crate::handoff::{PeersMessage, Report};
 use crate::memory::{Buffer, Memory, ahead_of};
 use crate::path::Path;
 use crate::units::{Chunk, Chunks, Tag, Time};
 use crate::wire::bulk::{BARE_BYTES, Header, Packet};
 use crate::wire::{Dropped, Transmit};
+
+/// A message that is refused sooner than this may not have been asked for yet.
+const BLOCKED_AFTER: Duration = Duration::from_millis(200);
 
 pub(super) struct Reassembler {
     memory_bytes: usize,
@@ -33,6 +38,7 @@ pub(super) struct Reassembler {
     done: VecDeque<(Identity, Path)>,
     /// Where a chunk is opened if its place is not contiguous.
     scratch: Vec<u8>,
+    parts: Parts,
     pub feedback: Vec<Feedback>,
     ledger: Arc<Ledger>,
 }
@@ -56,8 +62,8 @@ enum Storage {
 
 impl Reassembler {
     pub fn new(config: &Config, ledger: Arc<Ledger>) -> Self {
-        let (messages, tags, done, scratch, feedback) = Default::default();
-        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, feedback, ledger }
+        let (messages, tags, done, scratch, parts, feedback) = Default::default();
+        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, parts, feedback, ledger }
     }
 
     /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
@@ -97,14 +103,17 @@ impl Reassembler {
     pub fn stop(&mut self, now: Time, id: PeersMessage, report: Option<Report>, context: &mut Context) {
         let Some(message) = self.tags.get(&id).copied().and_then(|tag| self.remove(tag)) else { return };
         context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
+        let (flows, began) = (&message.identity.flows, &message.identity.began);
+        let is_blocked = now >= *began + BLOCKED_AFTER && flows.heard_at() < Some(*began);
         if let Some(report) = report {
-            context.report(&message.identity, report);
+            context.report(&message.identity, if is_blocked { Report::Blocked } else { report });
         }
     }
 
     fn remove(&mut self, tag: Tag) -> Option<Message> {
         let message = self.messages.remove(&tag)?;
         self.tags.remove(&(message.identity.peer, message.identity.id));
+        self.parts.forget(tag);
         self.feedback.push(Feedback(tag, Event::Ended));
         let grants_sent = message.identity.flows.grants_sent.swap(0, Relaxed);
         self.ledger.enter(message.identity.began, message.identity.peer, message.missing == 0, |tally| {
@@ -126,12 +135,30 @@ impl Reassembler {
     ) -> Result<(), Dropped> {
         let tag = packet.header.tag();
         let message = self.messages.get_mut(&tag).ok_or(Dropped::Stray)?;
-        message.open(packet, &mut *context.memory, &mut self.scratch)?;
+        let (chunk, part) = packet.header.place();
+        message.check_missing(chunk)?;
+        let (memory, scratch) = (&mut *context.memory, &mut self.scratch);
+        if let Some(part) = part {
+            let Some(whole) = self.parts.add(&message.identity, (chunk, part), packet)? else {
+                return Ok(());
+            };
+            message.fill(chunk, memory, scratch, |_, place| {
+                place.copy_from_slice(&whole);
+                Ok(())
+            })?;
+            context.counters.chunks_in_parts += 1;
+        } else {
+            message.fill(chunk, memory, scratch, |cipher, place| packet.open(cipher, place))?;
+        }
+        let layout = message.identity.layout;
         if now != message.progress_at {
+            if layout.bytes(chunk).len() == layout.chunk_bytes {
+                message.identity.flows.on_full_chunk(now);
+            }
             context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
             message.progress_at = now;
         }
-        context.counters.bulk_bytes_received += packet.body.len() as u64;
+        context.counters.bulk_bytes_received += layout.bytes(chunk).len() as u64;
         context.counters.chunks_marked += u64::from(marked);
 
         let is_whole = message.missing == 0;
@@ -151,14 +178,14 @@ impl Reassembler {
 
     /// Adds a chunk to the latest feedback if it can, so that the scheduler works once for a batch.
     fn tell_of_chunk(&mut self, at: Time, header: &Header, marked: bool) {
-        let (grant, marked) = (header.grant(), usize::from(marked));
+        let (grant, (chunk, _), marked) = (header.grant(), header.place(), usize::from(marked));
         if let Some(Feedback(tag, Event::Arrived(latest))) = self.feedback.last_mut()
             && (*tag, latest.grant) == (header.tag(), grant)
-            && latest.chunks.insert(header.chunk())
+            && latest.chunks.insert(chunk)
         {
             latest.marked += marked;
         } else {
-            let (chunks, priority, held) = (Chunks::run(header.chunk(), 1), header.priority(), header.held());
+            let (chunks, priority, held) = (Chunks::run(chunk, 1), header.priority(), header.held());
             self.feedback.push(Feedback(
                 header.tag(),
                 Event::Arrived(Arrival { grant, chunks, priority, path: header.path(), marked, at, held }),
@@ -189,7 +216,11 @@ impl Reassembler {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.tags.is_empty() && self.done.is_empty() && self.feedback.is_empty()
+        self.messages.is_empty()
+            && self.tags.is_empty()
+            && self.done.is_empty()
+            && self.parts.is_empty()
+            && self.feedback.is_empty()
     }
 }
 
@@ -203,20 +234,27 @@ impl Message {
         end - self.missing - has_last as u32
     }
 
-    fn open(
-        &mut self,
-        packet: &Packet<'_>,
-        memory: &mut dyn Memory,
-        scratch: &mut Vec<u8>,
-    ) -> Result<(), Dropped> {
-        let (layout, chunk @ Chunk(index)) = (self.identity.layout, packet.header.chunk());
-        let (word, bit) = ((index / u64::BITS) as usize, 1 << (index % u64::BITS));
-        if chunk >= layout.end() {
+    fn check_missing(&self, chunk: Chunk) -> Result<(), Dropped> {
+        let (word, bit) = bit_of(chunk);
+        if chunk >= self.identity.layout.end() {
             return Err(Dropped::Malformed);
         }
         if self.arrived.get(word).is_some_and(|bits| bits & bit != 0) {
-            return Err(Dropped::Replayed);
+            Err(Dropped::Replayed)
+        } else {
+            Ok(())
         }
+    }
+
+    /// Has `write` put a missing chunk in its place.
+    fn fill(
+        &mut self,
+        chunk: Chunk,
+        memory: &mut dyn Memory,
+        scratch: &mut Vec<u8>,
+        write: impl FnOnce(&Cipher, &mut [u8]) -> Result<(), Dropped>,
+    ) -> Result<(), Dropped> {
+        let (layout, (word, bit)) = (self.identity.layout, bit_of(chunk));
         // A forgery scribbles only on a chunk that is still missing, and so will be written again.
         let range = layout.bytes(chunk);
         if let Storage::Buffer(buffer) = &mut self.storage {
@@ -224,10 +262,10 @@ impl Message {
         }
         let place = self.storage.window(range.clone(), layout.length, memory).ok_or(Dropped::Malformed)?;
         if place.len() == range.len() {
-            packet.open(&self.identity.data, place)?;
+            write(&self.identity.data, place)?;
         } else if let Storage::Buffer(buffer) = &mut self.storage {
             scratch.resize(range.len(), 0);
-            packet.open(&self.identity.data, scratch)?;
+            write(&self.identity.data, scratch)?;
             buffer.write(range.start, scratch);
         }
         if word >= self.arrived.len() {
@@ -268,4 +306,9 @@ impl Storage {
 fn starting_with(start: &[u8], mut buffer: Box<dyn Buffer>) -> Box<dyn Buffer> {
     buffer.write(0, start);
     buffer
+}
+
+/// Where a chunk is in a message's `arrived`.
+fn bit_of(Chunk(index): Chunk) -> (usize, u64) {
+    ((index / u64::BITS) as usize, 1 << (index % u64::BITS))
 }

@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use zerocopy::IntoBytes;
 
 use super::expand;
-use crate::units::WireAddress;
-use crate::wire::challenge::Token;
+use crate::units::{Token, WireAddress};
 
 /// A key that never leaves its server, so that not even a member can work out the token for an address.
 #[derive(Clone, derive_more::Debug)]

@@ -69,6 +69,15 @@ impl<'a> Batch<'a> {
         self.channel.seal(&mut self.buffer[self.start..bytes]);
         let segment_bytes = bytes.min(self.channel.packet_bytes());
         let (to, from, path) = (self.channel.destination(), self.channel.local, self.channel.path);
-        Transmit { to, path, from, priority, bytes, segment_bytes, ecn_capable: false }
+        Transmit {
+            to,
+            path,
+            from,
+            priority,
+            bytes,
+            segment_bytes,
+            ecn_capable: false,
+            is_marked: self.channel.terms().is_marked,
+        }
     }
 }

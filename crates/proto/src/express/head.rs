@@ -13,8 +13,9 @@ use crate::handoff::{Leg, Order};
 use crate::payload::Payload;
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
+use crate::wire::bulk::chunk_bytes_in;
 use crate::wire::frame::{Frame, Gap, Piece, Says};
-use crate::wire::{Dropped, Parameters};
+use crate::wire::{Dropped, MIN_PACKET_BYTES, Parameters};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
@@ -30,6 +31,7 @@ pub(super) struct Outgoing {
     data: Bytes,
     /// Of the whole message.
     length: usize,
+    chunk_bytes: u16,
     left_at: Time,
 }
 
@@ -44,15 +46,18 @@ impl Outgoing {
         shared: &mut Shared<T>,
     ) -> Self {
         let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
+        channel.prepare_for(length, &shared.config);
         if head_bytes == length {
-            return Self { data: message.joined(), length, left_at: now };
+            return Self { data: message.joined(), length, chunk_bytes: 0, left_at: now };
         }
         // A copy, so that this lane never holds the last reference to something large.
         let mut data = shared.pool.take(head_bytes);
         data.resize(head_bytes, 0);
         message.read(0, &mut data);
-        shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
-        Self { data: data.freeze(), length, left_at: now }
+        let chunk_bytes = chunk_bytes_in(channel.packet_bytes()) as u16;
+        let piece = Piece { length, offset: 0, chunk_bytes, again: false };
+        shared.order(Order::Send(channel.long_message(seq, leg, piece, deadline), message));
+        Self { data: data.freeze(), length, chunk_bytes, left_at: now }
     }
 
     pub fn bytes(&self) -> usize {
@@ -75,7 +80,12 @@ impl Outgoing {
         shared: &mut Shared<T>,
     ) {
         let part = lacking.unwrap_or(Gap::ALL).within(self.data.len());
-        let piece = Piece { length: self.length, offset: part.start, again: lacking.is_some() };
+        let piece = Piece {
+            length: self.length,
+            offset: part.start,
+            chunk_bytes: self.chunk_bytes,
+            again: lacking.is_some(),
+        };
         let priority = self.priority(now, channel);
         shared.counters.retransmits += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
@@ -99,6 +109,8 @@ pub(super) struct Incoming {
     /// Of the whole message.
     pub length: usize,
     head_bytes: usize,
+    /// The largest chunks that a long message may have.
+    max_chunk_bytes: u16,
     /// Stays empty if the head comes in one piece.
     buffer: BytesMut,
     have: Ranges,
@@ -110,6 +122,7 @@ impl Incoming {
         Self {
             length: piece.length,
             head_bytes: parameters.head_bytes(piece.length),
+            max_chunk_bytes: chunk_bytes_in(parameters.max_packet_bytes.get().into()) as u16,
             buffer: BytesMut::new(),
             have: Ranges::default(),
         }
@@ -128,6 +141,10 @@ impl Incoming {
     /// Adds a piece. Once it has given the whole head, it must be dropped.
     pub fn add(&mut self, piece: Piece, data: &[u8], pool: &mut Pool) -> Result<Option<Bytes>, Dropped> {
         let end = piece.offset + data.len();
+        let chunk_sizes = chunk_bytes_in(MIN_PACKET_BYTES) as u16..=self.max_chunk_bytes;
+        if self.head_bytes < self.length && !chunk_sizes.contains(&piece.chunk_bytes) {
+            return Err(Dropped::Malformed);
+        }
         if piece.length != self.length || end > self.head_bytes || self.have.pieces() >= MAX_PIECES {
             return Err(Dropped::Malformed);
         }

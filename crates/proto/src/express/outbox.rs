@@ -13,7 +13,6 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::mem::{self, Discriminant};
-use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +22,6 @@ use smallvec::SmallVec;
 use super::batch::Batch;
 use super::channel::{Channel, Side};
 use super::nagle::{self, Nagle};
-use crate::path::Path;
 use crate::timers::Timers;
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Reading, Says};
@@ -156,25 +154,22 @@ impl Outbox {
         }
     }
 
-    /// Queues a packet that belongs to no session.
-    pub fn push_handshake(
-        &mut self,
-        from: Option<IpAddr>,
-        (to, path): (SocketAddr, Path),
-        parts: &[&[u8]],
-    ) -> Result<(), Dropped> {
+    /// Queues a packet that is not sealed. It is padded with zeros to the length that `transmit` has.
+    pub fn push_handshake(&mut self, transmit: Transmit, parts: &[&[u8]]) -> Result<(), Dropped> {
         let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
         if self.handshakes.len() >= MAX_HANDSHAKES {
             return Err(Dropped::NoRoom);
         }
-        self.handshakes.push_back((Transmit::control(from, to, path, packet.len()), packet));
+        let bytes = transmit.bytes.max(packet.len());
+        self.handshakes.push_back((Transmit { bytes, segment_bytes: bytes, ..transmit }, packet));
         Ok(())
     }
 
-    /// Writes the next handshake packet. It is for when [`Self::next_session`] finds no frame to send.
+    /// Writes the next such packet. It is for when [`Self::next_session`] finds no frame to send.
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
         let (transmit, packet) = self.handshakes.pop_front()?;
-        wire::put(buffer, &packet[..]);
+        let length = wire::put(buffer, &packet[..]);
+        buffer[length..transmit.bytes].fill(0);
         Some(transmit)
     }
 
@@ -261,6 +256,9 @@ impl Outbox {
         let tells_clock = channel.side == Side::Server && now >= channel.clock_due;
         if tells_clock {
             channel.clock_due = now + TELL_CLOCK_EVERY;
+        }
+        if channel.side == Side::Server {
+            channel.has_chunks = channel.gets_chunks(now);
         }
         let mut batch = Batch::new(channel, buffer);
         if tells_clock && let Some((_, Some(next))) = queue.front() {

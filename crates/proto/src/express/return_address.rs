@@ -9,11 +9,8 @@ use std::time::Duration;
 
 use crate::crypto::TokenKey;
 use crate::units::{SessionId, Time};
+use crate::wire::BASE_PACKET_BYTES;
 use crate::wire::challenge::{CHALLENGE_BYTES, Token};
-
-/// A caller without a token pads its packets to this length, which any IPv6 path carries. It is also all that its server
-/// saves up for it.
-pub(super) const UNVALIDATED_BYTES: usize = 1_200;
 
 pub(super) struct ReturnAddress {
     key: TokenKey,
@@ -24,7 +21,7 @@ pub(super) struct ReturnAddress {
 
 #[derive(Clone, Copy)]
 enum Proof {
-    /// So many bytes may still go to the address.
+    /// So many bytes may still go to the address: at most what a caller without a token pads one packet to.
     None { allowance: u16 },
     /// `newest` is the highest packet that has come with its source's token.
     Shown { token: Token, newest: u64 },
@@ -79,7 +76,7 @@ impl ReturnAddress {
             Proof::Shown { .. } => {}
             Proof::None { allowance } => {
                 let kept = if from == self.address { allowance.into() } else { 0 };
-                let allowance = UNVALIDATED_BYTES.min(kept + bytes.saturating_sub(CHALLENGE_BYTES)) as u16;
+                let allowance = BASE_PACKET_BYTES.min(kept + bytes.saturating_sub(CHALLENGE_BYTES)) as u16;
                 (self.address, self.proof) = (from, Proof::None { allowance });
             }
         }

@@ -12,7 +12,7 @@ use crate::*;
 const HEAD_BYTES: usize = 8_000;
 
 fn request(seq: u64, floor: u64, method: Method, length: usize) -> Frame {
-    let piece = Piece { length, offset: 0, again: false };
+    let piece = Piece { length, offset: 0, chunk_bytes: 1_436, again: false };
     let says = Says::Request {
         stamp: Stamp::default(),
         floor: Seq(floor),

@@ -22,6 +22,8 @@ mod later_releases;
 #[cfg(test)]
 mod long_messages;
 #[cfg(test)]
+mod marks;
+#[cfg(test)]
 mod members;
 mod network;
 #[cfg(test)]
@@ -29,11 +31,15 @@ mod one_packet;
 #[cfg(test)]
 mod overload;
 #[cfg(test)]
+mod packet_sizes;
+#[cfg(test)]
 mod paths;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
 mod restarts;
+#[cfg(test)]
+mod routers;
 #[cfg(test)]
 mod sessions;
 #[cfg(test)]

@@ -26,13 +26,25 @@ pub struct Packet {
     /// Where its receiver listens.
     pub to: SocketAddr,
     pub priority: Priority,
+    /// By a table that has each priority's own number.
+    pub dscp: u8,
+    pub is_ect: bool,
     pub bytes: Vec<u8>,
 }
 
 impl Packet {
     /// A packet from a caller's first port, or to it.
     pub fn new(from: SocketAddr, to: SocketAddr, bytes: Vec<u8>) -> Self {
-        Self { from, path: Path::FIRST, is_callers: true, to, priority: Priority::TOP, bytes }
+        Self {
+            from,
+            path: Path::FIRST,
+            is_callers: true,
+            to,
+            priority: Priority::TOP,
+            dscp: 7,
+            is_ect: false,
+            bytes,
+        }
     }
 
     /// What its IP and UDP headers say.
@@ -326,14 +338,22 @@ impl Network {
 
     fn send(&mut self, from: SocketAddr, transmit: Transmit, buffer: &[u8]) {
         for bytes in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
-            assert!(bytes.len() + 28 <= self.config.mtu);
+            assert!(bytes.len() + 28 <= self.config.max_mtu());
             let (is_callers, mut path, mut to) = (transmit.from.is_none(), transmit.source(), transmit.to);
             if !is_callers && let Some(above @ 0..16) = to.port().checked_sub(7400) {
                 path = Path::from_low_bits(above as u8 / 2);
                 to.set_port(7400 + above % 2);
             }
-            let mut packet =
-                Packet { from, path, is_callers, to, priority: transmit.priority, bytes: bytes.to_vec() };
+            let mut packet = Packet {
+                from,
+                path,
+                is_callers,
+                to,
+                priority: transmit.priority,
+                dscp: transmit.dscp(&[0, 1, 2, 3, 4, 5, 6, 7]),
+                is_ect: transmit.is_ect(),
+                bytes: bytes.to_vec(),
+            };
             self.sent.push(packet.clone());
             let Some(host) = self.hosts.get_mut(host_at(packet.to)) else { continue };
             host.port_idle_at = host.port_idle_at.max(self.now) + self.port_rate.time_for(bytes.len() + 66);

@@ -3,25 +3,17 @@
 //! They are signed with the session's secret, and not sealed. So they take no packet number, and an outsider who provokes them
 //! uses nothing up.
 
-use zerocopy::network_endian::{U32, U64};
+use zerocopy::network_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::bulk::GRANT_BYTES;
 use super::handshake::HELLO_BYTES;
 use crate::crypto::TRAILER_BYTES;
+pub(crate) use crate::units::Token;
 use crate::units::WireAddress;
 
 pub(crate) const CHALLENGE_BYTES: usize = size_of::<Challenge>() + TRAILER_BYTES;
 pub(crate) const BULK_CHALLENGE_BYTES: usize = size_of::<BulkChallenge>() + TRAILER_BYTES;
-
-/// What a server sends to an address. Only whoever is there can know it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
-#[repr(C)]
-pub(crate) struct Token(pub U32);
-
-impl Token {
-    pub const NONE: Self = Self(U32::ZERO);
-}
 
 /// Where a server saw a packet come from, and the token for that address.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]

@@ -209,6 +209,8 @@ pub(crate) struct Piece {
     /// Of the whole message.
     pub length: usize,
     pub offset: usize,
+    /// What the rest of a long message is cut into (rule G1). Zero for a short one.
+    pub chunk_bytes: u16,
     /// Something was sent twice on the way here, so this repairs a loss.
     pub again: bool,
 }
@@ -238,6 +240,7 @@ struct RawPiece {
     flags: u8,
     length: U32,
     offset: U16,
+    chunk_bytes: U16,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -256,7 +259,7 @@ struct RawVerdict {
 }
 
 /// The verdicts in the order of their codes, which start at 1.
-fn verdicts(retry_after: Duration) -> [Verdict; 11] {
+fn verdicts(retry_after: Duration) -> [Verdict; 12] {
     [
         Verdict::UnknownMethod,
         Verdict::Overloaded { retry_after },
@@ -269,6 +272,7 @@ fn verdicts(retry_after: Duration) -> [Verdict; 11] {
         Verdict::ResponseRefused,
         Verdict::ResponseTooLarge,
         Verdict::Forgotten,
+        Verdict::Blocked,
     ]
 }
 
@@ -310,6 +314,7 @@ impl Frame {
                 flags: flag | if piece.again { AGAIN } else { 0 },
                 length: (piece.length as u32).into(),
                 offset: (piece.offset as u16).into(),
+                chunk_bytes: piece.chunk_bytes.into(),
             };
             end += put(&mut out[end..], &raw);
         }
@@ -439,5 +444,8 @@ fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8
     if length > MAX_MESSAGE_BYTES || offset + data.len() > length {
         return Err(Dropped::Malformed);
     }
-    Ok((Piece { length, offset, again: raw.flags & AGAIN != 0 }, raw.flags))
+    Ok((
+        Piece { length, offset, chunk_bytes: raw.chunk_bytes.get(), again: raw.flags & AGAIN != 0 },
+        raw.flags,
+    ))
 }

@@ -7,6 +7,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::challenge::Sighting;
 use super::frame::Reading;
+use super::terms::RawTerms;
 use super::{Features, Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::WireAddress;
@@ -40,6 +41,8 @@ pub(crate) struct Hello {
     pub features: Features,
     /// The caller's own ports on the first path, in the express lane and the bulk lane. Zero if it does not say.
     pub ports: [U16; 2],
+    /// Only whether it is marked counts. Its answer is marked likewise.
+    pub terms: RawTerms,
     /// Makes room for a welcome.
     pub padding: [u8; 16],
 }
@@ -58,6 +61,8 @@ pub(crate) struct Welcome {
     pub features: Features,
     /// Where the hello came from.
     pub sighting: Sighting,
+    /// The hello's.
+    pub terms: RawTerms,
 }
 
 /// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as

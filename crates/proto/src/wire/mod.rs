@@ -6,6 +6,7 @@ pub(crate) mod bulk;
 pub(crate) mod challenge;
 pub(crate) mod frame;
 pub(crate) mod handshake;
+pub(crate) mod terms;
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use self::challenge::Token;
+use self::terms::RawTerms;
 pub(crate) use crate::VERSION;
 use crate::counters::Counters;
 use crate::crypto::Trailer;
@@ -22,6 +24,11 @@ use crate::units::Priority;
 
 /// The smallest MTU that leaves useful room behind the headers.
 pub(crate) const MIN_MTU: usize = 576;
+pub(crate) const MIN_PACKET_BYTES: usize = MIN_MTU - IPV6_AND_UDP_BYTES;
+/// The largest jumbo frame in common use.
+pub(crate) const MAX_MTU: usize = 9_216;
+/// Any IPv6 path carries this, and nearly any other (RFC 8899's `BASE_PLPMTU`).
+pub(crate) const BASE_PACKET_BYTES: usize = 1_200;
 /// The most of a message that may ever be sent without a grant.
 pub(crate) const MAX_HEAD_BYTES: usize = 40_000;
 
@@ -40,6 +47,8 @@ pub(crate) mod kind {
     pub const FROM_SERVER: u8 = 0x06;
     pub const MISDIRECTED: u8 = 0x07;
     pub const CHALLENGE: u8 = 0x08;
+    pub const TEST: u8 = 0x09;
+    pub const TESTED: u8 = 0x0a;
     pub const GRANT: u8 = 0x10;
     pub const DONE: u8 = 0x11;
     pub const DATA: u8 = 0x12;
@@ -69,13 +78,43 @@ pub struct Transmit {
     /// The length of every packet but the last, which may be shorter.
     pub segment_bytes: usize,
     /// Whether the receiver heeds congestion marks on it.
-    pub ecn_capable: bool,
+    pub(crate) ecn_capable: bool,
+    /// If not, its path drops what has a DSCP or ECN (rule T4).
+    pub(crate) is_marked: bool,
 }
 
 impl Transmit {
     /// A single packet that carries no message.
     pub(crate) fn control(from: Option<IpAddr>, to: SocketAddr, path: Path, bytes: usize) -> Self {
-        Self { to, path, from, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
+        Self {
+            to,
+            path,
+            from,
+            priority: Priority::TOP,
+            bytes,
+            segment_bytes: bytes,
+            ecn_capable: false,
+            is_marked: true,
+        }
+    }
+
+    /// A server's answer to a packet that came by `path` with these addresses and `terms`. It has no length yet.
+    pub(crate) fn reply((from, to): (SocketAddr, SocketAddr), path: Path, terms: RawTerms) -> Self {
+        Self::control(Some(to.ip()), from, path, 0).marked(terms.get().is_marked)
+    }
+
+    pub(crate) fn marked(self, is_marked: bool) -> Self {
+        Self { is_marked, ..self }
+    }
+
+    /// Its DSCP, by the operator's `table` of one for each priority.
+    pub fn dscp(&self, table: &[u8; Priority::COUNT]) -> u8 {
+        if self.is_marked { table[self.priority.level()] } else { 0 }
+    }
+
+    /// Whether to send it as ECN-capable.
+    pub fn is_ect(&self) -> bool {
+        self.is_marked && self.ecn_capable
     }
 
     /// Which of the lane's ports to send it from. A server always answers from the one that was called.
@@ -143,6 +182,7 @@ pub(crate) struct SessionHeader {
     pub missed: U16,
     /// A caller's proof that it gets what is sent to this packet's source (rule V2). A server sends none.
     pub token: Token,
+    pub terms: RawTerms,
 }
 
 /// Optional parts of the protocol, one bit each. A session has those that both of its ends offer (rule W11).
@@ -165,15 +205,19 @@ impl Features {
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Parameters {
+    /// To begin with.
     pub packet_bytes: U16,
     pub short_bytes: U16,
     pub prefix_bytes: U16,
     pub cutoffs: [U16; 3],
+    /// Once a test has shown that the path carries it.
+    pub max_packet_bytes: U16,
 }
 
 impl Parameters {
     pub fn validate(&self) -> Result<(), Dropped> {
-        let usable = usize::from(self.packet_bytes.get()) >= MIN_MTU - IPV6_AND_UDP_BYTES;
+        let usable =
+            (MIN_PACKET_BYTES..=self.max_packet_bytes.get().into()).contains(&self.packet_bytes.get().into());
         let head_bytes = usize::from(self.short_bytes.get().max(self.prefix_bytes.get()));
         if usable && head_bytes <= MAX_HEAD_BYTES { Ok(()) } else { Err(Dropped::Malformed) }
     }

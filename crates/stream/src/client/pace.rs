@@ -61,7 +61,8 @@ impl Pace {
     ) -> Result<(), Failure> {
         let is_refusal = matches!(
             failure,
-            Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
+            Failure::NotExecuted(Refusal::Overloaded { .. } | Refusal::Blocked { .. })
+                | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. })
         );
         if matches!(
             failure,

@@ -13,6 +13,8 @@ use super::StreamId;
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const EXPRESS_PORT: u16 = 7400;
 
+const DSCP: [u8; 8] = [0, 8, 16, 24, 32, 40, 48, 56];
+
 /// Where the two lanes of every endpoint listen.
 pub(crate) const PORTS: [u16; 2] = [EXPRESS_PORT, EXPRESS_PORT + 1];
 
@@ -139,8 +141,9 @@ impl Batch {
 
     /// All of it as one packet, which takes as much of a link as its packets do.
     pub fn whole(&self) -> Packet {
-        let Transmit { to, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
-        let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
+        let Transmit { to, bytes, segment_bytes, .. } = self.transmit;
+        let (dscp, ecn) =
+            (self.transmit.dscp(&DSCP), if self.transmit.is_ect() { Ecn::Ect0 } else { Ecn::NotEct });
         let packets = bytes.div_ceil(segment_bytes);
         let datagram = Datagram {
             from: self.from,

@@ -9,6 +9,7 @@ mod datagram;
 mod depths;
 mod line;
 mod neighbours;
+mod nonces;
 mod shaper;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,9 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use lanebreak_switch::DeliverySampler;
-use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter};
+use lanebreak_switch::model::{
+    Dice, Ecn, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Priority,
+};
 use lanebreak_workload::{Counters, Delivery, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
@@ -25,8 +28,9 @@ use self::depths::Depths;
 use self::line::Line;
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::{SLOT_NS, StreamId};
+use self::nonces::Nonces;
 use crate::agenda::{Agenda, Event};
-use crate::script::Script;
+use crate::script::{Drops, Script};
 
 slotmap::new_key_type! {
     /// A packet that was reordered, duplicated or saved for replay, that waits for its switch's forwarder, or that is
@@ -80,6 +84,7 @@ pub(crate) struct Network<'a> {
     switch_is_dead: Vec<bool>,
     forwarders: Vec<Option<Forwarder>>,
     neighbours: Neighbours,
+    nonces: Nonces,
     held: SlotMap<HeldPacket, (Release, Packet)>,
     dice: Dice,
     rng: Rng,
@@ -103,6 +108,7 @@ impl<'a> Network<'a> {
             deliveries: Vec::new(),
             sampler: DeliverySampler::default(),
             script,
+            nonces: Nonces::default(),
             firsts: [first_host, first_path, first_path, first_host],
             lines: [
                 lines(hosts, fabric.host_link()),
@@ -172,6 +178,9 @@ impl<'a> Network<'a> {
             "a packet of {} bytes exceeds the MTU",
             batch.ip_bytes()
         );
+        if !self.script.middleboxes.is_empty() {
+            split(batch.whole()).for_each(|packet| self.nonces.check(packet.cargo.bytes()));
+        }
         match self.has_kernel_ports() {
             true => self.enqueue(port, batch.whole(), agenda),
             false => split(batch.whole()).for_each(|packet| self.enqueue(port, packet, agenda)),
@@ -301,7 +310,10 @@ impl<'a> Network<'a> {
             Hop::IntoRack => (far, Some(PortId(Hop::ToHost, self.port_of(to)))),
             Hop::ToHost => (far, None),
         };
-        if self.switch_is_dead[switch as usize] || self.is_cut(from, to, agenda.now_ns()) {
+        if self.switch_is_dead[switch as usize]
+            || self.is_cut(from, to, agenda.now_ns())
+            || self.is_filtered(&packet, agenda.now_ns())
+        {
             return None;
         }
         match (next, packet.cargo.segment) {
@@ -340,6 +352,18 @@ impl<'a> Network<'a> {
                 agenda.add(turn_ns, Event::Release(self.held.insert((Release::Into(next), packet))))
             }
         }
+    }
+
+    fn is_filtered(&self, packet: &Packet, now_ns: u64) -> bool {
+        self.script.middleboxes.iter().any(|middlebox| {
+            let is_there = [packet.cargo.from, packet.cargo.to].contains(&middlebox.host)
+                && self.zero_ns.is_some_and(|zero_ns| now_ns >= zero_ns + middlebox.from_ns);
+            is_there
+                && match middlebox.drops {
+                    Drops::Over { ip_bytes } => packet.ip_bytes > ip_bytes,
+                    Drops::Marked => packet.priority != Priority::of_dscp(0) || packet.ecn != Ecn::NotEct,
+                }
+        })
     }
 
     fn is_cut(&self, from: Host, to: Host, now_ns: u64) -> bool {

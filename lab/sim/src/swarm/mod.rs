@@ -5,6 +5,7 @@ mod audit;
 mod conditions;
 mod failover;
 mod goodbyes;
+mod middleboxes;
 mod paths;
 mod traffic;
 mod trouble;
@@ -32,6 +33,9 @@ pub const PATH_SEEDS: RangeFrom<u64> = 30_000_000_000..;
 
 /// These draw endpoints that close in place of that uplink, and clocks whose readings come round.
 pub const GOODBYE_SEEDS: RangeFrom<u64> = 40_000_000_000..;
+
+/// These draw links that begin to drop large or marked packets in place of either. No key and nonce may seal two packets.
+pub const MIDDLEBOX_SEEDS: RangeFrom<u64> = 50_000_000_000..;
 
 /// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
 const MAX_EVENTS: usize = 20_000_000;

@@ -11,10 +11,10 @@ use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
 use super::{
-    FAILOVER_SEEDS, GOODBYE_SEEDS, LATE_SEEDS, PATH_SEEDS, conditions, failover, goodbyes, paths, traffic,
-    trouble,
+    FAILOVER_SEEDS, GOODBYE_SEEDS, LATE_SEEDS, MIDDLEBOX_SEEDS, PATH_SEEDS, conditions, failover, goodbyes,
+    middleboxes, paths, traffic, trouble,
 };
-use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
+use crate::script::{Clock, HostScript, Middlebox, OneWayCut, Quirk, Replay, Script};
 use crate::{Hosts, Options};
 
 /// Seeded chance, in the shapes that the swarm draws from.
@@ -48,6 +48,7 @@ pub(super) struct Universe {
     pub hosts: Vec<HostScript>,
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
+    pub middleboxes: Vec<Middlebox>,
     pub replay: Option<Replay>,
     pub says_goodbye: bool,
     pub checks_deadlines: bool,
@@ -72,6 +73,7 @@ impl Universe {
             first_fresh_row: 0,
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
+            middleboxes: Vec::new(),
             replay: None,
             says_goodbye: false,
             checks_deadlines: false,
@@ -92,7 +94,9 @@ impl Universe {
         if FAILOVER_SEEDS.contains(&seed) {
             failover::add(&mut universe, chance);
         }
-        if GOODBYE_SEEDS.contains(&seed) {
+        if MIDDLEBOX_SEEDS.contains(&seed) {
+            middleboxes::add(&mut universe, chance);
+        } else if GOODBYE_SEEDS.contains(&seed) {
             goodbyes::add(&mut universe, chance);
         } else if PATH_SEEDS.contains(&seed) {
             paths::add(&mut universe, chance);
@@ -108,6 +112,7 @@ impl Universe {
             hosts: self.hosts.clone(),
             quirks: self.quirks.clone(),
             one_way_cuts: self.one_way_cuts.clone(),
+            middleboxes: self.middleboxes.clone(),
             replay: self.replay,
             says_goodbye: self.says_goodbye,
             checks_deadlines: self.checks_deadlines,
@@ -117,10 +122,10 @@ impl Universe {
 
     /// What the workload's files leave out.
     pub fn notes(&self) -> impl Iterator<Item = String> {
-        let Self { has_keys, quirks, one_way_cuts, replay, .. } = self;
+        let Self { has_keys, quirks, one_way_cuts, middleboxes, replay, .. } = self;
         let hosts = self.hosts.iter().enumerate().map(|(host, script)| format!("Host {host}: {script:?}"));
         hosts.chain([format!(
-            "Keys: {has_keys}. Quirks: {quirks:?}. Cuts: {one_way_cuts:?}. Replay: {replay:?}"
+            "Keys: {has_keys}. Quirks: {quirks:?}. Cuts: {one_way_cuts:?}. Middleboxes: {middleboxes:?}. Replay: {replay:?}"
         )])
     }
 }

@@ -15,6 +15,8 @@ const ONCE_FAILED: &str = include_str!("seeds_that_failed.txt");
 const OUT_OF_REACH: [&str; 1] = ["dropped_for_room"];
 /// These need a backup or a call that fails fast, which only the seeds for failover draw.
 const ONLY_IN_FAILOVER: [&str; 2] = ["fast_failures", "hedges_sent"];
+/// These need a link that drops large packets, which only the seeds for middleboxes draw.
+const ONLY_WITH_MIDDLEBOXES: [&str; 4] = ["chunks_in_parts", "marks_given_up", "mtu_lowered", "mtu_raised"];
 
 #[test]
 fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
@@ -22,7 +24,8 @@ fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     let unreached =
         tally.reached.iter().filter(|&(_, &seeds)| seeds == 0).map(|(counter, _)| counter.as_str());
-    let unreached = unreached.filter(|counter| !ONLY_IN_FAILOVER.contains(counter));
+    let unreached = unreached
+        .filter(|counter| !ONLY_IN_FAILOVER.contains(counter) && !ONLY_WITH_MIDDLEBOXES.contains(counter));
     assert_eq!(Vec::from_iter(unreached), OUT_OF_REACH);
 }
 
@@ -57,6 +60,14 @@ fn a_thousand_seeds_with_a_failing_path_break_no_promise() {
 fn a_thousand_seeds_with_goodbyes_and_checked_deadlines_break_no_promise() {
     let tally = swarm::run(swarm::GOODBYE_SEEDS.start..swarm::GOODBYE_SEEDS.start + 1_000, || ());
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+/// Rule K4 and section T.
+#[test]
+fn a_thousand_seeds_whose_links_begin_to_drop_large_or_marked_packets_break_no_promise_and_repeat_no_nonce() {
+    let tally = swarm::run(swarm::MIDDLEBOX_SEEDS.start..swarm::MIDDLEBOX_SEEDS.start + 1_000, || ());
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    assert!(ONLY_WITH_MIDDLEBOXES.iter().all(|&counter| tally.reached[counter] > 20), "{:#?}", tally.reached);
 }
 
 fn assert_pass(seeds: &[u64]) {

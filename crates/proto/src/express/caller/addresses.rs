@@ -82,6 +82,12 @@ impl<T> Caller<T> {
             shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
             session.channel.path = steering.current();
         }
+        self.probe_calls(now, id, shared);
+    }
+
+    /// Asks after a session's calls now, since their packets can get through again.
+    pub(super) fn probe_calls(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
+        let Some(session) = self.sessions.get(&id) else { return };
         for handle in Vec::from_iter(session.calls().take(MAX_PROMPT_PROBES)) {
             if let Stage::Sent(flight) = &mut self.calls[handle].stage {
                 flight.probe(now, &self.sessions[&id], shared);

@@ -11,7 +11,7 @@ use crate::express::return_address::Source;
 use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
-use crate::wire::{Dropped, Sealed, SessionHeader, kind};
+use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
 
 /// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed.
 pub(super) fn open_from_caller<'a, T>(
@@ -73,8 +73,7 @@ fn follow_caller<T>(
             shared.counters.challenges_sent += 1;
             // A full queue loses it as the network might.
             _ = shared.outbox.push_handshake(
-                Some(to.ip()),
-                (from, path),
+                Transmit::reply((from, to), path, header.terms),
                 &[&channel.secret.sign(challenge.as_bytes())],
             );
         }

@@ -20,7 +20,7 @@ use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
-use crate::wire::{Dropped, Sealed, VERSION, kind};
+use crate::wire::{Dropped, Sealed, Transmit, VERSION, kind};
 
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
 /// call that was sent to it just then would end in doubt.
@@ -41,8 +41,8 @@ impl Server {
         packet: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        let path = path_of(packet);
-        let hello = hello_for_us((from, to), path, packet, shared)?;
+        let reply = reply_to((from, to), packet);
+        let hello = hello_for_us(to, reply, packet, shared)?;
         let is_valid = |id: &SessionId| {
             self.sessions.get(id).is_some_and(|session| {
                 session.channel.key.0 == hello.key.get()
@@ -71,10 +71,11 @@ impl Server {
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
+            terms: hello.terms,
             sighting: Sighting { address: from.into(), token: self.tokens.token(id.0, from) },
         };
         let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
-        shared.outbox.push_handshake(Some(to.ip()), (from, path), &[welcome.as_bytes(), &trailer])
+        shared.outbox.push_handshake(reply, &[welcome.as_bytes(), &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).
@@ -115,24 +116,26 @@ impl Server {
     }
 }
 
-/// Another version's hello is taken to have come by the first path.
-fn path_of(packet: &[u8]) -> Path {
+/// How to answer a hello. Another version's is taken to have come by the first path, and marked.
+fn reply_to(addresses: (SocketAddr, SocketAddr), packet: &[u8]) -> Transmit {
     let hello = Hello::ref_from_prefix(packet).ok().filter(|(hello, _)| hello.preamble.version == VERSION);
-    hello.map_or(Path::FIRST, |(hello, _)| Path::unpack(hello.sent_at.get()).0)
+    let (path, terms) =
+        hello.map(|(hello, _)| (Path::unpack(hello.sent_at.get()).0, hello.terms)).unwrap_or_default();
+    Transmit::reply(addresses, path, terms)
 }
 
 /// Parses and checks a hello. One with another version, an unknown key or another server's address is answered
 /// by a hint that says so.
 fn hello_for_us<'a, T>(
-    (from, to): (SocketAddr, SocketAddr),
-    path: Path,
+    to: SocketAddr,
+    reply: Transmit,
     packet: &'a [u8],
     shared: &mut Shared<T>,
 ) -> Result<&'a Hello, Dropped> {
     let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
     let mut reject = |kind, dropped| {
         let reject = Reject { kind, version: VERSION, nonce: preamble.nonce };
-        shared.outbox.push_handshake(Some(to.ip()), (from, path), &[reject.as_bytes()]).and(Err(dropped))
+        shared.outbox.push_handshake(reply, &[reject.as_bytes()]).and(Err(dropped))
     };
     if preamble.version != VERSION {
         return reject(kind::REJECT, Dropped::Unauthentic);

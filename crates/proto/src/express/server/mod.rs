@@ -30,7 +30,8 @@ use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
-use crate::wire::{Dropped, Sealed, SessionHeader};
+use crate::wire::terms::Test;
+use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
 use crate::{CALL_LIFETIME, Method};
 
 /// How often a session in use is cleared of calls past their deadline.
@@ -112,7 +113,10 @@ impl Server {
             if may_reset {
                 let reset = Reset::new(packet.header.session);
                 let (path, _) = Path::unpack(packet.header.number.get());
-                shared.outbox.push_handshake(Some(to.ip()), (from, path), &[reset.as_bytes()])?;
+                shared.outbox.push_handshake(
+                    Transmit::reply((from, to), path, packet.header.terms),
+                    &[reset.as_bytes()],
+                )?;
             }
             return Err(Dropped::Stray);
         };
@@ -141,6 +145,25 @@ impl Server {
             }
         }
         Ok(())
+    }
+
+    /// Mirrors a test of a path, unless it is longer than our own route takes (rule T3).
+    pub fn handle_test<T>(
+        &self,
+        (from, to): (SocketAddr, SocketAddr),
+        packet: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let test = Test::parse(packet)?;
+        let channel = &self.sessions.get(&SessionId(test.session.get())).ok_or(Dropped::Stray)?.channel;
+        if !channel.secret.verify(&packet[..Test::BYTES]) {
+            return Err(Dropped::Unauthentic);
+        }
+        if packet.len() > Test::BYTES && packet.len() > channel.consult_route(&shared.config).into() {
+            return Ok(());
+        }
+        let answer = channel.secret.sign(Test { kind: kind::TESTED, ..*test }.as_bytes());
+        shared.outbox.push_handshake(test.transmit(Some(to.ip()), from), &[&answer])
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
@@ -243,10 +266,10 @@ impl Server {
                 shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
                 let channel = &mut session.channel;
                 if channel.try_send(size_of::<Reset>()) {
-                    let (to, reset) =
-                        ((channel.destination(), channel.path), Reset::new(channel.id.0.into()));
+                    let to = Transmit::control(channel.local, channel.destination(), channel.path, 0);
+                    let (to, reset) = (to.marked(channel.terms().is_marked), Reset::new(channel.id.0.into()));
                     // A full queue loses the hint as the network might.
-                    let _ = shared.outbox.push_handshake(channel.local, to, &[reset.as_bytes()]);
+                    let _ = shared.outbox.push_handshake(to, &[reset.as_bytes()]);
                 }
             }
         }

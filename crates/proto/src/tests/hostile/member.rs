@@ -11,6 +11,7 @@ use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
 use crate::wire::challenge::{Sighting, Token};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
 use crate::wire::handshake::{Hello, Preamble, Welcome};
+use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Features, Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
 
@@ -18,6 +19,8 @@ use crate::{MAX_BATCH_BYTES, bulk_address};
 pub const MEMBER: usize = 9;
 /// For a packet to arrive and its answer to be sent.
 const MOMENT: std::time::Duration = US;
+
+pub const USUAL_TERMS: Terms = Terms { packet_bytes: 1_472, is_marked: true };
 
 pub fn usual_parameters() -> Parameters {
     Config::default().parameters_for(address(0))
@@ -36,6 +39,7 @@ pub struct Member {
     /// How many packets it claims to have missed.
     pub missed: u16,
     pub token: Token,
+    pub terms: RawTerms,
     is_caller: bool,
     pub secret: Secret,
 }
@@ -51,6 +55,7 @@ impl Member {
             previous: 0.into(),
             parameters,
             ports: [7400, 7401].map(Into::into),
+            terms: RawTerms::default(),
             padding: [0; _],
             server: address(0).into(),
             features: Features::default(),
@@ -72,6 +77,7 @@ impl Member {
             incarnation: [7; 16],
             parameters,
             clock: Reading::ZERO,
+            terms: RawTerms::default(),
             sighting: Sighting { address: address(0).into(), token: Token(1.into()) },
             features: Features::default(),
         };
@@ -88,7 +94,16 @@ impl Member {
         let (id, server) = (SessionId(welcome.session.get()), address(server).into());
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
-        Self { id, parameters, next_number: 0, missed: 0, token: welcome.sighting.token, is_caller, secret }
+        Self {
+            id,
+            parameters,
+            next_number: 0,
+            missed: 0,
+            token: welcome.sighting.token,
+            terms: RawTerms::new(USUAL_TERMS, false),
+            is_caller,
+            secret,
+        }
     }
 
     pub fn is_caller(&self) -> bool {
@@ -134,6 +149,7 @@ impl Member {
             number: number.into(),
             missed: self.missed.into(),
             token: self.token,
+            terms: self.terms,
         };
         let mut packet = [header.as_bytes(), body, &[0; TRAILER_BYTES]].concat();
         self.secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());

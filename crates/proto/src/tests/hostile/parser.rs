@@ -1,8 +1,10 @@
 //! Any bytes, read as everything that the crate parses.
 
 use crate::crypto::Keys;
+use crate::wire::challenge::{BulkChallenge, Challenge};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
 use crate::wire::handshake::{Hello, Welcome};
+use crate::wire::terms::Test;
 use crate::wire::{Sealed, SessionHeader, bulk};
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 
@@ -10,7 +12,8 @@ use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 pub fn attack_parser(bytes: &[u8]) {
     let _ = String::from_utf8_lossy(bytes).parse::<Keys>();
     let _ = Sealed::<SessionHeader>::parse(bytes);
-    let _ = bulk::Packet::parse(bytes);
+    let _ = bulk::Packet::parse(bytes).map(|packet| packet.header.place());
+    let _ = (Sealed::<Challenge>::parse(bytes), Sealed::<BulkChallenge>::parse(bytes), Test::parse(bytes));
     let _ = Sealed::<Hello>::parse(bytes).map(|hello| hello.header.parameters.validate());
     let _ = Sealed::<Welcome>::parse(bytes).map(|welcome| welcome.header.parameters.validate());
 

@@ -1,0 +1,193 @@
+//! Policy: finds the terms that a session's path allows, by packetization-layer probes as in RFC 8899 (rules T3 and T4).
+//!
+//! A *round* is a few tests and then a *control*, which is small and unmarked. A test has failed only if the control's answer
+//! comes without its own, so an outage or a dead server proves nothing. There is no timer: each control's answer starts the
+//! next round, and whatever gave the reason for a round that was lost gives it again.
+
+use std::time::Duration;
+
+use crate::units::Time;
+use crate::wire::terms::Terms;
+use crate::wire::{BASE_PACKET_BYTES, MIN_PACKET_BYTES};
+
+/// Terms that are in use are given up after so many failed rounds. With 5% loss each way, chance does that once in 10,000 checks.
+const ROUNDS_TO_FALL_BACK: u8 = 4;
+/// Better terms are given up sooner, since that costs little.
+const ROUNDS_TO_STAY: u8 = 2;
+/// The least time between two checks, and the wait for a control that may be lost.
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// The wait before better terms are tried again. It doubles each time, up to RFC 8899's `PMTU_RAISE_TIMER`.
+const FIRST_RAISE_AFTER: Duration = Duration::from_secs(2);
+const MAX_RAISE_AFTER: Duration = Duration::from_secs(600);
+/// A search ends once it is this near, which is within 1% of Ethernet's MTU.
+const STEP_BYTES: u16 = 12;
+
+/// One packet to send, or whose answer has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Probe {
+    Control,
+    Size(u16),
+    /// Small and ECN-capable, at the top priority or the next.
+    Marks {
+        is_top: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    /// Nothing comes from the server. Only the control is sent.
+    Knocking,
+    /// Calls are stuck, and the terms in use are tested.
+    Checking,
+    /// Marks have been given up, and are tested again.
+    Remarking,
+    /// `trying` is tested. Nothing from `too_large` on will do.
+    Searching {
+        trying: u16,
+        too_large: u16,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Prober {
+    phase: Phase,
+    /// Names the latest round, and the first of this phase.
+    pub round: u16,
+    first_round: u16,
+    /// The tests of this phase that have had no answer.
+    unanswered: Vec<Probe>,
+    /// What the session's ends and this host's route allow.
+    ceiling: u16,
+    check_at: Time,
+    raise_at: Time,
+    raise_after: Duration,
+    /// What the caller has yet to send.
+    pub outbox: Vec<Probe>,
+}
+
+impl Default for Prober {
+    fn default() -> Self {
+        let (round, first_round, unanswered, ceiling, check_at, raise_at, outbox) = Default::default();
+        let (phase, raise_after) = (Phase::Idle, FIRST_RAISE_AFTER);
+        Self { phase, round, first_round, unanswered, ceiling, check_at, raise_at, raise_after, outbox }
+    }
+}
+
+const MARKS: [Probe; 2] = [Probe::Marks { is_top: true }, Probe::Marks { is_top: false }];
+
+impl Prober {
+    /// Whether a reason for doubt would start a round now.
+    pub fn may_check(&self, now: Time) -> bool {
+        now >= self.check_at
+    }
+
+    /// Whether better terms would be tried now.
+    pub fn may_raise(&self, now: Time) -> bool {
+        now >= self.raise_at && (self.phase == Phase::Idle || self.may_check(now))
+    }
+
+    /// The server has fallen silent, which it would if marks had begun to be dropped.
+    pub fn knock(&mut self, now: Time) {
+        self.begin(now, Phase::Knocking, []);
+    }
+
+    /// The server answers, but a call's bytes do not get through.
+    pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16) {
+        self.ceiling = ceiling;
+        let marks = MARKS.into_iter().filter(|_| terms.is_marked);
+        self.begin(now, Phase::Checking, marks.chain([Probe::Size(terms.packet_bytes)]));
+    }
+
+    /// Tries for marks if they have been given up, and then for larger packets.
+    pub fn raise(&mut self, now: Time, terms: Terms, ceiling: u16) {
+        self.ceiling = ceiling;
+        self.put_off_raising(now);
+        match terms.is_marked {
+            true => self.search(now, terms, ceiling, ceiling + 1),
+            false => self.begin(now, Phase::Remarking, MARKS),
+        }
+    }
+
+    fn put_off_raising(&mut self, now: Time) {
+        (self.raise_at, self.raise_after) =
+            (now + self.raise_after, MAX_RAISE_AFTER.min(2 * self.raise_after));
+    }
+
+    /// Takes the answer to a probe of some `round`, and changes the `terms` if that decides anything.
+    pub fn on_answer(&mut self, now: Time, (round, probe): (u16, Probe), terms: &mut Terms) {
+        let rounds = self.round.wrapping_sub(self.first_round);
+        if self.phase == Phase::Idle || round.wrapping_sub(self.first_round) > rounds {
+            return;
+        }
+        self.unanswered.retain(|&test| test != probe);
+        let limit = if self.phase == Phase::Checking { ROUNDS_TO_FALL_BACK } else { ROUNDS_TO_STAY };
+        if self.unanswered.is_empty() {
+            self.on_success(now, terms);
+        } else if (round, probe) != (self.round, Probe::Control) {
+            // Only the latest control shows a failure.
+        } else if rounds + 1 < limit.into() {
+            self.send_round(now);
+        } else {
+            self.on_failure(now, terms);
+        }
+    }
+
+    fn on_success(&mut self, now: Time, terms: &mut Terms) {
+        match std::mem::replace(&mut self.phase, Phase::Idle) {
+            Phase::Knocking => self.begin(now, Phase::Checking, MARKS),
+            Phase::Remarking => {
+                terms.is_marked = true;
+                self.search(now, *terms, self.ceiling, self.ceiling + 1);
+            }
+            Phase::Searching { trying, too_large } => {
+                terms.packet_bytes = trying;
+                self.search(now, *terms, trying.midpoint(too_large), too_large);
+            }
+            Phase::Checking | Phase::Idle => {}
+        }
+    }
+
+    fn on_failure(&mut self, now: Time, terms: &mut Terms) {
+        match std::mem::replace(&mut self.phase, Phase::Idle) {
+            Phase::Checking => {
+                self.raise_after = FIRST_RAISE_AFTER;
+                self.put_off_raising(now);
+                if self.unanswered.iter().any(|test| MARKS.contains(test)) {
+                    terms.is_marked = false;
+                    // The test of the size was marked too, and so showed nothing.
+                    return self.begin(now, Phase::Checking, [Probe::Size(terms.packet_bytes)]);
+                }
+                let (too_large, base) = (terms.packet_bytes, BASE_PACKET_BYTES as u16);
+                terms.packet_bytes = if too_large > base { base } else { MIN_PACKET_BYTES as u16 };
+                self.search(now, *terms, terms.packet_bytes.midpoint(too_large), too_large);
+            }
+            Phase::Remarking => self.search(now, *terms, self.ceiling, self.ceiling + 1),
+            // Most paths that do not carry all that their ends allow carry no more than before.
+            Phase::Searching { trying, .. } if trying == self.ceiling => {
+                self.search(now, *terms, terms.packet_bytes + STEP_BYTES, trying);
+            }
+            Phase::Searching { trying, .. } => {
+                self.search(now, *terms, terms.packet_bytes.midpoint(trying), trying)
+            }
+            Phase::Knocking | Phase::Idle => {}
+        }
+    }
+
+    fn search(&mut self, now: Time, terms: Terms, trying: u16, too_large: u16) {
+        if terms.packet_bytes + STEP_BYTES < too_large {
+            self.begin(now, Phase::Searching { trying, too_large }, [Probe::Size(trying)]);
+        }
+    }
+
+    fn begin(&mut self, now: Time, phase: Phase, tests: impl IntoIterator<Item = Probe>) {
+        (self.phase, self.first_round, self.unanswered) =
+            (phase, self.round.wrapping_add(1), Vec::from_iter(tests));
+        self.send_round(now);
+    }
+
+    fn send_round(&mut self, now: Time) {
+        (self.round, self.check_at) = (self.round.wrapping_add(1), now + CHECK_EVERY);
+        self.outbox.extend(self.unanswered.iter().chain([&Probe::Control]));
+    }
+}

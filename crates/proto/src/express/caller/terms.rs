@@ -1,0 +1,137 @@
+//! Tells a session's [prober](super::prober) when its terms are in doubt, and carries its probes (section T).
+
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use super::Caller;
+use super::peers::PeerKey;
+use super::prober::Probe;
+use super::session::Session;
+use crate::express::Shared;
+use crate::units::{Priority, SessionId, Time};
+use crate::wire::terms::{Terms, Test};
+use crate::wire::{Dropped, kind};
+
+/// A call is stuck if its bytes have not got through in this long and so many round trips. Repairing a loss takes less.
+const STUCK_AFTER: Duration = Duration::from_millis(10);
+const STUCK_ROUND_TRIPS: u32 = 4;
+
+/// What a server's frame shows that a call is waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Awaited {
+    /// Its handler, or nothing.
+    Nothing,
+    /// A head, one way or the other, which has been lost.
+    Head,
+    LongRequest,
+    LongResponse,
+}
+
+impl Session {
+    /// Takes what a call of this `age` is waiting for.
+    pub fn watch_terms<T>(&mut self, now: Time, age: Duration, awaited: Awaited, shared: &mut Shared<T>) {
+        let channel = &self.channel;
+        let is_moving = match awaited {
+            Awaited::Nothing if channel.terms().is_marked => return,
+            Awaited::Nothing => true,
+            Awaited::Head => false,
+            Awaited::LongRequest => channel.has_chunks,
+            Awaited::LongResponse => channel.gets_chunks(now),
+        };
+        let is_stuck = !is_moving && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
+        if !is_stuck && awaited == Awaited::Head {
+            return;
+        }
+        let prober = self.prober.get_or_insert_default();
+        if is_stuck && prober.may_check(now) {
+            let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
+            shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
+            prober.check(now, channel.terms(), ceiling);
+        } else if !is_stuck && prober.may_raise(now) {
+            let ceiling = channel.consult_route(&shared.config);
+            prober.raise(now, channel.terms(), ceiling);
+        }
+        self.send_probes(shared);
+    }
+
+    /// Only an unmarked hello has been welcomed. An outage may just have ended, so marks are tested at once.
+    pub fn give_up_marks<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        shared.counters.marks_given_up += 1;
+        self.channel.set_terms(Terms { is_marked: false, ..self.channel.terms() });
+        self.prober.insert(Box::default()).raise(
+            now,
+            self.channel.terms(),
+            self.channel.terms().packet_bytes,
+        );
+        self.send_probes(shared);
+    }
+
+    fn send_probes<T>(&mut self, shared: &mut Shared<T>) {
+        let (Some(prober), channel) = (&mut self.prober, &self.channel) else { return };
+        let (top, unmarked) =
+            (Priority::TOP.level() as u8, if channel.terms().is_marked { 0 } else { Test::UNMARKED });
+        for probe in prober.outbox.drain(..) {
+            let (bytes, way) = match probe {
+                Probe::Control => (Test::BYTES as u16, Test::UNMARKED),
+                Probe::Size(bytes) => (bytes, top | unmarked),
+                Probe::Marks { is_top } => (Test::BYTES as u16, Test::ECT | (top - u8::from(!is_top))),
+            };
+            let (session, id, way) =
+                (channel.id.0.into(), prober.round.into(), way | (channel.path.index() as u8) << 3);
+            let test = Test { kind: kind::TEST, session, id, bytes: bytes.into(), way };
+            shared.counters.path_tests_sent += 1;
+            // A full queue loses it as the network might.
+            _ = shared
+                .outbox
+                .push_handshake(test.transmit(None, channel.peer), &[&channel.secret.sign(test.as_bytes())]);
+        }
+    }
+}
+
+impl<T> Caller<T> {
+    /// Finds out whether a peer that has fallen silent under open calls still gets what is not marked.
+    pub(super) fn knock(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
+        let session = self.peers[peer].session.and_then(|id| self.sessions.get_mut(&id));
+        let Some(session) = session.filter(|it| it.calls().len() > 0 && it.channel.terms().is_marked) else {
+            return;
+        };
+        let prober = session.prober.get_or_insert_default();
+        if prober.may_check(now) {
+            prober.knock(now);
+            session.send_probes(shared);
+        }
+    }
+
+    pub fn handle_tested(&mut self, now: Time, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
+        let test = Test::parse(packet)?;
+        let id = SessionId(test.session.get());
+        let session = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?;
+        let (Some(prober), channel) = (&mut session.prober, &mut session.channel) else {
+            return Err(Dropped::Stray);
+        };
+        if !channel.secret.verify(&packet[..Test::BYTES]) {
+            return Err(Dropped::Unauthentic);
+        }
+        let probe = match test.way & Test::ECT != 0 {
+            true => Probe::Marks { is_top: Priority::from_low_bits(test.way) == Priority::TOP },
+            false if packet.len() > Test::BYTES => Probe::Size(test.bytes.get()),
+            false => Probe::Control,
+        };
+        let (before, mut terms) = (channel.terms(), channel.terms());
+        prober.on_answer(now, (test.id.get(), probe), &mut terms);
+        channel.set_terms(terms);
+        let (has_shrunk, is_unmarked) =
+            (terms.packet_bytes < before.packet_bytes, before.is_marked && !terms.is_marked);
+        shared.counters.mtu_lowered += u64::from(has_shrunk);
+        shared.counters.mtu_raised += u64::from(terms.packet_bytes > before.packet_bytes);
+        shared.counters.marks_given_up += u64::from(is_unmarked);
+        self.has_lost_marks |= is_unmarked;
+        session.send_probes(shared);
+        if has_shrunk || is_unmarked {
+            // This also tells the server.
+            self.probe_calls(now, id, shared);
+        }
+        Ok(())
+    }
+}
