@@ -38,7 +38,7 @@ def test_a_failed_handler_is_logged_with_its_method(client, caplog):
 
 
 def test_other_mistakes_say_what_to_do(client):
-    with pytest.raises(errors.Unresolved, match=r"bind \[::\]"):
+    with pytest.raises(errors.Unresolved, match=r"bind 0\.0\.0\.0:0 or \[::\]"):
         client.call("[::1]:7400", "echo")
     with pytest.raises(errors.ObjectRefused, match="serve_memory"):
         client.pull(client.address, "weights")

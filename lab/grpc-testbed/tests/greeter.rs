@@ -11,9 +11,9 @@ use lanebreak::{KEY_FILE_VARIABLE, Key};
 fn the_guide_quotes_the_programs() {
     let programs =
         [include_str!("../src/bin/greeter-client.rs"), include_str!("../src/bin/greeter-server.rs")];
-    let quoted = Vec::from_iter(
-        include_str!("../../../docs/grpc.md").lines().filter_map(|line| line.strip_prefix('+')),
-    );
+    let added = include_str!("../../../docs/grpc.md").lines().filter_map(|line| line.strip_prefix('+'));
+    // The guide also has lines of Python.
+    let quoted = Vec::from_iter(added.filter(|line| line.ends_with(';')));
     assert_eq!(quoted.len(), programs.len());
     assert!(programs.iter().zip(quoted).all(|(program, line)| program.contains(line)));
 }
