@@ -120,12 +120,13 @@ impl Drop for Lease {
 }
 
 impl Leases {
-    /// Gives the lease that is kept on the same file, or else `lease` once the kernel has granted it.
+    /// Gives `lease` once the kernel has granted it. A file in memory has one lease at a time, since that names its version.
     fn take(&mut self, lease: &Arc<Lease>) -> io::Result<Arc<Lease>> {
-        if let Some((kept, _)) =
-            self.kept.iter().find(|(kept, _)| kept.identity == lease.identity && kept.stands())
+        let in_memory = self.all.iter().filter(|_| lease.ticket.is_some());
+        if let Some(same) =
+            in_memory.filter_map(Weak::upgrade).find(|it| it.identity == lease.identity && it.stands())
         {
-            return Ok(kept.clone());
+            return Ok(same);
         }
         let watcher = match self.watcher {
             Some(watcher) => watcher,

@@ -65,8 +65,7 @@ impl Rights {
             Some(_) => {}
             None => {
                 // The folder's default ACL may have given it one.
-                if rustix::fs::fremovexattr(file, POSIX_ACL).is_ok() || attribute(file, POSIX_ACL)?.is_none()
-                {
+                if rustix::fs::fremovexattr(file, POSIX_ACL).is_ok() || posix_acl(file)?.is_none() {
                     set_mode(mode);
                 }
             }
@@ -81,10 +80,14 @@ impl Rights {
     }
 }
 
+pub(crate) fn posix_acl(file: &File) -> io::Result<Option<Vec<u8>>> {
+    Ok(attribute(file, POSIX_ACL)?.map(|(_, acl)| acl))
+}
+
 fn attribute(file: &File, name: &'static str) -> io::Result<Option<(&'static str, Vec<u8>)>> {
-    let mut value = vec![0; LARGEST_ATTRIBUTE_BYTES];
-    match rustix::fs::fgetxattr(file, name, &mut value[..]) {
-        Ok(length) => Ok(Some((name, value[..length].into()))),
+    let mut value = Vec::with_capacity(LARGEST_ATTRIBUTE_BYTES);
+    match rustix::fs::fgetxattr(file, name, rustix::buffer::spare_capacity(&mut value)) {
+        Ok(_) => Ok(Some((name, value.as_slice().into()))),
         Err(Errno::NODATA | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(None),
         Err(error) => Err(error.into()),
     }

@@ -92,7 +92,7 @@ impl Commit<'_> {
         let mut earlier = patiently(|| {
             self.look()?;
             self.drafts.remove_others(self.id)?;
-            folder.create(self.drafts.path(&self.own(INTENT)))?;
+            self.create(INTENT)?;
             Rights::of(folder, &place.name)?
                 .as_ref()
                 .or(self.rights)
@@ -168,9 +168,7 @@ impl Commit<'_> {
     /// The copy has the object's rights. It gets its name only once it is whole.
     fn copy(&self, from: &Path, to: &str) -> io::Result<()> {
         let (Drafts { folder, place }, part) = (self.drafts, self.drafts.path(&self.own(PART)));
-        let options = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).clone();
-        let (mut file, mut copy) =
-            (self.drafts.open_plain(from, false)?, folder.open_with(&part, &options)?.into_std());
+        let (mut file, mut copy) = (self.drafts.open_plain(from, false)?, self.create(PART)?);
         Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
         let copied = io::copy(&mut file, &mut copy).and_then(|_| sync(&copy));
         drop(copy);
@@ -258,6 +256,17 @@ impl Commit<'_> {
         Ok(identity(&self.drafts.place.fresh_folder()?)? == identity(self.drafts.folder)?)
     }
 
+    /// Whatever has the name goes first, so that no link is followed.
+    fn create(&self, suffix: &str) -> io::Result<File> {
+        let options = OpenOptions::new().write(true).create_new(true).mode(0o600).clone();
+        let create = || self.drafts.folder.open_with(self.drafts.path(&self.own(suffix)), &options);
+        let file = create().or_else(|_| {
+            self.remove(&self.own(suffix));
+            create()
+        });
+        Ok(file?.into_std())
+    }
+
     fn own(&self, suffix: &str) -> String {
         format!("{}{suffix}", self.id)
     }
@@ -268,11 +277,12 @@ impl Commit<'_> {
 }
 
 impl Drafts<'_> {
-    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process lives.
+    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process is known to live.
     pub fn free_a_dead_turn(self, own_id: &str) -> io::Result<()> {
         for id in self.list(TURN)? {
             let is_this_hosts = writer_of(&id, own_id).is_some_and(|writer| writer != Writer::OtherHost);
-            if is_this_hosts && self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?.is_some() {
+            if is_this_hosts {
+                self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?;
                 self.repair()?;
                 self.give_back_the_turn(&id)?;
             }

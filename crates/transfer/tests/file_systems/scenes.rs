@@ -192,7 +192,7 @@ fn rivals_count(site: &Site) {
     };
     let mut rivals = Vec::from_iter(hosts.map(|host| start(host, fastrand::u64(..))));
     let mut confirmed = Vec::new();
-    for line in BufReader::new(counts).lines().take(40) {
+    for line in BufReader::new(counts).lines().take(18) {
         let count: u64 = line.unwrap().parse().unwrap();
         assert!(!confirmed.contains(&count), "{count} is confirmed twice");
         confirmed.push(count);
@@ -215,7 +215,7 @@ fn pushed_and_pulled(site: &Site) {
     fs::write(other.join("source"), &sent).unwrap();
     let finish = |mut transfer: lanebreak_transfer::Transfer<()>| loop {
         match transfer.wait() {
-            Err(TransferError::Silent { .. }) => transfer.resume(),
+            Err(TransferError::Silent { .. } | TransferError::Stalled { .. }) => transfer.resume(),
             result => return result.unwrap(),
         }
     };

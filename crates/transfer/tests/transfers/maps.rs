@@ -129,6 +129,32 @@ fn a_file_in_memory_that_is_mapped_only_between_its_pieces_is_not_delivered_as_a
     push_flipping(&path, through_a_new_map(&path));
 }
 
+#[test]
+fn pulls_of_one_file_in_memory_at_once_do_not_take_each_others_lease_for_a_change() {
+    let path = file_in(Path::new("/dev/shm")).into_temp_path();
+    let (name, client) = (path.file_name().unwrap().to_str().unwrap(), bind(builder()));
+    let server = serve(Folder::open("/dev/shm").unwrap());
+    for mut pull in [(); 4].map(|()| client.pull(server.address(), name)) {
+        assert_eq!(pull.wait().unwrap().len(), LENGTH);
+        assert_eq!(pull.progress().resumed_bytes, 0, "it began again");
+    }
+}
+
+/// The guide's precondition on maps. An overlay's lease does not show a map whose descriptor is closed, and tmpfs writes nothing back.
+#[test]
+fn a_file_on_an_overlay_over_tmpfs_that_only_a_map_changes_cannot_be_told_from_one_at_rest() {
+    on_an_overlay(
+        || TempDir::new_in("/dev/shm").ok(),
+        "rw",
+        |overlay| {
+            let (file, path) = file_in(overlay).into_parts();
+            let flip = through_a_map(&file);
+            drop(file);
+            assert!(is_delivered_as_a_mix(&path, flip), "the precondition is no longer needed");
+        },
+    );
+}
+
 /// In a process of its own, since a child that another test starts would hold the writer's descriptor for a moment.
 #[test]
 fn a_file_that_is_open_to_write_is_refused_and_one_that_is_closed_in_a_moment_is_sent() {
@@ -209,18 +235,18 @@ fn a_file_on_disk_that_is_changed_and_changed_back_through_a_map_is_not_delivere
 /// As are the files of a container.
 #[test]
 fn a_file_on_an_overlay_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
-    on_an_overlay("rw", push_from);
+    on_an_overlay(folder_on_disk, "rw", push_from);
 }
 
 /// It skips every sync, and says that it has made it.
 #[test]
 fn a_volatile_overlay_delivers_files_at_rest_and_no_mix() {
-    on_an_overlay("volatile", delivers_files_at_rest_and_no_mix);
+    on_an_overlay(folder_on_disk, "volatile", delivers_files_at_rest_and_no_mix);
 }
 
-fn on_an_overlay(option: &str, test: fn(&Path)) {
+fn on_an_overlay(beneath: fn() -> Option<TempDir>, option: &str, test: fn(&Path)) {
     in_own_network(|| {
-        let Some(folder) = folder_on_disk() else { return };
+        let Some(folder) = beneath() else { return };
         let sh = |line: &str| {
             Command::new("sh").args(["-c", line]).current_dir(&folder).status().unwrap().success()
         };

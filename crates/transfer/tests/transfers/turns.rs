@@ -178,3 +178,19 @@ fn in_a_folder_that_users_share_anothers_draft_is_no_obstacle_and_in_a_sticky_on
         assert_eq!(contents(there.path()), if is_replaced { "new" } else { "old" });
     }
 }
+
+/// A process of this host has died with the turn, under an earlier boot.
+#[test]
+fn a_host_that_has_restarted_frees_its_turn_and_resumes() {
+    let there = with_an_old_file();
+    drop(written(&folder(&there), "a", b"new"));
+    let draft = drafts_in(there.path()).remove(0);
+    let id = draft.file_name().unwrap().to_str().unwrap();
+    let earlier_id = id.replace(id.split('.').nth(1).unwrap(), "earlier");
+    let turn = draft.parent().unwrap().with_file_name("turn");
+    fs::rename(draft.parent().unwrap(), &turn)
+        .and_then(|()| fs::rename(turn.join(id), turn.join(earlier_id)))
+        .unwrap();
+    folder(&there).draft("a", 3).unwrap().commit().unwrap();
+    assert_eq!((&*contents(there.path()), fs::read_dir(&there).unwrap().count()), ("new", 1));
+}
