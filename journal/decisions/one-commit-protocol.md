@@ -7,7 +7,7 @@ On real NFS under QEMU an earlier prototype found a fourth, in ordinary use: [th
 
 ## The design
 
-`crates/transfer/src/{drafts,turn}.rs`. An object's drafts are in `.lanebreak-draft-HASH/ID/ID`, with a new ID for each attempt. A commit:
+`crates/transfer/src/{drafts,turn,recovery}.rs`. An object's drafts are in `.lanebreak-draft-HASH/ID/ID`, with a new ID for each attempt. A commit:
 
 1. links the old file to `ID.old`, or copies it where links are forbidden;
 2. renames its folder `ID` to `turn`, which the file system refuses while `turn` is not empty;
@@ -53,6 +53,7 @@ It never frees another host's, since a host that is only slow would then never f
 | `RENAME_EXCHANGE` where it cannot be linked | Not built. NFS lacks it, and a crash leaves the old file where a draft is expected |
 | Resume in place wherever the boot ID and mount agree | Two clones of one machine agree in both. `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix` forbids it |
 
+A second look at an empty name, after the spares, was thought necessary in the turn. The model finds no fault without it, so it is kept only to spare a new push a needless failure.
 One wrong guess was found by a test and not by the model: a rename between two names of one file succeeds and does nothing. After a spare had been put in place, the turn stayed taken.
 
 ## Evidence
@@ -62,6 +63,16 @@ It finds no fault in 4,716,638 states, and finds one for each rule that is left 
 `scripts/test-file-systems` tries the code itself on five file systems, with stale caches.
 
 ## What it costs
+
+A draft of one byte and its commit, by `Store::draft`, as the mean of 100. Three runs of each version in turn, in a development build on ten cores, with a disk that others used:
+
+| Milliseconds | New file, before | Now | Replacement, before | Now |
+|---|---|---|---|---|
+| ext4 | 1.0 to 1.1 | 1.5 to 2.6 | 1.0 to 1.2 | 1.5 to 3.0 |
+| tmpfs | 0.32 to 0.37 | 0.77 to 0.83 | 0.33 to 0.49 | 0.74 to 0.86 |
+| Overlay | 1.2 to 1.7 | 3.1 to 4.1 | 1.5 to 2.6 | 3.1 to 4.8 |
+
+On a network file system each look is a round trip. That was not measured outside the emulator. The crate's source grew by about 370 lines: the gate, the clues and Landlock went, and the spare, the rights and the leases came.
 
 - [A resume copies its draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) on btrfs, ZFS and overlays too. One question about the file system is left, in `locality.rs`: whether the file is on a block device or has seals. It only saves work.
 - A folder that is renamed in the instant of a commit gets the new file as well as the old, and one that is renamed just after it fails the transfer too.

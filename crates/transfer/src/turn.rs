@@ -36,11 +36,11 @@ use crate::place::version_of;
 use crate::rights::Rights;
 use crate::store::{again_if_gone, if_found};
 
-const TURN: &str = "turn";
-const OLD: &str = ".old";
+pub(crate) const TURN: &str = "turn";
+pub(crate) const OLD: &str = ".old";
 const INTENT: &str = ".intent";
 const PART: &str = ".part";
-const NEW: &str = ".new";
+pub(crate) const NEW: &str = ".new";
 /// A turn lasts for a few dozen requests to the file system, and for no sync.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
 const TRY_EVERY: Duration = Duration::from_millis(5);
@@ -85,7 +85,8 @@ impl Commit<'_> {
     fn rename(&self, draft: &File) -> io::Result<Vec<String>> {
         let Drafts { folder, place } = self.drafts;
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
-        if patiently(|| self.look())? {
+        let has_old = patiently(|| self.look())?;
+        if has_old {
             patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
         }
         patiently(|| self.take_the_turn())?;
@@ -126,6 +127,10 @@ impl Commit<'_> {
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
             renamed.inspect_err(|_| {
+                // Where there was no file, this one must not appear after an error.
+                if !has_old {
+                    self.remove(&self.own(NEW));
+                }
                 let _ = patiently(|| {
                     self.drafts
                         .put_back()
@@ -276,111 +281,12 @@ impl Commit<'_> {
     }
 }
 
-impl Drafts<'_> {
-    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process is known to live.
-    pub fn free_a_dead_turn(self, own_id: &str) -> io::Result<()> {
-        for id in self.list(TURN)? {
-            let is_this_hosts = writer_of(&id, own_id).is_some_and(|writer| writer != Writer::OtherHost);
-            if is_this_hosts {
-                self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?;
-                self.repair()?;
-                self.give_back_the_turn(&id)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes `turn/ID` a plain draft again. The turn's folder is never renamed, since by now it may be another's.
-    fn give_back_the_turn(self, id: &str) -> io::Result<()> {
-        if self.list(TURN)?.iter().any(|holder| holder == id) {
-            let in_turn = self.path(&format!("{TURN}/{id}"));
-            let moved =
-                self.make_folder(id).and_then(|()| self.folder.rename(&in_turn, self.folder, self.draft(id)));
-            if_found(moved.or_else(|error| {
-                if is_shortage(&error) { Err(error) } else { self.folder.remove_file(&in_turn) }
-            }))?;
-        }
-        Ok(())
-    }
-
-    /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
-    pub fn repair(self) -> io::Result<()> {
-        let had_a_file = |id: &String| self.list("").is_ok_and(|names| names.contains(&format!("{id}{OLD}")));
-        if self.list(TURN)?.iter().any(had_a_file) { self.put_back() } else { Ok(()) }
-    }
-
-    /// Gives the object its name again, if a rename may have taken that.
-    fn put_back(self) -> io::Result<()> {
-        while self.place.occupant(self.folder)?.is_none()
-            && let Some((spare, _)) = self.spare()?
-        {
-            self.link_back(&spare)?;
-        }
-        Ok(())
-    }
-
-    /// A link replaces nothing. Where there are none, a rename has to do.
-    fn link_back(self, path: &str) -> io::Result<()> {
-        let name = &self.place.name;
-        if self.place.occupant(self.folder)?.is_some() {
-            return Ok(());
-        }
-        match unless_links_are_forbidden(self.folder.hard_link(path, self.folder, name)) {
-            Ok(false) => if_found(self.folder.rename(path, self.folder, name)).map(drop),
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                if_found(Err::<(), _>(error)).map(drop)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// A second name that stands for the object while no file has the first. No later file has been renamed into place,
-    /// since its commit would first have removed this name.
-    fn spare(self) -> io::Result<Option<(String, Version)>> {
-        let mut tried = Vec::new();
-        loop {
-            self.refresh(&self.path(""))?;
-            let names = self.list("")?;
-            let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
-            let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
-            let path = self.path(name);
-            self.refresh(&path)?;
-            let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
-            if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
-                return Ok(Some((path, version_of(&file.into_std().metadata()?))));
-            }
-            tried.push(name.clone());
-        }
-    }
-
-    /// Whether the commit of the draft `id` has given it a second name.
-    pub fn has_spare(self, id: &str) -> bool {
-        self.folder.symlink_metadata(self.path(&format!("{id}{NEW}"))).is_ok()
-    }
-
-    /// The object's version, or an error if it is nothing that a transfer may replace.
-    pub fn replaceable_version(self) -> io::Result<Option<Version>> {
-        let named = || {
-            self.place
-                .replaceable_occupant(self.folder)?
-                .map(|file| again_if_gone(file.metadata()))
-                .transpose()
-        };
-        if let Some(facts) = named()? {
-            return Ok(Some(version_of(&facts)));
-        }
-        // The file may have been put back, and its second name removed, between the two looks.
-        let kept = self.spare()?.map(|(_, version)| version);
-        Ok(named()?.map(|facts| version_of(&facts)).or(kept))
-    }
-}
-
-fn has_an_intent(names: &[String]) -> bool {
+pub(crate) fn has_an_intent(names: &[String]) -> bool {
     names.iter().any(|name| name.ends_with(INTENT))
 }
 
 /// Whether the link was made. FAT and many FUSE daemons have none, and `protected_hardlinks` forbids them to another user's file.
-fn unless_links_are_forbidden(linked: io::Result<()>) -> io::Result<bool> {
+pub(crate) fn unless_links_are_forbidden(linked: io::Result<()>) -> io::Result<bool> {
     use libc::{EACCES, EMLINK, ENOSYS, EOPNOTSUPP, EPERM, EXDEV};
     match linked.as_ref().map_err(io::Error::raw_os_error) {
         Err(Some(EPERM | EACCES | EOPNOTSUPP | ENOSYS | EMLINK | EXDEV)) => Ok(false),

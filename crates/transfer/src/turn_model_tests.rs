@@ -22,7 +22,6 @@ enum Design {
     NoSpare,
     NoIntent,
     NoStandIn,
-    NoSecondLook,
     EarlierSparesStay,
     NoPuttingBack,
 }
@@ -39,7 +38,6 @@ enum Step {
     CheckTurn,
     Look,
     LookAtKept,
-    LookAgain,
     CheckOld,
     LinkSpare,
     RemoveSpares,
@@ -122,13 +120,13 @@ impl World {
         }
     }
 
-    fn successors(self, design: Design, mut next: impl FnMut(Self)) {
+    fn successors(self, design: Design, hosts: usize, mut next: impl FnMut(Self)) {
         next(Self { turn: None, ..self });
         next(Self { archived: self.archived.or(Some(self.object & self.confirmed)), ..self });
         for at in (0..HOSTS).filter(|_| self.object == 0) {
             next(Self { object: self.spares() & draft_of(at), ..self });
         }
-        for at in 0..HOSTS {
+        for at in 0..hosts {
             // The hosts are alike, so they claim in order.
             if at == 0 || self.hosts[at - 1].step != Step::Claim {
                 for choice in 0..HOSTS {
@@ -173,9 +171,8 @@ impl World {
             (CheckTurn, 0) => only_if(has_turn && self.archived.is_none(), Look),
             (Look, 0) if self.object == 0 => LookAtKept,
             (Look, 0) => only_if(self.object == host.claim, CheckOld),
-            (LookAtKept, 0) if self.spares() == 0 || design == Design::NoStandIn => LookAgain,
+            (LookAtKept, 0) if self.spares() == 0 || design == Design::NoStandIn => LinkSpare,
             (LookAtKept, 0) => only_if(self.spares() & host.claim != 0, CheckOld),
-            (LookAgain, 0) => only_if(self.object == 0 || design == Design::NoSecondLook, LinkSpare),
             (CheckOld, 0) => only_if(host.old != 0 || design == Design::NoOldFileAside, LinkSpare),
             (LinkSpare, 0) => {
                 host.has_spare = has_turn && design != Design::NoSpare;
@@ -258,7 +255,7 @@ impl World {
 }
 
 /// How many states there are, or else the first fault with the states that lead to it.
-fn explore(design: Design) -> Result<usize, (&'static str, Vec<World>)> {
+fn explore(design: Design, hosts: usize) -> Result<usize, (&'static str, Vec<World>)> {
     let first =
         World { object: FIRST, turn: None, hosts: Default::default(), confirmed: FIRST, archived: None };
     let (mut seen, mut found, mut at) = (HashSet::from([first]), vec![(first, 0)], 0);
@@ -267,7 +264,7 @@ fn explore(design: Design) -> Result<usize, (&'static str, Vec<World>)> {
             let path = std::iter::successors(Some(at), |&at| (at > 0).then(|| found[at].1));
             return Err((fault, path.map(|at| found[at].0).collect()));
         }
-        world.successors(design, |next| {
+        world.successors(design, hosts, |next| {
             if seen.insert(next) {
                 found.push((next, at));
             }
@@ -279,7 +276,7 @@ fn explore(design: Design) -> Result<usize, (&'static str, Vec<World>)> {
 
 #[test]
 fn no_interleaving_of_three_hosts_loses_a_confirmed_or_an_archived_file() {
-    match explore(Design::Whole) {
+    match explore(Design::Whole, HOSTS) {
         Ok(states) => println!("{states} states"),
         Err((fault, path)) => {
             for world in path.iter().rev() {
@@ -305,11 +302,13 @@ fn the_model_finds_a_fault_if_any_one_rule_is_left_out() {
         NoSpare,
         NoIntent,
         NoStandIn,
-        NoSecondLook,
         EarlierSparesStay,
         NoPuttingBack,
     ] {
-        let (fault, path) = explore(design).expect_err(&format!("{design:?} has no fault"));
+        // Most need only two hosts, which is far quicker.
+        let (fault, path) = explore(design, 2)
+            .and_then(|_| explore(design, HOSTS))
+            .expect_err(&format!("{design:?} has no fault"));
         println!("{design:?}: {fault}, after {} steps", path.len() - 1);
     }
 }

@@ -194,3 +194,35 @@ fn a_host_that_has_restarted_frees_its_turn_and_resumes() {
     folder(&there).draft("a", 3).unwrap().commit().unwrap();
     assert_eq!((&*contents(there.path()), fs::read_dir(&there).unwrap().count()), ("new", 1));
 }
+
+#[test]
+fn a_rename_that_fails_leaves_the_destination_as_it_was() {
+    in_own_network(|| {
+        for there in [TempDir::new().unwrap(), with_an_old_file()] {
+            let before = fs::read(there.path().join("a")).ok();
+            let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), |request| {
+                matches!(request, Request::RenameTo(name) if name == c"a").then_some(libc::EIO)
+            }) else {
+                return;
+            };
+            let store = Folder::open(mounted.path()).unwrap();
+            written(&store, "a", b"new").commit().unwrap_err();
+            assert_eq!(
+                (fs::read(there.path().join("a")).ok(), store.draft("a", 3).unwrap().held()),
+                (before, 3)
+            );
+        }
+    });
+}
+
+#[test]
+fn a_link_in_place_of_the_hidden_folder_is_removed_and_not_followed() {
+    let (there, outside) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    drop(written(&folder(&there), "a", b"new"));
+    let hidden = fs::read_dir(&there).unwrap().next().unwrap().unwrap().path();
+    fs::remove_dir_all(&hidden).and_then(|()| std::os::unix::fs::symlink(&outside, &hidden)).unwrap();
+    let (server, client) = (serve(folder(&there)), bind(builder()));
+    assert!(matches!(client.pull(server.address(), "a").wait(), Err(TransferError::NotFound { .. })));
+    client.push(server.address(), "a", "new").wait().unwrap();
+    assert_eq!([&there, &outside].map(|folder| fs::read_dir(folder).unwrap().count()), [1, 0]);
+}

@@ -1,0 +1,117 @@
+//! What others do about a [commit](crate::turn) that has stopped half way: free its turn, and put back a file that its
+//! rename has removed. Each step is safe even if that commit goes on.
+
+use std::io;
+
+use cap_std::fs::{OpenOptions, OpenOptionsExt};
+
+use crate::Version;
+use crate::descriptors::is_shortage;
+use crate::draft_id::{Writer, writer_of};
+use crate::drafts::Drafts;
+use crate::place::version_of;
+use crate::store::{again_if_gone, if_found};
+use crate::turn::{NEW, OLD, TURN, has_an_intent, unless_links_are_forbidden};
+
+impl Drafts<'_> {
+    /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process is known to live.
+    pub fn free_a_dead_turn(self, own_id: &str) -> io::Result<()> {
+        for id in self.list(TURN)? {
+            let is_this_hosts = writer_of(&id, own_id).is_some_and(|writer| writer != Writer::OtherHost);
+            if is_this_hosts {
+                self.look_at_idle(&self.path(&format!("{TURN}/{id}")))?;
+                self.repair()?;
+                self.give_back_the_turn(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `turn/ID` a plain draft again. The turn's folder is never renamed, since by now it may be another's.
+    pub fn give_back_the_turn(self, id: &str) -> io::Result<()> {
+        if self.list(TURN)?.iter().any(|holder| holder == id) {
+            let in_turn = self.path(&format!("{TURN}/{id}"));
+            let moved =
+                self.make_folder(id).and_then(|()| self.folder.rename(&in_turn, self.folder, self.draft(id)));
+            if_found(moved.or_else(|error| {
+                if is_shortage(&error) { Err(error) } else { self.folder.remove_file(&in_turn) }
+            }))?;
+        }
+        Ok(())
+    }
+
+    /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
+    pub fn repair(self) -> io::Result<()> {
+        let had_a_file = |id: &String| self.list("").is_ok_and(|names| names.contains(&format!("{id}{OLD}")));
+        let is_due = self.place.occupant(self.folder)?.is_none() && self.spare()?.is_some();
+        if is_due && self.list(TURN)?.iter().any(had_a_file) { self.put_back() } else { Ok(()) }
+    }
+
+    /// Gives the object its name again, if a rename may have taken that.
+    pub fn put_back(self) -> io::Result<()> {
+        while self.place.occupant(self.folder)?.is_none()
+            && let Some((spare, _)) = self.spare()?
+        {
+            self.link_back(&spare)?;
+        }
+        Ok(())
+    }
+
+    /// A link replaces nothing. Where there are none, a rename has to do.
+    pub fn link_back(self, path: &str) -> io::Result<()> {
+        let name = &self.place.name;
+        if self.place.occupant(self.folder)?.is_some() {
+            return Ok(());
+        }
+        match unless_links_are_forbidden(self.folder.hard_link(path, self.folder, name)) {
+            Ok(false) => if_found(self.folder.rename(path, self.folder, name)).map(drop),
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                if_found(Err::<(), _>(error)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A second name that stands for the object while no file has the first. No later file has been renamed into place,
+    /// since its commit would first have removed this name.
+    fn spare(self) -> io::Result<Option<(String, Version)>> {
+        let mut tried = Vec::new();
+        loop {
+            self.refresh(&self.path(""))?;
+            if !if_found(self.folder.symlink_metadata(self.path("")))?.is_some_and(|facts| facts.is_dir()) {
+                return Ok(None);
+            }
+            let names = self.list("")?;
+            let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
+            let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
+            let path = self.path(name);
+            self.refresh(&path)?;
+            let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
+            if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
+                return Ok(Some((path, version_of(&file.into_std().metadata()?))));
+            }
+            tried.push(name.clone());
+        }
+    }
+
+    /// Whether the commit of the draft `id` has given it a second name.
+    pub fn has_spare(self, id: &str) -> bool {
+        self.folder.symlink_metadata(self.path(&format!("{id}{NEW}"))).is_ok()
+    }
+
+    /// The object's version, or an error if it is nothing that a transfer may replace.
+    pub fn replaceable_version(self) -> io::Result<Option<Version>> {
+        let named = || {
+            self.place
+                .replaceable_occupant(self.folder)?
+                .map(|file| again_if_gone(file.metadata()))
+                .transpose()
+        };
+        if let Some(facts) = named()? {
+            return Ok(Some(version_of(&facts)));
+        }
+        // The file may have been put back, and its second name removed, between the two looks.
+        let kept = self.spare()?.map(|(_, version)| version);
+        Ok(named()?.map(|facts| version_of(&facts)).or(kept))
+    }
+}
