@@ -128,6 +128,11 @@ impl Flows {
         self.by_path().iter().filter_map(|flow| flow.heard_at).max()
     }
 
+    /// Whether nothing at all has come for a message that `began` then. Load never does that, since every message gets its turns.
+    pub fn is_blocked(&self, now: Time, began: Time) -> bool {
+        now >= began + CHUNKS_WITHIN && self.heard_at() < Some(began)
+    }
+
     /// Notes that this end is about to grant on `path`. Returns where to, if that flow is open or this end may open it.
     pub fn on_grant(&self, now: Time, path: Path) -> Option<SocketAddr> {
         self.grants_sent.fetch_add(1, Relaxed);

@@ -27,9 +27,6 @@ use crate::units::{Chunk, Chunks, Tag, Time};
 use crate::wire::bulk::{BARE_BYTES, Header, Packet};
 use crate::wire::{Dropped, Transmit};
 
-/// A message that is refused sooner than this may not have been asked for yet.
-const BLOCKED_AFTER: Duration = Duration::from_millis(200);
-
 pub(super) struct Reassembler {
     memory_bytes: usize,
     messages: FxHashMap<Tag, Box<Message>>,
@@ -103,8 +100,7 @@ impl Reassembler {
     pub fn stop(&mut self, now: Time, id: PeersMessage, report: Option<Report>, context: &mut Context) {
         let Some(message) = self.tags.get(&id).copied().and_then(|tag| self.remove(tag)) else { return };
         context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
-        let (flows, began) = (&message.identity.flows, &message.identity.began);
-        let is_blocked = now >= *began + BLOCKED_AFTER && flows.heard_at() < Some(*began);
+        let is_blocked = message.identity.flows.is_blocked(now, message.identity.began);
         if let Some(report) = report {
             context.report(&message.identity, if is_blocked { Report::Blocked } else { report });
         }

@@ -12,6 +12,9 @@ use crate::units::{SessionId, Time};
 use crate::wire::BASE_PACKET_BYTES;
 use crate::wire::challenge::{CHALLENGE_BYTES, Token};
 
+/// A server whose packets wait in its socket for longer than this is behind.
+const BEHIND_AFTER: Duration = Duration::from_millis(1);
+
 pub(super) struct ReturnAddress {
     key: TokenKey,
     pub address: SocketAddr,
@@ -27,16 +30,6 @@ enum Proof {
     Shown { token: Token, newest: u64 },
 }
 
-/// What an authentic packet's source turns out to be.
-pub(super) enum Source {
-    /// Answers go there.
-    Current,
-    /// It is the caller's, but a newer packet has come from another.
-    Earlier,
-    /// It has to be sent this token. Answers go there meanwhile if the session has no better address.
-    Unproven(Token),
-}
-
 impl ReturnAddress {
     pub fn new(key: TokenKey, address: SocketAddr) -> Self {
         Self { key, address, proof: Proof::None { allowance: 0 }, challenged_at: Time(0) }
@@ -50,44 +43,49 @@ impl ReturnAddress {
         matches!(self.proof, Proof::Shown { .. })
     }
 
-    /// Whether the session has no validated address, and a packet shows a token that is not its source's.
+    /// Whether the session has no validated address, and a packet shows a token for neither its source nor the hello's.
     pub fn is_first_proof_misplaced(&self, id: SessionId, from: SocketAddr, shown: Token) -> bool {
-        !self.is_validated() && shown != Token::NONE && shown != self.key.token(id.0, from)
+        let is_for = |address| shown == self.key.token(id.0, address);
+        !self.is_validated() && shown != Token::NONE && !is_for(from) && !is_for(self.address)
     }
 
-    /// Takes an authentic packet of so many `bytes`, which may be a copy of an earlier one.
+    /// Takes an authentic packet of so many `bytes`, which may be a copy of an earlier one. Returns the token for its source,
+    /// unless it has shown that.
     pub fn on_packet(
         &mut self,
         id: SessionId,
         from: SocketAddr,
         (number, shown): (u64, Token),
         bytes: usize,
-    ) -> Source {
+    ) -> Option<Token> {
         let token = match self.proof {
             Proof::Shown { token, .. } if from == self.address => token,
             _ => self.key.token(id.0, from),
         };
         match self.proof {
-            Proof::Shown { newest, .. } if shown == token && number <= newest => return Source::Earlier,
+            Proof::Shown { newest, .. } if number <= newest => {}
             _ if shown == token => {
-                (self.address, self.proof) = (from, Proof::Shown { token, newest: number });
-                return Source::Current;
+                (self.address, self.proof) = (from, Proof::Shown { token, newest: number })
             }
             Proof::Shown { .. } => {}
+            // The first packet has been lost, and this one has taken another path.
+            Proof::None { .. } if shown == self.key.token(id.0, self.address) => {
+                self.proof = Proof::Shown { token: shown, newest: number };
+            }
             Proof::None { allowance } => {
                 let kept = if from == self.address { allowance.into() } else { 0 };
                 let allowance = BASE_PACKET_BYTES.min(kept + bytes.saturating_sub(CHALLENGE_BYTES)) as u16;
                 (self.address, self.proof) = (from, Proof::None { allowance });
             }
         }
-        Source::Unproven(token)
+        (shown != token).then_some(token)
     }
 
-    /// Whether to challenge an unproven packet that has `waited` in the socket. If so, that is noted.
+    /// Whether to challenge a packet that has `waited` in the socket. If so, that is noted.
     ///
     /// A caller tries path after path while its server is behind. To challenge each would put the server further behind.
-    pub fn try_challenge(&mut self, now: Time, waited: Duration, shown: Token) -> bool {
-        let is_backlog = self.is_validated() && shown == Token::NONE && now - waited < self.challenged_at;
+    pub fn try_challenge(&mut self, now: Time, waited: Duration) -> bool {
+        let is_backlog = self.is_validated() && waited > BEHIND_AFTER && now - waited < self.challenged_at;
         if !is_backlog {
             self.challenged_at = now;
         }

@@ -35,6 +35,15 @@ impl Tokens {
         }
     }
 
+    /// The token for `path`, or else any: the server may have had no other yet.
+    pub fn to_show(&self, path: Path) -> Token {
+        [self.by_path[path.index()]]
+            .into_iter()
+            .chain(self.by_path)
+            .find(|&token| token != Token::NONE)
+            .unwrap_or_default()
+    }
+
     /// Whether a challenge to the packet with this `number` is older than the token that `path` has.
     pub fn is_stale(&self, path: Path, number: u64) -> bool {
         self.since[path.index()].wrapping_sub(number as u32).wrapping_sub(1) < STALE_WITHIN

@@ -34,9 +34,9 @@ fn calls_get_through_a_path_that_drops_marks_whether_it_always_has_or_begins_to(
         let began = network.now;
         marks_in_use(&mut network);
         assert!(network.now - began < 500 * MS, "{:?} with dropper {nth}", network.now - began);
-        assert_eq!(network.hosts[0].express.counters().marks_given_up, u64::from(nth != 3), "dropper {nth}");
+        assert_eq!(network.hosts[0].express.counters().marks_given_up, 1, "dropper {nth}");
         let began = network.now;
-        assert!(marks_in_use(&mut network) == 0 && network.now - began < 3 * MS || nth == 3, "dropper {nth}");
+        assert!(marks_in_use(&mut network) == 0 && network.now - began < 3 * MS, "dropper {nth}");
         network.assert_nothing_is_left();
     }
 }

@@ -46,10 +46,12 @@ fn both_lanes_find_the_one_path_that_works_both_ways_and_keep_to_it() {
         lose(&mut network, move |packet| host_at(packet.from) == cut_host && path_of(packet) != alive);
         network.echo(0, 1, LONG);
         let began = network.now;
-        let later = paths_used(&mut network, |network| {
+        paths_used(&mut network, |network| {
             [10, LONG].into_iter().for_each(|length| network.echo(0, 1, length))
         });
-        assert_eq!(later, [alive]);
+        // If only the server's side is cut, a request's chunks may keep to a path on which its challenges are lost.
+        let of_cut_host = |it: &&Packet| host_at(it.from) == cut_host && it.bytes[0] != kind::BULK_CHALLENGE;
+        assert!(network.sent.iter().filter(of_cut_host).all(|packet| path_of(packet) == alive));
         assert!(network.now - began < 3 * MS);
         assert!(network.sent.iter().all(|packet| packet.to.port() <= 7_401));
         assert_eq!(network.hosts.iter().map(|host| host.express.counters().sessions_opened).sum::<u64>(), 2);

@@ -38,8 +38,10 @@ enum Phase {
     Idle,
     /// Nothing comes from the server. Only the control is sent.
     Knocking,
-    /// Calls are stuck, and the terms in use are tested.
-    Checking,
+    /// Calls are stuck, and the terms in use are tested. If they hold, there may be room between them and `too_large`.
+    Checking {
+        too_large: u16,
+    },
     /// Marks have been given up, and are tested again.
     Remarking,
     /// `trying` is tested. Nothing from `too_large` on will do.
@@ -74,6 +76,7 @@ impl Default for Prober {
     }
 }
 
+const CHECKING: Phase = Phase::Checking { too_large: 0 };
 const MARKS: [Probe; 2] = [Probe::Marks { is_top: true }, Probe::Marks { is_top: false }];
 
 impl Prober {
@@ -96,7 +99,7 @@ impl Prober {
     pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16) {
         self.ceiling = ceiling;
         let marks = MARKS.into_iter().filter(|_| terms.is_marked);
-        self.begin(now, Phase::Checking, marks.chain([Probe::Size(terms.packet_bytes)]));
+        self.begin(now, CHECKING, marks.chain([Probe::Size(terms.packet_bytes)]));
     }
 
     /// Tries for marks if they have been given up, and then for larger packets.
@@ -121,7 +124,8 @@ impl Prober {
             return;
         }
         self.unanswered.retain(|&test| test != probe);
-        let limit = if self.phase == Phase::Checking { ROUNDS_TO_FALL_BACK } else { ROUNDS_TO_STAY };
+        let limit =
+            if matches!(self.phase, Phase::Checking { .. }) { ROUNDS_TO_FALL_BACK } else { ROUNDS_TO_STAY };
         if self.unanswered.is_empty() {
             self.on_success(now, terms);
         } else if (round, probe) != (self.round, Probe::Control) {
@@ -135,7 +139,7 @@ impl Prober {
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Knocking => self.begin(now, Phase::Checking, MARKS),
+            Phase::Knocking => self.begin(now, CHECKING, MARKS),
             Phase::Remarking => {
                 terms.is_marked = true;
                 self.search(now, *terms, self.ceiling, self.ceiling + 1);
@@ -144,23 +148,28 @@ impl Prober {
                 terms.packet_bytes = trying;
                 self.search(now, *terms, trying.midpoint(too_large), too_large);
             }
-            Phase::Checking | Phase::Idle => {}
+            Phase::Checking { too_large } => {
+                self.search(now, *terms, terms.packet_bytes.midpoint(too_large), too_large)
+            }
+            Phase::Idle => {}
         }
     }
 
     fn on_failure(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Checking => {
+            Phase::Checking { .. } => {
                 self.raise_after = FIRST_RAISE_AFTER;
                 self.put_off_raising(now);
                 if self.unanswered.iter().any(|test| MARKS.contains(test)) {
                     terms.is_marked = false;
                     // The test of the size was marked too, and so showed nothing.
-                    return self.begin(now, Phase::Checking, [Probe::Size(terms.packet_bytes)]);
+                    return self.begin(now, CHECKING, [Probe::Size(terms.packet_bytes)]);
                 }
                 let (too_large, base) = (terms.packet_bytes, BASE_PACKET_BYTES as u16);
                 terms.packet_bytes = if too_large > base { base } else { MIN_PACKET_BYTES as u16 };
-                self.search(now, *terms, terms.packet_bytes.midpoint(too_large), too_large);
+                if terms.packet_bytes < too_large {
+                    self.begin(now, Phase::Checking { too_large }, [Probe::Size(terms.packet_bytes)]);
+                }
             }
             Phase::Remarking => self.search(now, *terms, self.ceiling, self.ceiling + 1),
             // Most paths that do not carry all that their ends allow carry no more than before.

@@ -55,6 +55,12 @@ impl Session {
         self.send_probes(shared);
     }
 
+    /// Whether nothing of a long request of this `age` has got through, nor anything else in the bulk lane.
+    pub fn is_blocked(&self, now: Time, age: Duration) -> bool {
+        !self.channel.has_chunks
+            && self.channel.flows.get().is_some_and(|flows| flows.is_blocked(now, now - age))
+    }
+
     /// Only an unmarked hello has been welcomed. An outage may just have ended, so marks are tested at once.
     pub fn give_up_marks<T>(&mut self, now: Time, shared: &mut Shared<T>) {
         shared.counters.marks_given_up += 1;

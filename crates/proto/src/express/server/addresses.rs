@@ -7,7 +7,6 @@ use zerocopy::IntoBytes;
 
 use crate::express::Shared;
 use crate::express::channel::{Addressing, Channel};
-use crate::express::return_address::Source;
 use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
@@ -53,30 +52,23 @@ fn follow_caller<T>(
     }
     let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
     let was_validated = back.is_validated();
-    let source = back.on_packet(channel.id, from, (number, header.token), bytes);
+    let token = back.on_packet(channel.id, from, (number, header.token), bytes);
     // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
     if back.is_validated() && !was_validated && channel.flows.get().is_none() {
-        let port = std::mem::replace(&mut channel.peer, from).port();
+        let port = std::mem::replace(&mut channel.peer, back.address).port();
         channel.peer.set_port(port);
     }
-    if matches!(source, Source::Current) || !back.is_validated() {
+    *keeps_ports |= back.is_validated() && back.address == channel.peer;
+    if back.address == from {
         channel.local = Some(to.ip());
     }
-    match source {
-        Source::Current | Source::Earlier => *keeps_ports |= from == channel.peer,
-        Source::Unproven(token)
-            if bytes >= CHALLENGE_BYTES && back.try_challenge(now, waited, header.token) =>
-        {
-            let sighting = Sighting { address: from.into(), token };
-            let challenge =
-                Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };
-            shared.counters.challenges_sent += 1;
-            // A full queue loses it as the network might.
-            _ = shared.outbox.push_handshake(
-                Transmit::reply((from, to), path, header.terms),
-                &[&channel.secret.sign(challenge.as_bytes())],
-            );
-        }
-        Source::Unproven(_) => {}
+    if let Some(token) = token.filter(|_| bytes >= CHALLENGE_BYTES && back.try_challenge(now, waited)) {
+        let sighting = Sighting { address: from.into(), token };
+        let challenge =
+            Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };
+        let reply = Transmit::reply((from, to), path, header.terms);
+        shared.counters.challenges_sent += 1;
+        // A full queue loses it as the network might.
+        _ = shared.outbox.push_handshake(reply, &[&channel.secret.sign(challenge.as_bytes())]);
     }
 }

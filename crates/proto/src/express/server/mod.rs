@@ -147,23 +147,20 @@ impl Server {
         Ok(())
     }
 
-    /// Mirrors a test of a path, unless it is longer than our own route takes (rule T3).
-    pub fn handle_test<T>(
-        &self,
-        (from, to): (SocketAddr, SocketAddr),
-        packet: &[u8],
-        shared: &mut Shared<T>,
-    ) -> Result<(), Dropped> {
+    /// Mirrors a test to the session's validated address, unless it is longer than our own route takes (rule T3).
+    pub fn handle_test<T>(&self, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
         let test = Test::parse(packet)?;
         let channel = &self.sessions.get(&SessionId(test.session.get())).ok_or(Dropped::Stray)?.channel;
         if !channel.secret.verify(&packet[..Test::BYTES]) {
             return Err(Dropped::Unauthentic);
         }
-        if packet.len() > Test::BYTES && packet.len() > channel.consult_route(&shared.config).into() {
+        if !channel.is_validated()
+            || packet.len() > Test::BYTES && packet.len() > channel.consult_route(&shared.config).into()
+        {
             return Ok(());
         }
         let answer = channel.secret.sign(Test { kind: kind::TESTED, ..*test }.as_bytes());
-        shared.outbox.push_handshake(test.transmit(Some(to.ip()), from), &[&answer])
+        shared.outbox.push_handshake(test.transmit(channel.local, channel.destination()), &[&answer])
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
