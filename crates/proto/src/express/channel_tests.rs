@@ -22,14 +22,14 @@ fn only_an_authentic_packet_of_a_later_epoch_replaces_the_cipher() {
     let (mut caller, mut server) = (channel(Side::Caller), channel(Side::Server));
     caller.next_number = (1 << EPOCH_BITS) - 1;
     let [last, next] = [(); 2].map(|()| {
-        let mut packet = [0; 40];
+        let mut packet = [0; 64];
         caller.seal(&mut packet);
         packet
     });
     let mut forged = next;
-    forged[39] ^= 1;
+    forged[63] ^= 1;
     for (packet, is_authentic, epoch) in [(forged, false, 0), (next, true, 1), (last, true, 1)] {
-        assert_eq!(server.open(&Sealed::parse(&packet).unwrap(), &mut [0; 40]).is_ok(), is_authentic);
+        assert_eq!(server.open(&Sealed::parse(&packet).unwrap(), &mut [0; 64]).is_ok(), is_authentic);
         assert_eq!(server.opener.0, epoch);
     }
 }

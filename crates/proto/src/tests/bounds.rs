@@ -186,8 +186,10 @@ fn pester(remark: fn(Echo) -> Says, can_send: bool) -> usize {
         // Long enough for a probe, or not.
         network.run(if can_send { 20 * US } else { 5 * MS });
     }
-    let sent: usize = network.sent.iter().map(|packet| packet.bytes.len()).sum();
-    sent + backlog(&mut network)
+    // Such answers also have the path tested, but only once in 250 ms.
+    let (tests, frames): (Vec<_>, _) = network.sent.iter().partition(|packet| packet.bytes[0] == kind::TEST);
+    assert!(tests.len() <= if can_send { 4 } else { 0 });
+    frames.iter().map(|packet| packet.bytes.len()).sum::<usize>() + backlog(&mut network)
 }
 
 /// Rule R2.

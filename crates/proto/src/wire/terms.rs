@@ -70,6 +70,11 @@ impl Test {
         if is_whole { Ok(test) } else { Err(Dropped::Malformed) }
     }
 
+    /// Whether it is as short as can be, and has neither DSCP nor ECN.
+    pub fn is_control(&self) -> bool {
+        usize::from(self.bytes.get()) == Self::BYTES && self.way & Self::UNMARKED != 0
+    }
+
     /// How it is sent, which is how its answer is too.
     pub fn transmit(&self, from: Option<IpAddr>, to: SocketAddr) -> Transmit {
         Transmit {

@@ -13,7 +13,7 @@ use crate::wire::challenge::{Challenge, Sighting};
 use crate::wire::{Dropped, Sealed};
 
 /// So many calls are asked after as soon as their server can answer again. The rest have their timeouts.
-const MAX_PROMPT_PROBES: usize = 64;
+pub(super) const MAX_PROMPT_PROBES: usize = 64;
 
 impl<T> Caller<T> {
     /// Takes a challenge that has arrived at our address `to`.

@@ -36,8 +36,10 @@ pub(super) enum Probe {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Idle,
-    /// Nothing comes from the server. Only the control is sent.
-    Knocking,
+    /// A call gets no answer. Only the control is sent.
+    Knocking {
+        since: Time,
+    },
     /// Calls are stuck, and the terms in use are tested. If they hold, there may be room between them and `too_large`.
     Checking {
         too_large: u16,
@@ -90,9 +92,22 @@ impl Prober {
         now >= self.raise_at && (self.phase == Phase::Idle || self.may_check(now))
     }
 
-    /// The server has fallen silent, which it would if marks had begun to be dropped.
+    /// A call has long had no answer at all. Its server is most likely dead or behind, so it is sent little, and ever less.
     pub fn knock(&mut self, now: Time) {
-        self.begin(now, Phase::Knocking, []);
+        if let Phase::Knocking { since } = self.phase {
+            if now - since >= 2 * (self.check_at - CHECK_EVERY - since) + CHECK_EVERY {
+                self.send_round(now);
+            }
+        } else if self.may_check(now) {
+            self.begin(now, Phase::Knocking { since: now }, []);
+        }
+    }
+
+    /// The calls have been answered after all.
+    pub fn stop_knocking(&mut self) {
+        if let Phase::Knocking { .. } = self.phase {
+            self.phase = Phase::Idle;
+        }
     }
 
     /// The server answers, but a call's bytes do not get through.
@@ -139,7 +154,7 @@ impl Prober {
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Knocking => self.begin(now, CHECKING, MARKS),
+            Phase::Knocking { .. } => self.check(now, *terms, self.ceiling),
             Phase::Remarking => {
                 terms.is_marked = true;
                 self.search(now, *terms, self.ceiling, self.ceiling + 1);
@@ -179,7 +194,7 @@ impl Prober {
             Phase::Searching { trying, .. } => {
                 self.search(now, *terms, terms.packet_bytes.midpoint(trying), trying)
             }
-            Phase::Knocking | Phase::Idle => {}
+            Phase::Knocking { .. } | Phase::Idle => {}
         }
     }
 

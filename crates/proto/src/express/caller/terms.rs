@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
-use super::Caller;
-use super::peers::PeerKey;
+use super::addresses::MAX_PROMPT_PROBES;
 use super::prober::Probe;
 use super::session::Session;
+use super::{CallHandle, Caller, Stage};
 use crate::express::Shared;
 use crate::units::{Priority, SessionId, Time};
 use crate::wire::terms::{Terms, Test};
@@ -39,7 +39,10 @@ impl Session {
             Awaited::LongRequest => channel.has_chunks,
             Awaited::LongResponse => channel.gets_chunks(now),
         };
-        let is_stuck = !is_moving && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
+        // Without a token, the server would not answer a large test.
+        let is_stuck = !is_moving
+            && channel.has_token()
+            && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
         if !is_stuck && awaited == Awaited::Head {
             return;
         }
@@ -96,15 +99,13 @@ impl Session {
 }
 
 impl<T> Caller<T> {
-    /// Finds out whether a peer that has fallen silent under open calls still gets what is not marked.
-    pub(super) fn knock(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
-        let session = self.peers[peer].session.and_then(|id| self.sessions.get_mut(&id));
-        let Some(session) = session.filter(|it| it.calls().len() > 0 && it.channel.terms().is_marked) else {
-            return;
-        };
-        let prober = session.prober.get_or_insert_default();
-        if prober.may_check(now) {
-            prober.knock(now);
+    /// Takes the timeout of a call. If that has long had no answer, what is small and unmarked may still get through.
+    pub(super) fn knock(&mut self, now: Time, call: CallHandle, shared: &mut Shared<T>) {
+        if let Stage::Sent(flight) = &self.calls[call].stage
+            && flight.is_unanswered(now)
+            && let Some(session) = self.sessions.get_mut(&flight.session)
+        {
+            session.prober.get_or_insert_default().knock(now);
             session.send_probes(shared);
         }
     }
@@ -113,6 +114,9 @@ impl<T> Caller<T> {
         let test = Test::parse(packet)?;
         let id = SessionId(test.session.get());
         let session = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?;
+        let is_unanswered =
+            |call| matches!(&self.calls[call].stage, Stage::Sent(flight) if flight.is_unanswered(now));
+        let has_unanswered = session.calls().take(MAX_PROMPT_PROBES).any(is_unanswered);
         let (Some(prober), channel) = (&mut session.prober, &mut session.channel) else {
             return Err(Dropped::Stray);
         };
@@ -124,6 +128,9 @@ impl<T> Caller<T> {
             false if packet.len() > Test::BYTES => Probe::Size(test.bytes.get()),
             false => Probe::Control,
         };
+        if !has_unanswered {
+            prober.stop_knocking();
+        }
         let (before, mut terms) = (channel.terms(), channel.terms());
         prober.on_answer(now, (test.id.get(), probe), &mut terms);
         channel.set_terms(terms);

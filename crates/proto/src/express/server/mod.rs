@@ -41,6 +41,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// A server that leaves a test in its socket for this long is behind, which is why its calls are stuck. It ends their tests.
+const STALE_TEST_AFTER: Duration = Duration::from_millis(50);
 /// Nobody is left to repeat a goodbye that is lost. So its frame and its hint are each sent this many times.
 const GOODBYE_COPIES: usize = 2;
 
@@ -147,8 +149,13 @@ impl Server {
         Ok(())
     }
 
-    /// Mirrors a test to the session's validated address, unless it is longer than our own route takes (rule T3).
-    pub fn handle_test<T>(&self, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
+    /// Mirrors a test to the session's validated address (rule T3). Until there is one, only a short test is answered.
+    pub fn handle_test<T>(
+        &self,
+        (from, to, waited): (SocketAddr, SocketAddr, Duration),
+        packet: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
         let test = Test::parse(packet)?;
         let channel = &self.sessions.get(&SessionId(test.session.get())).ok_or(Dropped::Stray)?.channel;
         if !channel.secret.verify(&packet[..Test::BYTES]) {
