@@ -40,7 +40,7 @@ fn server(ip: &str) -> Endpoint {
 }
 
 fn client() -> Result<Client, SetupError> {
-    Client::new(&[NAME], Options { timeout: Duration::from_secs(1), streams: Some(1) }, builder)
+    Client::new(&[NAME], Options { timeout: Duration::from_secs(1), streams: Some(4) }, builder)
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -99,5 +99,24 @@ fn a_name_that_gains_an_address_keeps_its_server_and_moves_to_no_other_until_it_
 
         hosts.set(&["127.0.0.3"]);
         assert!(attempts().any(|stored| stored.is_ok()));
+    });
+}
+
+/// The first store uses only one of the four.
+#[test]
+fn all_of_a_clients_streams_keep_to_one_server_when_its_name_changes() {
+    in_own_network(|| {
+        let (hosts, _servers) = (Hosts::mount(), ["127.0.0.2", "127.0.0.3"].map(server));
+        for addresses in [&["127.0.0.3"][..], &["127.0.0.3", "127.0.0.2"]] {
+            hosts.set(&["127.0.0.2"]);
+            let client = client().unwrap();
+            assert_eq!(store(&client), Ok(()));
+            hosts.set(addresses);
+            for _ in 0..4 {
+                assert_eq!(block_on(client.load(["key"])), [Ok(Some("value".into()))]);
+                assert_eq!(block_on(client.get([("key", vec![0; 5])])), [Ok(Some(b"value".to_vec()))]);
+                assert_eq!(store(&client), Ok(()));
+            }
+        }
     });
 }

@@ -2,7 +2,9 @@
 //!
 //! Every operation begins with one short call about all its keys, which has a short timeout. So a dead server is
 //! found out before any value waits two seconds for it, and a miss never touches a buffer.
+//! Only short calls go by name. Values go to the address that answered, since each stream would look the name up for itself.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -56,7 +58,7 @@ impl Remote {
     }
 
     pub async fn exists<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
-        Ok(self.lengths(list(&batch)).await?.into_iter().map(|length| Ok(length > 0)).collect())
+        Ok(self.lengths(list(&batch)).await?.1.into_iter().map(|length| Ok(length > 0)).collect())
     }
 
     pub async fn delete<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
@@ -71,20 +73,19 @@ impl Remote {
     }
 
     pub async fn get<K: AsRef<[u8]>, B: ReceiveBuffer>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
-        let lengths = self.lengths(list(&batch)).await?;
+        let (server, lengths) = self.lengths(list(&batch)).await?;
         let largest = lengths.iter().copied().max();
-        let loads = batch
-            .into_iter()
-            .zip(lengths)
-            .map(|((key, buffer), length)| self.fill(Bytes::copy_from_slice(key.as_ref()), buffer, length));
+        let loads = batch.into_iter().zip(lengths).map(|((key, buffer), length)| {
+            self.fill(server, Bytes::copy_from_slice(key.as_ref()), buffer, length)
+        });
         Ok(in_window(loads.collect(), largest).await)
     }
 
     pub async fn load<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<Option<Bytes>> {
-        let lengths = self.lengths(list(&batch)).await?;
+        let (server, lengths) = self.lengths(list(&batch)).await?;
         let largest = lengths.iter().copied().max();
         let loads = (batch.into_iter().zip(lengths))
-            .map(|((key, ()), length)| self.fetch(Bytes::copy_from_slice(key.as_ref()), length));
+            .map(|((key, ()), length)| self.fetch(server, Bytes::copy_from_slice(key.as_ref()), length));
         Ok(in_window(loads.collect(), largest).await)
     }
 
@@ -100,28 +101,33 @@ impl Remote {
     }
 
     pub async fn set<K: AsRef<[u8]>>(&self, batch: Batch<K, Payload>) -> Answers<()> {
-        let tickets =
+        let (server, tickets) =
             self.ask(wire::OFFER, list(&batch), |ticket| Method(u64::from_be_bytes(ticket))).await?;
         let largest = batch.iter().map(|(_, value)| value.len()).max();
-        let stores = batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(ticket, value));
+        let stores =
+            batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(server, ticket, value));
         Ok(in_window(stores.collect(), largest).await)
     }
 
     /// Of each key's value, or 0.
-    async fn lengths(&self, keys: (Bytes, usize)) -> Result<Vec<usize>, Error> {
+    async fn lengths(&self, keys: (Bytes, usize)) -> Result<(SocketAddr, Vec<usize>), Error> {
         self.ask(wire::LOOK_UP, keys, |length| u32::from_be_bytes(length) as usize).await
     }
 
-    /// The short call about a list of `count` keys.
+    /// The short call about a list of `count` keys, and the address that answered it.
     async fn ask<const N: usize, T>(
         &self,
         method: Method,
         (list, count): (Bytes, usize),
         read: fn([u8; N]) -> T,
-    ) -> Result<Vec<T>, Error> {
-        let response =
-            self.persist(|| self.streams.short_calls.call(&self.name, method, list.clone())).await?;
-        self.read(&response, count, read)
+    ) -> Result<(SocketAddr, Vec<T>), Error> {
+        let call = || async {
+            let mut call = self.streams.short_calls.call(&self.name, method, list.clone());
+            let response = (&mut call).await?;
+            Ok((call.peer().expect("a call that was answered has a peer"), response))
+        };
+        let (server, response) = self.persist(call).await?;
+        Ok((server, self.read(&response, count, read)?))
     }
 
     /// A response has `N` bytes for each of its `count` keys.
@@ -137,27 +143,28 @@ impl Remote {
         Ok(response.as_chunks().0.iter().copied().map(read).collect())
     }
 
-    async fn store(&self, ticket: Method, value: Payload) -> Result<(), Error> {
+    async fn store(&self, server: SocketAddr, ticket: Method, value: Payload) -> Result<(), Error> {
         if value.is_empty() {
             return Err(Error::EmptyValue);
         }
         let stream = self.streams.next();
-        self.change(|| stream.call(&self.name, ticket, value.clone())).await?;
+        self.change(|| stream.call(server, ticket, value.clone())).await?;
         Ok(())
     }
 
-    async fn fetch(&self, key: Bytes, length: usize) -> Result<Option<Bytes>, Error> {
+    async fn fetch(&self, server: SocketAddr, key: Bytes, length: usize) -> Result<Option<Bytes>, Error> {
         if length == 0 {
             return Ok(None);
         }
         let stream = self.streams.next();
-        let value = self.persist(|| stream.call(&self.name, wire::GET, key.clone())).await?;
+        let value = self.persist(|| stream.call(server, wire::GET, key.clone())).await?;
         // It may have been evicted since it was looked up.
         Ok((!value.is_empty()).then_some(value))
     }
 
     async fn fill<B: ReceiveBuffer>(
         &self,
+        server: SocketAddr,
         key: Bytes,
         mut buffer: B,
         length: usize,
@@ -168,7 +175,7 @@ impl Remote {
         let stream = self.streams.next();
         let load_into = async |buffer| {
             let (lease, returned) = Lease::new(buffer);
-            let load = self.attempt(|| stream.call_into(&self.name, wire::GET, key.clone(), lease));
+            let load = self.attempt(|| stream.call_into(server, wire::GET, key.clone(), lease));
             let loaded = self.streams.unless_closed(load).await?.map(|(_lease, length)| length);
             Ok::<_, CallError>((loaded, returned.await.expect("a lease always returns its buffer")))
         };
@@ -185,7 +192,7 @@ impl Remote {
     }
 
     /// Each stream learns of a restart by losing a call. No method of a cache does harm if it runs twice.
-    async fn persist(&self, call: impl Fn() -> Call) -> Result<Bytes, CallError> {
+    async fn persist<T, F: Future<Output = Result<T, CallError>>>(&self, call: impl Fn() -> F) -> F::Output {
         match self.attempt(&call).await {
             Err(error) if means_restarted(&error) => self.attempt(&call).await,
             result => result,
@@ -204,7 +211,10 @@ impl Remote {
         }
     }
 
-    async fn attempt<T>(&self, call: impl FnOnce() -> Call<T>) -> Result<T, CallError> {
+    async fn attempt<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        call: impl FnOnce() -> F,
+    ) -> F::Output {
         self.health.admit()?;
         call().await.inspect_err(|error| self.health.note(error))
     }
