@@ -258,6 +258,19 @@ async fn cancel_a_unary_call() -> Core {
     core
 }
 
+#[tokio::test]
+async fn the_cancellation_of_a_unary_call_that_has_lasted_waits_for_nothing() {
+    let (listener, address) = listener().await;
+    let (call, mut core) = (tokio::spawn(plain(address).oneshot(unary())), Core::accept(&listener).await);
+    core.read_request().await;
+    assert!(timeout(Duration::from_secs(1), core.next()).await.is_err(), "the call has ended");
+    call.abort();
+    // The server answers no more `SETTINGS`.
+    let mut rest = Vec::new();
+    let _ = soon(core.0.read_to_end(&mut rest)).await;
+    assert!(core.is_closed());
+}
+
 /// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.
 #[tokio::test]
 async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things() {

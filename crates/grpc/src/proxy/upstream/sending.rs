@@ -66,16 +66,23 @@ struct Task {
 
 impl Task {
     async fn run(mut self, mut requests: Requests, mut wanted: oneshot::Sender<()>, admission: Admission) {
-        let has_moved = AtomicBool::new(false);
+        let (has_moved, must_settle) =
+            (AtomicBool::new(false), AtomicBool::new(admission == Admission::Unchecked));
         let sending = async {
             if send(&mut requests, &mut self.stream, &has_moved).await.is_ok() {
                 drop(requests);
+                // A call that lasts settles ahead of time, so that its cancellation need not wait. A short one sends no probes.
+                if must_settle.load(Relaxed) {
+                    sleep(SETTLED_AFTER).await;
+                    settled(&has_moved, &self.tap, &self.probing).await;
+                    must_settle.store(false, Relaxed);
+                }
                 pending().await
             }
         };
         let cancelling = async {
             wanted.closed().await;
-            if admission == Admission::Unchecked && !self.is_answered.load(Relaxed) {
+            if must_settle.load(Relaxed) && !self.is_answered.load(Relaxed) {
                 settled(&has_moved, &self.tap, &self.probing).await;
             }
         };
