@@ -121,12 +121,14 @@ def _guard_asyncio(behavior: _Behavior) -> _Behavior:
     call = _Call()
 
     async def coroutine(requests: AsyncIterator[Any], context: Any) -> Any:
+        call.check_task()
         handler = call.start(behavior(_AsyncRequests(call, requests, context), _Context(call, context)))
         async with call.watching(handler):
             await asyncio.wait([handler])
         return handler.result()
 
     async def generator(requests: AsyncIterator[Any], context: Any) -> AsyncIterator[Any]:
+        call.check_task()
         responses: asyncio.Queue[Any] = asyncio.Queue()
 
         async def produce() -> None:
@@ -175,6 +177,11 @@ class _Call:
         self._turn = asyncio.Lock()
         self._reading: asyncio.Task[Any] | None = None
         task.add_done_callback(lambda _: self._reading and self._reading.cancel())
+
+    def check_task(self) -> None:
+        """An earlier interceptor's task, such as that of `asyncio.wait_for`, would learn of a cancellation too late."""
+        if asyncio.current_task() is not self._task:
+            raise RuntimeError(_NOT_FIRST)
 
     def start(self, handler: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:
         task = self.loop.create_task(handler)

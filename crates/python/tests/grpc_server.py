@@ -21,6 +21,12 @@ from lanebreak.grpc import AsyncInterceptor, Interceptor
 
 MAY_READ = threading.Event()
 UNREADABLE = b"unreadable"
+# Of the messages that the tests send.
+LENGTHS = {1, 3, 300_000, 9_000_000, 16 << 20, 17 << 20}
+
+
+class UnreadableError(Exception):
+    pass
 
 
 def report(event: str) -> None:
@@ -28,15 +34,16 @@ def report(event: str) -> None:
 
 
 def report_message(message: bytes) -> None:
-    report("a false message" if message.strip(b"m") else "message")
+    report("message" if len(message) in LENGTHS and not message.strip(b"m") else "a false message")
 
 
 @contextlib.contextmanager
 def reporting_end() -> Iterator[None]:
     try:
         yield
-    except BaseException:
-        report("cut")
+    except BaseException as error:
+        is_cut = isinstance(error, asyncio.CancelledError | grpc.RpcError | UnreadableError)
+        report("cut" if is_cut else repr(error))
         raise
     report("complete")
 
@@ -128,7 +135,7 @@ HANDLERS = {"threads": SYNC_HANDLERS, "asyncio": SYNC_HANDLERS | ASYNC_HANDLERS}
 
 def deserialize(request: bytes) -> bytes:
     if request == UNREADABLE:
-        raise ValueError
+        raise UnreadableError
     return request
 
 
@@ -163,9 +170,23 @@ class Wrapping(grpc.ServerInterceptor):
         )
 
 
+class InATask(grpc.aio.ServerInterceptor):
+    """It runs an upload's handler in another task, as `asyncio.wait_for` does before Python 3.12."""
+
+    async def intercept_service(self, continuation: Any, details: Any) -> Any:
+        handler = await continuation(details)
+
+        async def respond(requests: object, context: Any) -> Any:
+            if handler.response_streaming:
+                return await asyncio.ensure_future(anext(handler.stream_stream(requests, context)))
+            return await asyncio.create_task(handler.stream_unary(requests, context))
+
+        return grpc.stream_unary_rpc_method_handler(respond)
+
+
 async def serve(style: str, address: str, interceptors: list[str], option: list[str]) -> None:
     guard = {"threads": Interceptor, "asyncio": AsyncInterceptor}[style]
-    kinds: dict[str, Any] = {"guard": guard, "denial": Denial, "wrapping": Wrapping}
+    kinds: dict[str, Any] = {"guard": guard, "denial": Denial, "wrapping": Wrapping, "task": InATask}
     options = [(f"grpc.{name}", int(value)) for name, value in (each.split("=") for each in option)]
     make: Any = {"threads": grpc.server, "asyncio": grpc.aio.server}[style]
     server = make(

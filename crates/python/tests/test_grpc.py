@@ -154,6 +154,19 @@ def test_an_upload_fails_with_advice_if_an_earlier_interceptor_hides_its_request
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("method", ["async_iterate", "async_generate"])
+def test_an_upload_fails_with_advice_if_an_earlier_interceptor_moves_it_to_another_task(method: str) -> None:
+    """A cancellation would reach that task too late."""
+
+    async def run() -> None:
+        async with served("asyncio", "task guard") as (_, channel, _):
+            assert "put it first" in await channel.stream_unary(f"/Generic/{method}")([]).details()
+        async with served("asyncio", "guard task") as (_, channel, _):
+            assert await channel.stream_unary(f"/Generic/{method}")([b"m"]) == b"done"
+
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("style", HANDLERS)
 def test_unary_calls_and_unknown_methods_are_left_alone(style: str) -> None:
     async def run() -> None:

@@ -157,6 +157,21 @@ def test_a_server_without_the_interceptor_is_given_no_streamed_request(style: st
     run(test, interceptors="", style=style)
 
 
+def test_without_the_interceptor_one_message_over_the_limit_looks_empty_with_or_without_the_proxies() -> None:
+    """This is why the guide demands the interceptor. The proxy must pass the same bytes to a unary method."""
+
+    async def test(rig: Rig) -> None:
+        for address in [rig.upstream, rig.inlet]:
+            async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as rig.channel:
+                endings = set()
+                for _ in range(5):
+                    assert await rig.upload([b"m" * 5_000_000]).code() != grpc.StatusCode.OK
+                    endings.add(await rig.server.seen())
+                assert "complete" in endings
+
+    run(test, interceptors="", options="")
+
+
 def test_the_proxy_says_once_what_to_add_to_its_server(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delenv("LANEBREAK_LOG")
 
