@@ -45,7 +45,7 @@ pub struct Out {
     /// The TCP address of the gRPC server, without TLS
     #[arg(long, value_name = "HOST:PORT")]
     upstream: String,
-    /// The server tells a cut upload from a whole one by itself, as C++ can. Without this, gRPC's C core gets streamed requests only if it has Lanebreak's Python interceptor
+    /// The server tells a cut upload from a whole one by its messages. Without this, gRPC's C core gets streamed requests only if it has Lanebreak's Python interceptor
     #[arg(long)]
     server_checks_uploads: bool,
     #[command(flatten)]

@@ -57,8 +57,8 @@ impl Upstream {
         Ok(Self { pool, long_messages: whole_messages::budget(), server_checks_uploads: false })
     }
 
-    /// Whether the server's handlers tell a cut upload from a whole one by themselves, as those in C++ can with
-    /// `IsCancelled`. It is then given streamed requests without the interceptor.
+    /// Whether the server's handlers tell a cut upload from a whole one by its messages, such as by a last one that says
+    /// so. It is then given streamed requests without the interceptor.
     #[must_use]
     pub fn server_checks_uploads(self, server_checks_uploads: bool) -> Self {
         Self { server_checks_uploads, ..self }
