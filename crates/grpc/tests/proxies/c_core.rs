@@ -1,7 +1,7 @@
 //! The frames that `proxy out` sends to a stand-in for gRPC's C core, with and without the interceptor.
 
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -47,7 +47,9 @@ impl Core {
 
     /// The kind, flags, stream and payload of the next frame that is on a stream.
     async fn next(&mut self) -> Option<(u8, u8, u32, Vec<u8>)> {
+        let began = Instant::now();
         loop {
+            assert!(began.elapsed() < Duration::from_secs(20), "the proxy sends only probes");
             let mut head = [0; 9];
             soon(self.0.read_exact(&mut head)).await.ok()?;
             let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
