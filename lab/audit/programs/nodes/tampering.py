@@ -122,9 +122,9 @@ def renamed_folder(peer, folder, name, rng):
         ok = push(*peer, name, fresh(rng, SIZE)).wait()
     # Unless the push was quicker than the signal, or its commit was already on its way.
     if kept == digest(old):
-        check(
-            "bystander", f"{aside}/weights, after a push to {name}", kept, digest_of_file(aside / "weights")
-        )
+        # A commit that was already at its rename leaves the old file under another name.
+        old_file = next(aside.glob("lanebreak-replaced-*"), aside / "weights")
+        check("bystander", f"{old_file}, after a push to {name}", kept, digest_of_file(old_file))
         if ok:
             look(name, Path(folder, name))
     shutil.rmtree(aside)
