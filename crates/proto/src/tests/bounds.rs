@@ -7,6 +7,7 @@ use super::hostile::member::{MEMBER, Member, far_ahead, usual_parameters};
 use super::network::*;
 use crate::units::{Seq, SessionId};
 use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
+use crate::wire::kind;
 use crate::*;
 
 const HEAD_BYTES: usize = 8_000;

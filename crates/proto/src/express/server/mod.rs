@@ -161,13 +161,17 @@ impl Server {
         if !channel.secret.verify(&packet[..Test::BYTES]) {
             return Err(Dropped::Unauthentic);
         }
-        if !channel.is_validated()
-            || packet.len() > Test::BYTES && packet.len() > channel.consult_route(&shared.config).into()
-        {
+        let fits = || channel.is_validated() && packet.len() <= channel.consult_route(&shared.config).into();
+        if waited > STALE_TEST_AFTER && test.is_control() || packet.len() > Test::BYTES && !fits() {
             return Ok(());
         }
+        let (from, to) = if channel.is_validated() {
+            (channel.local, channel.destination())
+        } else {
+            (Some(to.ip()), from)
+        };
         let answer = channel.secret.sign(Test { kind: kind::TESTED, ..*test }.as_bytes());
-        shared.outbox.push_handshake(test.transmit(channel.local, channel.destination()), &[&answer])
+        shared.outbox.push_handshake(test.transmit(from, to), &[&answer])
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
