@@ -20,18 +20,29 @@ field("sent_at", 8, "uint64", "Caller's clock")
 field("previous", 8, "uint64", "Previous session", base.HEX)
 field("session", 8, "uint64", "Session", base.HEX)
 field("incarnation", 16, "bytes", "Server's incarnation")
-field("packet_bytes", 2, "uint16", "Largest packet")
+field("packet_bytes", 2, "uint16", "Largest packet at first")
 field("short_bytes", 2, "uint16", "Longest message without a grant")
 field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
 field("cutoff", 2, "uint16", "Priority cutoff")
-field("waited_us", 4, "uint32", "Greeting for (us)", base.DEC, nil, 0x7fffffff)
-field("untied", 4, "uint32", "Asks for an untied welcome", base.DEC, nil, 0x80000000)
+field("max_packet_bytes", 2, "uint16", "Largest packet after a test")
+field("express_port", 2, "uint16", "Caller's express port")
+field("bulk_port", 2, "uint16", "Caller's bulk port")
+field("terms", 2, "uint16", "Packet size in use", base.DEC, nil, 0x3fff)
+field("unmarked", 2, "uint16", "Unmarked", base.DEC, nil, 0x8000)
+field("has_chunks", 2, "uint16", "Server is getting chunks", base.DEC, nil, 0x4000)
+field("token", 4, "uint32", "Address token", base.HEX)
+field("seen_ip", 16, "ipv6", "Caller's address, as seen")
+field("seen_port", 2, "uint16", "Caller's port, as seen")
+field("test", 2, "uint16", "Test")
+field("test_bytes", 2, "uint16", "Size under test")
+field("way", 1, "uint8", "Way", base.HEX)
+field("spare", 16, "bytes", "Padding")
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
 field("clock", 4, "uint32", "Server's clock (us)")
 field("features", 4, "uint32", "Features", base.HEX)
 field("missed", 2, "uint16", "Packets missed")
-field("filler", 83, "bytes", "Padding")
+field("filler", 103, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
 field("path", 1, "uint8", "Path")
@@ -45,20 +56,27 @@ field("trailer", TRAILER, "bytes", "Trailer")
 -- Each kind of packet: its name, its fields in order, the least length of its sealed body if it has a trailer, and the
 -- fields that go in its summary.
 local ANY = 0
-local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
+local PARAMETERS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff max_packet_bytes"
+local SIGHTING = "seen_ip seen_port token"
+local TEST = "session test test_bytes way"
 local BULK = "priority tag grant chunk held_us"
 local kinds = {
-    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port features", ANY, "version key" },
-    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS .. " clock features", ANY, "session" },
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms spare", ANY, "version key" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. PARAMETERS .. " clock features " .. SIGHTING .. " terms", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },
-    [0x05] = { "From caller", "session number missed", ANY, "session number" },
-    [0x06] = { "From server", "session number missed", ANY, "session number" },
+    [0x05] = { "From caller", "session number missed token terms", ANY, "session number" },
+    [0x06] = { "From server", "session number missed token terms", ANY, "session number" },
     [0x07] = { "Misdirected", "version nonce", nil, "version" },
+    [0x08] = { "Challenge", "session number " .. SIGHTING, 0, "session seen_port" },
+    [0x09] = { "Test", TEST, 0, "session test_bytes", has_padding = true },
+    [0x0a] = { "Tested", TEST, 0, "session test_bytes", has_padding = true },
     [0x10] = { "Grant", BULK, 14, "tag grant chunk priority" },
     [0x11] = { "Done", BULK, 0, "tag" },
     [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },
     [0x13] = { "Marker", BULK, 0, "tag grant priority" },
+    [0x14] = { "Bulk challenge", "path tag " .. SIGHTING, 0, "tag seen_port" },
+    [0x15] = { "Bulk echo", "path tag " .. SIGHTING, 0, "tag seen_port" },
 }
 
 local names = {}
@@ -84,7 +102,7 @@ local function kind_of(packet)
 end
 
 -- The three bits of a path lie within another field: which, and from what bit.
-local PATH_AT = { sent_at = 0, number = 0, priority = 2 }
+local PATH_AT = { sent_at = 0, number = 0, priority = 2, way = 2 }
 
 -- A field of eight bytes, without the path in its top bits.
 local function without_path(range)
@@ -97,6 +115,11 @@ local function summarize(name, range)
     end
     if name == "number" then
         return tostring(without_path(range))
+    end
+    if name == "chunk" then
+        local count = range:bitfield(0, 5)
+        local part = count > 0 and ("[" .. range:bitfield(5, 5) .. "/" .. count .. "]") or ""
+        return range:bitfield(10, 22) .. part
     end
     return name == "priority" and range:bitfield(5, 3) or tostring(range:uint64())
 end
@@ -120,17 +143,22 @@ function lanebreak.dissector(packet, info, root)
         else
             tree:add(fields[name], ranges[name])
         end
-        if name == "waited_us" then
-            tree:add(fields.untied, ranges[name])
+        if name == "terms" then
+            tree:add(fields.unmarked, ranges[name])
+            tree:add(fields.has_chunks, ranges[name])
+        elseif name == "path" then
+            path = ranges[name]:uint()
         end
         at = at + sizes[name]
     end
-    local body_bytes = math.min(packet:len(), packet:reported_len() - TRAILER) - at
+    -- A test's padding follows its trailer.
+    local trailer_at = kind.has_padding and at or packet:reported_len() - TRAILER
+    local body_bytes = math.min(packet:len(), trailer_at) - at
     if body_bytes > 0 then
         tree:add(fields.body, packet(at, body_bytes))
     end
-    if kind[3] and packet:len() == packet:reported_len() then
-        tree:add(fields.trailer, packet(packet:len() - TRAILER))
+    if kind[3] and packet:len() >= trailer_at + TRAILER then
+        tree:add(fields.trailer, packet(trailer_at, TRAILER))
     end
 
     local summary = kind[1]
