@@ -187,13 +187,13 @@ fn an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_addr
     assert!(bytes <= HELLO_BYTES + bytes_of(&first_frame), "{bytes} bytes went to the forged address");
 }
 
-/// Rule S8. The outsider copies all that the caller sends, and passes on all that comes back.
+/// Rule V3. The outsider copies all that the caller sends, and passes on all that comes back.
 #[test]
 fn an_outsider_that_outruns_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged() {
     outrun_every_packet(20 * MS);
 }
 
-/// Rule S8.
+/// Rule V3.
 #[test]
 fn an_outsider_that_is_far_ahead_of_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged() {
     lanebreak_test_support::expect_failure(
@@ -247,7 +247,7 @@ fn behind_a_router() -> Network {
     network
 }
 
-/// Rule S8.
+/// Rule V3.
 #[test]
 fn a_router_that_rewrites_a_callers_address_costs_no_call_with_a_short_timeout() {
     for timeout in [3, 5, 10, 20, 50, 100, 150, 250, 400, 1_900] {
@@ -262,7 +262,7 @@ fn a_router_that_rewrites_a_callers_address_costs_no_call_with_a_short_timeout()
     }
 }
 
-/// Rule S8. It is bound to a wildcard, and its kernel does not tell a packet's destination.
+/// Rule V3. It is bound to a wildcard, and its kernel does not tell a packet's destination.
 #[test]
 fn a_caller_that_does_not_know_its_own_address_waits_for_one_retry_and_then_no_more() {
     let mut network = Network::new(3);
@@ -274,7 +274,7 @@ fn a_caller_that_does_not_know_its_own_address_waits_for_one_retry_and_then_no_m
     }
 }
 
-/// Rule S8.
+/// Rule V3.
 #[test]
 fn a_caller_behind_a_router_that_rewrites_its_address_waits_only_for_a_new_session() {
     let mut network = behind_a_router();
