@@ -28,6 +28,8 @@ impl Route {
     pub const HELLO: u8 = kind::HELLO;
     /// The first byte of a test of a path, which is for a server too.
     pub const TEST: u8 = kind::TEST;
+    /// The first byte of its answer.
+    pub const TESTED: u8 = kind::TESTED;
     /// The first byte of every other packet for a server.
     pub const FROM_CALLER: u8 = kind::FROM_CALLER;
 

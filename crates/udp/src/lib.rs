@@ -6,10 +6,12 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
+mod datagrams;
 mod ecn;
 mod fallback;
 mod group;
 mod link;
+mod memory;
 mod netlink;
 mod pages;
 mod process;
@@ -23,10 +25,12 @@ mod socket;
 mod sys;
 mod wait;
 
+pub use datagrams::Datagrams;
 pub use ecn::Ecn;
 pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use link::{Link, link_of, link_toward, links_of_wildcard};
+pub use memory::{MemoryNetwork, MemorySocket};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]
 pub use process::Process;

@@ -27,7 +27,12 @@ impl Doorbell {
         let _ = (&self.0).write(&1_u64.to_ne_bytes());
     }
 
-    fn clear(&self) {
+    /// It is readable from a ring until the bell is cleared.
+    pub(crate) fn descriptor(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
+    pub(crate) fn clear(&self) {
         let _ = (&self.0).read(&mut [0; 8]);
     }
 }

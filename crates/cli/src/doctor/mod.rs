@@ -58,7 +58,7 @@ impl Patient<'_> {
         if self.broken {
             return Ok(());
         }
-        let (finding, mtu) = path::mtu(self, &settings)?;
+        let (finding, mtu) = path::mtu(self)?;
         self.say("MTU", finding);
         self.mtu = Some(mtu);
         self.say("paths", path::source_ports(self)?);

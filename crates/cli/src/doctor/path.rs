@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use lanebreak::internal::{BuilderExt, Inspection, Path, Tuning};
+use lanebreak::internal::{BuilderExt, EndpointExt, Inspection, Path, Tuning};
 use lanebreak::{CallError, Failure, Refusal};
 
-use super::Finding::{self, Broken, Good, Poor, Unclear};
+use super::Finding::{self, Broken, Good, Poor};
 use super::{Patient, TIMEOUT};
 
 /// The least that Lanebreak allows, and that every path carries.
 const MIN_MTU: usize = 576;
 /// Enough to need the bulk port, and to fill packets of any size.
 pub const LONG_BYTES: usize = 50_000;
+/// A search for the packet size takes some twenty round trips.
+const SETTLE_TIME: Duration = Duration::from_millis(50);
+const MAX_PINGS_TO_SETTLE: usize = 10;
 /// The timeout for one of several paths.
 const PATH_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -25,9 +28,7 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
                 .into(),
         ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::Unreachable), .. }) => Broken(
-            "Nothing answers. Check that the peer runs, that UDP reaches its port, and that the network does not \
-             drop marked packets: try --dscp 0,0,0,0,0,0,0,0."
-                .into(),
+            "Nothing answers. Check that the peer runs, and that UDP reaches its port and comes back.".into(),
         ),
         Err(error) => Broken(format!("The first {error}.")),
     }
@@ -35,7 +36,9 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
 
 pub fn ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
     let (express, bulk) = (patient.peer.port(), patient.peer.port() + 1);
-    Ok(if carries(patient, MIN_MTU)? {
+    let endpoint = patient.endpoint(|builder| builder.mtu(MIN_MTU))?;
+    endpoint.connect(patient.peer).wait()?;
+    Ok(if endpoint.with_timeout(TIMEOUT).ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok() {
         Good(format!("UDP passes both ways on {express} and {bulk}."))
     } else {
         Broken(format!(
@@ -45,26 +48,28 @@ pub fn ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
     })
 }
 
-/// With the largest packet that gets through.
-pub fn mtu(patient: &Patient<'_>, settings: &Inspection) -> anyhow::Result<(Finding, usize)> {
-    let (ours, theirs) = (settings.ours.mtu as usize, settings.theirs.mtu as usize);
-    let used = ours.min(theirs);
-    if carries(patient, used)? {
-        let text = format!("Packets of {used} bytes pass both ways.");
-        let differ =
-            format!("{text} This host allows {ours} and the peer {theirs}; larger ones were not tried.");
-        return Ok((if ours == theirs { Good(text) } else { Unclear(differ) }, used));
+/// The size that a session settles on, in IP bytes.
+pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
+    let (endpoint, peer) = (patient.endpoint(|builder| builder)?.with_timeout(TIMEOUT), patient.peer);
+    let ping = || endpoint.ping(peer, vec![0; LONG_BYTES]).wait().map(drop);
+    let changes = || [endpoint.stats().counters].map(|it| (it.mtu_lowered, it.mtu_raised))[0];
+    for _ in 0..MAX_PINGS_TO_SETTLE {
+        let before = changes();
+        ping()?;
+        std::thread::sleep(SETTLE_TIME);
+        if changes() == before {
+            break;
+        }
     }
-    let (mut passes, mut fails) = (MIN_MTU, used);
-    while fails > passes + 1 {
-        let middle = passes.midpoint(fails);
-        *(if carries(patient, middle)? { &mut passes } else { &mut fails }) = middle;
-    }
-    let text = format!(
-        "Packets of {used} bytes are lost, and the largest that pass have {passes}. Use --mtu {passes}, or raise the \
-         MTU of the hop between."
+    let Inspection { ours, theirs } = endpoint.inspect(peer, ping)?;
+    let headers = if peer.ip().to_canonical().is_ipv4() { 28 } else { 48 };
+    let used = ours.bulk.largest_payload.min(theirs.bulk.largest_payload) as usize + headers;
+    let text = format!("Packets of {used} bytes pass both ways.");
+    let lowered = format!(
+        "{text} A hop drops larger ones in silence, which costs each new session some milliseconds. Use --mtu {used}, or \
+         give the route that MTU."
     );
-    Ok((Broken(text), passes))
+    Ok((if changes().0 == 0 { Good(text) } else { Poor(lowered) }, used))
 }
 
 /// Keeps to each path in turn, and sees whether a call gets through in both lanes.
@@ -84,10 +89,4 @@ pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
              port, and the replies to it. Otherwise a path of the network is dead now."
         ))
     })
-}
-
-fn carries(patient: &Patient<'_>, mtu: usize) -> anyhow::Result<bool> {
-    let endpoint = patient.endpoint(|builder| builder.mtu(mtu))?;
-    endpoint.connect(patient.peer).wait()?;
-    Ok(endpoint.with_timeout(TIMEOUT).ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok())
 }

@@ -19,7 +19,7 @@ const REPORT: Method = Method::named("lanebreak.report");
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct View {
-    /// The largest IP packet that it sends or allows.
+    /// The largest IP packet that it begins a session with.
     pub mtu: u64,
     /// The rate that it paces to, if it knows one.
     pub link_mbps: Option<u64>,
@@ -41,6 +41,8 @@ pub struct SocketView {
     pub ecns: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
     pub largest_batch: u64,
+    /// The longest UDP payload among them.
+    pub largest_payload: u64,
     /// Whether the socket's own segmentation offload works.
     pub sends_batches: bool,
     /// What the kernel has given the socket.
@@ -110,6 +112,7 @@ impl View {
                 seen.dscps,
                 seen.ecns,
                 seen.largest_batch,
+                seen.largest_payload,
                 seen.sends_batches.into(),
                 seen.receive_buffer_bytes,
                 seen.kernel_drops,
@@ -132,6 +135,7 @@ impl View {
                 dscps: word()?,
                 ecns: word()?,
                 largest_batch: word()?,
+                largest_payload: word()?,
                 sends_batches: word()? != 0,
                 receive_buffer_bytes: word()?,
                 kernel_drops: word()?,

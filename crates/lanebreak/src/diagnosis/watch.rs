@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
+use lanebreak_proto::Route;
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
 
@@ -55,6 +56,8 @@ impl Watch {
     pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
         let watched = self.peer.load(Relaxed);
         if watched != NOBODY
+            // Tests of the path are marked otherwise than calls are.
+            && !matches!(batch.bytes.first(), Some(&(Route::TEST | Route::TESTED)))
             && let from = fingerprint(batch.from, lane)
             && from >> u16::BITS == watched >> u16::BITS
             && let Ok(mut seen) = self.sockets[lane as usize].try_lock()
@@ -89,6 +92,7 @@ impl SocketView {
         self.dscps |= 1 << batch.dscp;
         self.ecns |= 1 << batch.ecn as u8;
         self.largest_batch = self.largest_batch.max(batch.bytes.len().div_ceil(batch.segment_bytes) as u64);
+        self.largest_payload = self.largest_payload.max(batch.segment_bytes.min(batch.bytes.len()) as u64);
         self.sends_batches = socket.max_segments() > 1;
     }
 }

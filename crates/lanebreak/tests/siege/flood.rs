@@ -158,9 +158,9 @@ fn junk_holds_nothing_and_gets_back_far_less_than_it_cost() {
 }
 
 #[test]
-fn a_replayed_hello_takes_one_session_for_each_address_however_often_it_comes() {
+fn a_replayed_hello_takes_one_session_however_often_and_from_wherever_it_comes() {
     let Aftermath { server, honest_sessions, .. } = flood(PACKETS, GAP, replayed_hellos);
-    assert!((10 * PORTS..=10 * PORTS + honest_sessions).contains(&server.sessions), "{}", server.sessions);
+    assert!((10..=10 + honest_sessions).contains(&server.sessions), "{}", server.sessions);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The tokens by which a server validates addresses (rule V2).
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use zerocopy::IntoBytes;
 
@@ -10,11 +11,11 @@ use crate::units::{Token, WireAddress};
 /// A key that never leaves its server, so that not even a member can work out the token for an address.
 #[derive(Clone, derive_more::Debug)]
 #[debug("TokenKey(..)")]
-pub(crate) struct TokenKey([u8; 32]);
+pub(crate) struct TokenKey(Arc<[u8; 32]>);
 
 impl TokenKey {
     pub fn new(seed: &[u8; 32]) -> Self {
-        Self(expand(seed, &[b"tokens"]))
+        Self(Arc::new(expand(seed, &[b"tokens"])))
     }
 
     /// The token for `address`, within a `scope` such as a session. It is never [`Token::NONE`].

@@ -7,14 +7,11 @@ use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::Token;
 
-/// Numbers come round, so only so many before a token count as older than it.
-const STALE_WITHIN: u32 = 1 << 20;
-
 pub(super) struct Tokens {
     pub own_addresses: Arc<OwnAddresses>,
     pub by_path: [Token; Path::COUNT],
-    /// For each, the low bits of the number of the first packet that left after it came.
-    pub since: [u32; Path::COUNT],
+    /// The number of the first packet that left after the latest of them came. A challenge to an earlier one may be stale.
+    pub since: u64,
     /// The server has seen us at the very address that we have.
     pub keeps_ports: bool,
     /// When the session was opened or, once it has a token, when it last brought a packet.
@@ -28,7 +25,7 @@ impl Tokens {
         Self {
             own_addresses,
             by_path: Default::default(),
-            since: Default::default(),
+            since: 0,
             keeps_ports: false,
             heard_at: now,
             unanswered_from: 0,
@@ -42,11 +39,6 @@ impl Tokens {
             .chain(self.by_path)
             .find(|&token| token != Token::NONE)
             .unwrap_or_default()
-    }
-
-    /// Whether a challenge to the packet with this `number` is older than the token that `path` has.
-    pub fn is_stale(&self, path: Path, number: u64) -> bool {
-        self.since[path.index()].wrapping_sub(number as u32).wrapping_sub(1) < STALE_WITHIN
     }
 
     /// Takes a sealed packet. One that comes without a token shows nothing, since a little is sent to any address.

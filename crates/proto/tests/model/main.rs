@@ -3,6 +3,7 @@
 //! The model is written from the rules, one function for each of the code's. It leaves out what only decides when
 //! things happen (timers, probes, the replay window), and lets them happen at any time instead.
 
+mod addresses;
 mod caller;
 mod server;
 mod world;
@@ -76,5 +77,28 @@ fn without_any_one_of_the_rules_a_promise_is_broken() {
         let checker = explore(Limits { flaw: Some((flaw, promise)), ..limits });
         let path = checker.discovery(promise).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
         println!("{flaw:?} breaks \"{promise}\": {:?}\n", path.into_actions());
+    }
+}
+
+#[test]
+fn no_order_of_copies_sends_answers_to_an_address_that_is_not_the_callers() {
+    for relays in [false, true] {
+        addresses::Addresses { relays, flaw: None }.checker().spawn_bfs().join().assert_properties();
+    }
+}
+
+#[test]
+fn without_any_one_of_the_rules_for_addresses_a_promise_is_broken() {
+    use addresses::Flaw::*;
+    use addresses::{NEVER_BACK, NO_ANSWER_TO_THE_VICTIM, TRUE_GRANT_IS_SERVED};
+    for (flaw, promise) in [
+        (AnyTokenWillDo, NO_ANSWER_TO_THE_VICTIM),
+        (OldPacketsMove, NEVER_BACK),
+        (CallerBelievesAnyAddress, NO_ANSWER_TO_THE_VICTIM),
+        (GrantIsServedAtOnce, NO_ANSWER_TO_THE_VICTIM),
+        (GrantAsideCountsAsSeen, TRUE_GRANT_IS_SERVED),
+    ] {
+        let checker = addresses::Addresses { relays: true, flaw: Some(flaw) }.checker().spawn_bfs().join();
+        assert!(checker.discovery(promise).is_some(), "{flaw:?} went unnoticed");
     }
 }

@@ -26,6 +26,7 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
     let cases = named![
         it_ends_if_the_bulk_port_is_blocked,
         it_ends_if_a_hop_drops_full_packets,
+        it_gets_through_a_hop_with_a_small_mtu,
         it_ends_if_the_servers_disk_hangs,
         it_ends_if_the_disk_hangs_with_all_of_its_peers_requests,
         it_ends_if_the_disk_hangs_with_all_of_its_peers_memory,
@@ -126,9 +127,21 @@ fn it_ends_if_the_bulk_port_is_blocked() {
     stall_behind(|server| vec![format!("ip daddr {} udp dport {}", server.ip(), server.port() + 1)]);
 }
 
+fn it_gets_through_a_hop_with_a_small_mtu() {
+    let (server, client) = (builder().serve(full_store()).bind(own_address()).unwrap(), bind(builder()));
+    for end in ["saddr", "daddr"] {
+        sh(&format!(
+            "nft add rule ip faults input ip {end} {} ip length gt 1400 drop",
+            server.address().ip()
+        ));
+    }
+    all_succeed([client.push(server.address(), "new", object(MB, 2))]);
+}
+
+/// It takes less than the smallest MTU that a session can have.
 fn it_ends_if_a_hop_drops_full_packets() {
     stall_behind(|server| {
-        ["saddr", "daddr"].map(|end| format!("ip {end} {} ip length gt 1400", server.ip())).into()
+        ["saddr", "daddr"].map(|end| format!("ip {end} {} ip length gt 500", server.ip())).into()
     });
 }
 
@@ -309,7 +322,7 @@ fn it_ends_if_its_own_path_to_a_crowded_server_is_broken() {
     let push = |nth: usize| rivals[nth % 4].push(peer.address(), &nth.to_string(), bytes.clone());
     let _crowd = Vec::from_iter((0..120).map(push));
     let client = builder().bind(own_address()).unwrap();
-    sh(&format!("nft add rule ip faults input ip saddr {} ip length gt 1400 drop", client.address().ip()));
+    sh(&format!("nft add rule ip faults input ip saddr {} ip length gt 500 drop", client.address().ip()));
     all_stall(vec![client.push(peer.address(), "new", bytes)], vec![]);
 }
 

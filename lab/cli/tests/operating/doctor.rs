@@ -8,7 +8,7 @@ use crate::address::own_address;
 use crate::rack::Racks;
 use crate::support::*;
 
-/// The doctor notices any socket among the ports of either end. So each end has an address of its own.
+/// The doctor tells hosts apart by their IP addresses. So each end has one of its own.
 fn bind(builder: Builder) -> Endpoint {
     builder.bind(own_address()).unwrap()
 }
@@ -81,7 +81,8 @@ fn a_hop_that_clears_dscp_is_found_in_both_directions() {
 
 #[test]
 fn a_hop_with_a_small_mtu_is_measured() {
-    assert_says(&through_bad_hop(1_420, 2, 1), "Use --mtu 1420,");
+    let said = through_bad_hop(1_420, 2, 0);
+    assert!((1_408..=1_420).any(|mtu| said.contains(&format!("Use --mtu {mtu},"))), "{said}");
 }
 
 #[test]
@@ -90,13 +91,13 @@ fn a_firewall_on_the_bulk_port_is_named() {
 }
 
 #[test]
-fn a_source_port_that_a_neighbour_holds_is_named() {
+fn a_neighbour_on_the_next_ports_costs_no_path() {
     let site = Site::new();
     let address = own_address();
     let _neighbour = site.builder().bind((address.ip(), 17_404)).unwrap();
     let server = site.builder().bind(address).unwrap();
     let said = examine(&site, server.address(), 0);
-    assert_says(&said, "something else holds 17404-17405:");
+    assert_says(&said, "paths     ok");
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl<T> Caller<T> {
             return Err(Dropped::Unauthentic);
         }
         let Addressing::Caller(tokens) = &channel.addressing else { return Err(Dropped::Stray) };
-        if tokens.is_stale(path, number) {
+        if number < tokens.since {
             return Err(Dropped::Replayed);
         }
         let has_lost_answers = tokens.is_empty() || number >= tokens.unanswered_from;
@@ -68,7 +68,7 @@ impl<T> Caller<T> {
         if tokens.by_path[path.index()] == token || !tokens.own_addresses.believes(address, evidence) {
             return false;
         }
-        (tokens.by_path[path.index()], tokens.since[path.index()]) = (token, next_number as u32);
+        (tokens.by_path[path.index()], tokens.since) = (token, next_number);
         (tokens.keeps_ports, tokens.heard_at) = (address == arrived_at.into(), now);
         channel.flows.get().inspect(|flows| flows.set_keeps_ports(tokens.keeps_ports));
         true
