@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::crypto::TokenKey;
+use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::BASE_PACKET_BYTES;
 use crate::wire::challenge::{CHALLENGE_BYTES, Token};
@@ -19,6 +20,8 @@ pub(super) struct ReturnAddress {
     key: TokenKey,
     pub address: SocketAddr,
     proof: Proof,
+    /// A bit for each path whose source has been validated.
+    proven_paths: u8,
     challenged_at: Time,
 }
 
@@ -31,8 +34,14 @@ enum Proof {
 }
 
 impl ReturnAddress {
-    pub fn new(key: TokenKey, address: SocketAddr) -> Self {
-        Self { key, address, proof: Proof::None { allowance: 0 }, challenged_at: Time(0) }
+    pub fn new(key: TokenKey, address: SocketAddr, path: Path) -> Self {
+        Self {
+            key,
+            address,
+            proof: Proof::None { allowance: 0 },
+            proven_paths: 1 << path.index(),
+            challenged_at: Time(0),
+        }
     }
 
     pub fn key(&self) -> &TokenKey {
@@ -50,12 +59,12 @@ impl ReturnAddress {
     }
 
     /// Takes an authentic packet of so many `bytes`, which may be a copy of an earlier one. Returns the token for its source,
-    /// unless it has shown that.
+    /// if that is to be challenged.
     pub fn on_packet(
         &mut self,
         id: SessionId,
         from: SocketAddr,
-        (number, shown): (u64, Token),
+        (path, number, shown): (Path, u64, Token),
         bytes: usize,
     ) -> Option<Token> {
         let token = match self.proof {
@@ -78,7 +87,13 @@ impl ReturnAddress {
                 (self.address, self.proof) = (from, Proof::None { allowance });
             }
         }
-        (shown != token).then_some(token)
+        let bit = 1 << path.index();
+        if shown == token {
+            self.proven_paths |= bit;
+        }
+        // On a new path, another path's token says that the caller is content with the return address for now.
+        let is_borrowed = self.is_validated() && shown != Token::NONE && self.proven_paths & bit == 0;
+        (shown != token && !is_borrowed).then_some(token)
     }
 
     /// Whether to challenge a packet that has `waited` in the socket. If so, that is noted.

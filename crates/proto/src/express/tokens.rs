@@ -7,6 +7,11 @@ use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::Token;
 
+/// A timeout draws a path, and is mostly due to congestion, which a challenge for each would add to. So a caller asks for one only
+/// after so many packets in a row have had no answer, or after so many answers show that it is staying on that path.
+const ASK_AFTER_UNANSWERED: u64 = 3;
+const ASK_AFTER_ANSWERS: u8 = 16;
+
 pub(super) struct Tokens {
     pub own_addresses: Arc<OwnAddresses>,
     pub by_path: [Token; Path::COUNT],
@@ -18,6 +23,8 @@ pub(super) struct Tokens {
     pub heard_at: Time,
     /// The number of the first packet that left after the server's latest came.
     pub unanswered_from: u64,
+    /// The answers in a row to packets on paths that have no token.
+    borrowed_answers: u8,
 }
 
 impl Tokens {
@@ -29,21 +36,28 @@ impl Tokens {
             keeps_ports: false,
             heard_at: now,
             unanswered_from: 0,
+            borrowed_answers: 0,
         }
     }
 
-    /// The token for `path`, or else any: the server may have had no other yet.
-    pub fn to_show(&self, path: Path) -> Token {
-        [self.by_path[path.index()]]
-            .into_iter()
-            .chain(self.by_path)
-            .find(|&token| token != Token::NONE)
-            .unwrap_or_default()
+    /// The token for the packet with this `number`. On a path that has none, that is another path's, and answers keep to
+    /// their old address. To show none asks for a challenge, which waits until there is a need or a calm.
+    pub fn to_show(&self, path: Path, number: u64) -> Token {
+        let asks = number - self.unanswered_from >= ASK_AFTER_UNANSWERED
+            || self.borrowed_answers >= ASK_AFTER_ANSWERS;
+        match self.by_path[path.index()] {
+            Token::NONE if !asks => {
+                self.by_path.into_iter().find(|&token| token != Token::NONE).unwrap_or_default()
+            }
+            own => own,
+        }
     }
 
-    /// Takes a sealed packet. One that comes without a token shows nothing, since a little is sent to any address.
-    pub fn on_packet(&mut self, now: Time, next_number: u64) {
+    /// Takes a sealed packet that answers one on `path`. Without a token that shows nothing, since a little is sent to any address.
+    pub fn on_packet(&mut self, now: Time, path: Path, next_number: u64) {
         self.unanswered_from = next_number;
+        let is_borrowing = self.by_path[path.index()] == Token::NONE;
+        self.borrowed_answers = if is_borrowing { self.borrowed_answers.saturating_add(1) } else { 0 };
         if !self.is_empty() {
             self.heard_at = now;
         }

@@ -101,7 +101,7 @@ impl Server {
         let keyed = (credential.id, credential.secret(hello.server, &hello_id, &self.incarnation, id.0));
         let ours = shared.config.parameters_for(from);
         let [express_port, bulk_port] = hello.ports.map(u16::from);
-        let back = ReturnAddress::new(self.tokens.clone(), from);
+        let back = ReturnAddress::new(self.tokens.clone(), from, Path::unpack(hello.sent_at.get()).0);
         let addressing = Addressing::Server { back, bulk_port, keeps_ports: false };
         // A caller keeps this name on every path and in every session, though routers change its ports.
         let mut peer = from;
