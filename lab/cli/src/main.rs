@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod child;
 mod figures;
+mod fits;
 mod generate;
 mod host;
 mod interrupt;
@@ -38,6 +39,8 @@ enum Command {
     Recovery(recovery::Arguments),
     /// Simulate a thousand loads, and compare what they come to with another build's or a saved result
     Scoreboard(scoreboard::Arguments),
+    /// Run the load of a finished run over kernel TCP, to learn whether it fits
+    Fits(fits::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
     /// Be one host of a scenario, on a real network
@@ -67,6 +70,7 @@ impl Command {
             Self::Survey(arguments) => arguments.run(),
             Self::Recovery(arguments) => arguments.run(),
             Self::Scoreboard(arguments) => arguments.run(),
+            Self::Fits(arguments) => arguments.run(),
             Self::Swarm(arguments) => arguments.run(),
             Self::Host(arguments) => arguments.run(),
             Self::Merge(arguments) => arguments.run(),

@@ -18,11 +18,16 @@ mod script;
 pub mod swarm;
 mod world;
 
+use std::path::Path;
+
 use lanebreak_proto::ConfigError;
-use lanebreak_workload::{History, Workload};
+use lanebreak_workload::{History, Workload, conclude};
 
 use crate::script::Script;
 use crate::world::World;
+
+/// The promise Moves: no message goes this long without a new byte.
+const STALL_MS: f64 = 500.0;
 
 /// What kind of host runs the protocol. Tests of the protocol want hosts whose times follow from arithmetic, so the
 /// default here is not the command line's.
@@ -68,7 +73,8 @@ impl Options {
 
 /// Runs `workload` to its end. Now and then `progress` is told how many calls have ended.
 ///
-/// Fails if the protocol cannot work on the topology.
+/// Fails if the protocol cannot work on the topology. If the variable `FAILED_LOADS` names a folder, a run with an error
+/// or a stall is also written there, for `lanebreak fits`.
 pub fn simulate(
     workload: &Workload,
     options: Options,
@@ -78,5 +84,18 @@ pub fn simulate(
     script.hosts[0].config.validate()?;
     let mut world = World::new(&script);
     world.play(progress);
-    Ok(world.into_history().0)
+    let history = world.into_history().0;
+    std::env::var_os("FAILED_LOADS").inspect(|dir| keep_if_failed(Path::new(dir), workload, &history));
+    Ok(history)
+}
+
+/// Writes a run that had an error or a stall to a folder in `dir`, whose name follows from the run.
+fn keep_if_failed(dir: &Path, workload: &Workload, history: &History) {
+    let errors = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    let stall_ms = history.counters.longest_stall_ms.unwrap_or(0.0);
+    if errors > 0 || stall_ms >= STALL_MS {
+        let (calls, seed) = (history.calls.len(), history.setup.seed);
+        let dir = dir.join(format!("{errors}-of-{calls}-stall-{stall_ms:.0}-seed-{seed}"));
+        conclude(&dir, workload, history).expect("FAILED_LOADS names a folder that can be written");
+    }
 }

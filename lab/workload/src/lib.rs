@@ -9,6 +9,7 @@ mod error;
 #[cfg(test)]
 mod example;
 pub mod figures;
+mod fit;
 mod history;
 mod input;
 mod payloads;
@@ -21,6 +22,7 @@ mod survey;
 mod table;
 
 pub use error::FileError;
+pub use fit::Fit;
 pub use history::{
     CallRecord, Counters, Delivery, Event, Execution, History, Outcome, PortSamples, QueueSample, Setup,
     Stall, Waits, longest_stall_ms, read_events,

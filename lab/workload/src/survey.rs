@@ -7,10 +7,8 @@ use std::fmt;
 
 use crate::promises::Status;
 use crate::scenarios::RESERVED_SEEDS;
-use crate::{History, MS, Report, Row, Workload};
+use crate::{Fit, History, Report, Row, Workload};
 
-/// A load fits if TCP ends each of its calls within this time.
-const FITTING_NS: u64 = 1_200 * MS;
 /// The aim for stalls, and the rule.
 const STALLS_MS: [f64; 2] = [100.0, 500.0];
 const SEEDS_SHOWN: usize = 8;
@@ -61,7 +59,7 @@ impl Finding {
     pub fn new(seed: u64, workload: &Workload, history: &History, yardstick: Yardstick) -> Self {
         let (other, did_fit) = match yardstick {
             Yardstick::WithoutBulk(workload, history) => ((workload, history), None),
-            Yardstick::Tcp(history) => ((workload, history), Some(did_fit(workload, history))),
+            Yardstick::Tcp(history) => ((workload, history), Some(Fit::of(workload, history).holds())),
         };
         let runs = [(workload, history), other].map(|run| (run.0, run.1, Report::new(run.0, run.1)));
         let ours = if did_fit.is_some() { &runs[..1] } else { &runs[..] };
@@ -115,11 +113,6 @@ fn troubles_of(workload: &Workload, history: &History, report: &Report) -> BTree
     let broken = report.verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
     troubles.extend(broken.map(|verdict| (format!("the rule \"{}\" was broken", verdict.promise), 0)));
     troubles
-}
-
-fn did_fit(workload: &Workload, history: &History) -> bool {
-    let mut calls = workload.trace.iter().zip(&history.calls);
-    calls.all(|(row, call)| crate::figures::latency_ns(row, call).is_some_and(|ns| ns <= FITTING_NS))
 }
 
 impl Survey {

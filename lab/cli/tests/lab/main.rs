@@ -4,6 +4,7 @@
 
 mod apart;
 mod commands;
+mod control;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;

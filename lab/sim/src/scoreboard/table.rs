@@ -8,8 +8,8 @@ use std::fmt;
 use lanebreak_workload::scenarios::RESERVED_SEEDS;
 
 use super::{Card, FAMILIES, Name};
+use crate::STALL_MS;
 
-const STALL_MS: f64 = 500.0;
 const WORST_SHOWN: usize = 12;
 /// A rate of 0 would make a geometric mean 0, so a rate counts as this much at least.
 const LEAST_GBPS: f64 = 1e-3;
