@@ -19,6 +19,12 @@ def in_vllm() -> None:
         from vllm.v1.worker.worker_base import WorkerBase
 
         watch(WorkerBase, "__init__", _as_a_vllm_worker_starts)
+    # `MultiConnector` finds a connector's class by its name alone, when it reports statistics.
+    with contextlib.suppress(Exception):
+        from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+        for name in ["LanebreakConnector", "LanebreakLMCacheConnector"]:
+            KVConnectorFactory.register_connector(name, "lanebreak.vllm", name)
 
 
 def in_sglang() -> None:

@@ -102,7 +102,9 @@ class Engines:
             meanwhile(module)
             loader.process_weights_after_loading(module, settings)
 
-    def sglang(self, module, hf=(), adapters=(), is_by_default=True, has_plugin=True):
+    def sglang(
+        self, module, hf=(), adapters=(), is_by_default=True, is_built_elsewhere=False, has_plugin=True
+    ):
         class Scheduler:
             pass
 
@@ -111,6 +113,9 @@ class Engines:
 
         class ModelRunner:
             def load_model(self):
+                if is_built_elsewhere:
+                    self.model = module
+                    return
                 self.model = loader._initialize_model(Unset(hf_config=Unset(to_dict=dict(hf).copy)), None)
                 if is_by_default:
                     DefaultModelLoader().postprocess_weights(self.model, None)

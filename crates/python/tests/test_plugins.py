@@ -23,6 +23,18 @@ def test_an_sglang_scheduler_has_its_weights_read_only_if_it_may_use_lanebreak(
     assert [bool(each.digest) for each in LOADED.models] == [True] * is_ours
 
 
+def test_vllm_can_find_the_connectors_by_name(monkeypatch):
+    names = []
+    factory = Unset(register_connector=lambda name, module, kind: names.append((name, f"{module}:{kind}")))
+    monkeypatch.setitem(
+        sys.modules, "vllm.distributed.kv_transfer.kv_connector.factory", Unset(KVConnectorFactory=factory)
+    )
+    entry_points(group="vllm.general_plugins")["lanebreak"].load()()
+    assert names == [
+        (name, f"lanebreak.vllm:{name}") for name in ["LanebreakConnector", "LanebreakLMCacheConnector"]
+    ]
+
+
 @pytest.mark.parametrize(
     ("group", "module", "stand_in"),
     [

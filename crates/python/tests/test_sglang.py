@@ -195,6 +195,13 @@ def test_engines_whose_weights_are_unknown_share_only_by_a_tag(storage, monkeypa
     assert ("SGLANG_PLUGINS" in caplog.text) == (why == "no plugin")
 
 
+def test_an_adapter_does_not_speak_for_a_model_that_the_plugin_never_saw(storage):
+    first, second = (
+        storage(Pool(1), loading={"is_built_elsewhere": True, "adapters": [[1]]}) for _ in range(2)
+    )
+    assert first.batch_set_v1(["a"], tokens(0)) == [True] and not second.exists("a")
+
+
 def test_an_engine_that_was_given_weights_stores_nothing_until_it_is_cleared_and_then_alone(storage):
     updated, other = storage(Pool(1)), storage(Pool(1))
     assert other.batch_set_v1(["a"], tokens(0)) == [True] and updated.exists("a")
