@@ -27,3 +27,4 @@ Most of them asked one thing: that an engine which may have loaded other bytes d
 | `test_requests_share_only_with_the_same_adapter_and_salt_...` | It no longer demands that a plain request keeps its salt unchanged | Every salt holds the weights. It still demands that all differ |
 | `test_engines_with_other_weights_at_one_path_...`, `test_engines_whose_weights_are_unknown_share_only_by_a_tag` | They load tensors instead of writing files. A hub's branch is no longer a case of unknown weights | It is read like any other source |
 | `test_vllm_parts.py` | Speculation is given by its method, and there are cases for vLLM 0.35's groups | vLLM removed `uses_draft_kv_cache` |
+| `engines/spoiler.py` | Its class has "Lanebreak" in its name | The guide has always asked that of a subclass. It used to pass because `vllm/_start.py` put the word into the settings |

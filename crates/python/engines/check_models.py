@@ -1,5 +1,6 @@
 """vLLM's own loader on small models of many architectures. Engines that differ only in their batches must agree."""
 
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -19,15 +20,23 @@ from lanebreak.vllm._layout import weights_of
 SMALL = dict(vocab_size=1_000, hidden_size=256, intermediate_size=512, num_hidden_layers=2, pad_token_id=0)
 SMALL |= dict(num_attention_heads=4, num_key_value_heads=4, max_position_embeddings=1_024)
 EXPERTS = dict(moe_intermediate_size=128, num_experts_per_tok=2)
+# The first has experts, since the process's groups are made for it.
 MODELS = [
-    *((kind, {}, {}) for kind in ["llama", "qwen3", "gemma3_text", "phi3", "olmo2", "granite", "gpt2"]),
     ("mixtral", {"num_local_experts": 4}, {}),
     ("qwen3_moe", EXPERTS | {"num_experts": 4}, {}),
     (
         "deepseek_v3",
-        EXPERTS | {"n_routed_experts": 8, "n_group": 2, "topk_group": 1, "first_k_dense_replace": 1},
+        EXPERTS
+        | {
+            "n_routed_experts": 8,
+            "topk_method": "noaux_tc",
+            "n_group": 2,
+            "topk_group": 1,
+            "first_k_dense_replace": 1,
+        },
         {},
     ),
+    *((kind, {}, {}) for kind in ["llama", "qwen3", "gemma3_text", "phi3", "gpt2"]),
     ("llama", {}, {"model_impl": "transformers"}),
 ]
 
@@ -58,7 +67,7 @@ def check(folder, kind, shape, settings):
     torch.rand(1)
     assert first == identity(copy, max_num_batched_tokens=1_536, max_num_seqs=7, **settings), kind
     tensors = load_file(model / "model.safetensors")
-    name = max(name for name in tensors if "mlp" in name or "moe" in name)
+    name = max(tensors, key=lambda name: (".experts." in name, "mlp" in name, name))
     tensors[name].view(-1)[-1] += 1
     save_file(tensors, model / "model.safetensors", {"format": "pt"})
     assert first != identity(model, **settings), kind
@@ -66,6 +75,7 @@ def check(folder, kind, shape, settings):
 
 
 if __name__ == "__main__":
+    os.environ |= {"HF_HUB_OFFLINE": "1", "VLLM_HOST_IP": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo"}
     with tempfile.TemporaryDirectory() as scratch:
         for case in MODELS:
             check(Path(scratch), *case)

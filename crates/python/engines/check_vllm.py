@@ -207,7 +207,7 @@ def tokens():
         Engine(),
         Engine("kv_producer"),
         Engine("kv_consumer"),
-        Engine("kv_consumer", connector="spoiler:Spoiler"),
+        Engine("kv_consumer", connector="spoiler:LanebreakSpoiler"),
     )
     check_same_tokens(alone, prefill, decode)
     yield "five prompts give the same tokens as one engine alone, and the prefill engine frees their blocks"

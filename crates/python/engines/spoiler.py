@@ -4,7 +4,7 @@ from lanebreak.vllm import LanebreakConnector
 from lanebreak.vllm._scheduler import Load
 
 
-class Spoiler(LanebreakConnector):
+class LanebreakSpoiler(LanebreakConnector):
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         self.layers, self.victims = list(kv_caches.values()), {}
