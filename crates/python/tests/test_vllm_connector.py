@@ -106,10 +106,11 @@ def test_a_release_of_vllm_that_is_not_supported_is_refused_before_it_is_importe
         getattr(importlib.import_module("lanebreak.vllm"), name)
 
 
-def test_an_lmcache_that_does_not_fit_the_vllm_is_refused_by_name(monkeypatch):
-    monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__="0.36.0+cpu"))
-    monkeypatch.setitem(sys.modules, "lmcache.integration.vllm.lmcache_mp_connector", None)
-    with pytest.raises(SetupError, match="needs an LMCache that works with vLLM 0.36.0"):
+@pytest.mark.parametrize("version", ["0.34.0", "0.36.0+cpu"])
+def test_an_lmcache_that_does_not_fit_the_vllm_is_refused_by_name(monkeypatch, version):
+    monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__=version))
+    monkeypatch.setitem(sys.modules, "lmcache", SimpleNamespace(__version__="0.5.7.post1"))
+    with pytest.raises(SetupError, match="LMCache 0.5.7.post1 needs vLLM 0.32 or 0.33, and this is"):
         _ = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector
 
 

@@ -18,21 +18,24 @@ _WITHOUT_KV = {"ngram", "ngram_gpu", "suffix", "medusa", "mlp_speculator", "cust
 
 def import_connector(name: str, module: str) -> ModuleType:
     version = importlib.import_module("vllm").__version__
-    release = tuple(map(int, re.findall(r"\d+", version)[:2]))
+    release = _numbers(version)[:2]
     if not OLDEST <= release <= NEWEST:
         oldest, newest = (".".join(map(str, each)) for each in [OLDEST, NEWEST])
         raise SetupError(
             f"{name} supports vLLM {oldest} to {newest}, and this is {version}: install one of those"
         )
-    if module == "._lmcache":
-        try:
-            importlib.import_module("lmcache.integration.vllm.lmcache_mp_connector")
-        except ImportError as error:
+    if module == "._lmcache" and release >= (0, 34):
+        lmcache = importlib.import_module("lmcache").__version__
+        # It fails on the first request under vLLM 0.34, and as it is imported under later ones.
+        if _numbers(lmcache)[:3] <= (0, 5, 7):
             raise SetupError(
-                f"{name} needs an LMCache that works with vLLM {version}, and none is installed ({error}). "
-                "LMCache 0.5.7 works with vLLM up to 0.34"
-            ) from error
+                f"{name} cannot work: LMCache {lmcache} needs vLLM 0.32 or 0.33, and this is {version}"
+            )
     return importlib.import_module(module, __package__)
+
+
+def _numbers(version: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", version)))
 
 
 @dataclass(frozen=True)
