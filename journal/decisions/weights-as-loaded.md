@@ -102,4 +102,4 @@ to use the model runner that vLLM has for ARM, with that runner's kernels. The s
 
 No GPU could be had, so `check_gpu.py` has still not run, nor has the digest's copy through pinned memory.
 
-One wrong alarm: under 0.36 `beside` saw engines share despite another `.npy`. That release serves a Llama by Transformers' code, so the scene's loader had never read the file. It now asks for vLLM's own.
+One wrong alarm: under 0.36 `beside` saw engines share despite another `.npy`. That release serves a Llama by Transformers' code, so the scene, which had changed vLLM's own Llama, never read the file. It now changes the loader.

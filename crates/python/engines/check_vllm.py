@@ -400,7 +400,7 @@ def beside():
     """The model's own loader reads more weights from a `.npy` file."""
     import numpy
 
-    options = *copy_model("beside"), "--model-impl", "vllm", "--worker-extension-cls", "beside.Extension"
+    options = *copy_model("beside"), "--worker-extension-cls", "beside.Extension"
     numpy.save(FOLDER / "beside/gain.npy", numpy.ones(HIDDEN, "f4"))
     prefill, decode = ready(Engine("kv_producer", *options), Engine("kv_consumer", *options))
     check_same_tokens(prefill, prefill, decode)
