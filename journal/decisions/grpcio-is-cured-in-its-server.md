@@ -71,6 +71,8 @@ Each rule has a test that failed without it. Eight of `test_proxies.py` fail wit
 
 ## What is left
 
+[An independent review](../runs/an-independent-review-of-grpc-and-cache-names.md) has since mended four faults, and checked the first case below.
+
 - **An upload of one message to a server without the interceptor passes**, as it must if unary calls do. If the server fails that read, as for its size or by its own timer, or the proxy dies in the middle, the handler sees an empty upload, as it would without Lanebreak.
   Only refusing every call to such a server would close that, also where it has no streamed requests at all. So the interceptor is a stated precondition, and the refusal only catches its absence.
   Such uploads were ended within 6 ms of their start, on calm cores, with and without a server whose loop stalls for 40 ms. None of 7,715 that were cancelled looked empty, nor any of 3,615 through the old proxy.

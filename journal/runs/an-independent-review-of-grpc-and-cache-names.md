@@ -18,8 +18,10 @@ Dropping that wait would save about 35 lines, but it keeps two earlier fixes for
 
 - Cancellations, deadlines, messages over the limit, and gzip messages that expand past it, 33 for each arrangement: OpenTelemetry's interceptor before ours on both servers, one that wraps the requests before or after ours
   on asyncio and after it on threads, `wait_for` after ours, and ours twice on asyncio. So did a server's `stop`, and a client's encoding that the server has turned off.
+  On both servers, so did the same 33 on a shared connection, whose other upload finished, and five killed clients.
 - The probe failed no healthy upload of 25 each, on both servers, with `maximum_concurrent_rpcs=1`, one stream a connection, gzip by default, or connections that live 0.1 s.
 - 400 unary calls of 3 MB at once all passed to a server without the interceptor. The C++ server was recognised, and refused without the flag.
+  With `grpc.http2.true_binary` off, grpcio was not recognised, as the guide says.
 - The cache refused a name of two addresses. It worked with `localhost`, with IPv6 alone by address and by name, and with a name of either family that resolved only later.
   `localhost` does not reach a server that listens on `::1` alone, since IPv4 is preferred. The guide now says so.
 
