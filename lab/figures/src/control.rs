@@ -13,7 +13,7 @@ use crate::musts::Must;
 
 const PULLERS: u32 = 8;
 const SERVERS: u32 = 12;
-/// The percentage of one core that the throttled host has. TCP needs most of it.
+/// The percentage of one core that the throttled host has. The first release fails a third to a half of all calls with it, and TCP none.
 const QUOTA_PERCENT: f64 = 12.0;
 
 const SHARING: Experiment = Experiment {

@@ -74,12 +74,13 @@ impl fmt::Display for Must {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let ((words, unit), sign) = (self.measure.words(), if self.is_ceiling { "<=" } else { ">=" });
         let factor = (100.0 * self.factor).round() / 100.0;
-        let base = match self.base {
-            Base::One => "",
-            Base::Link => " link",
-            Base::Tcp => " TCP's",
+        let bound = match self.base {
+            Base::One => factor.to_string(),
+            Base::Link => format!("{factor} of the link"),
+            Base::Tcp if factor == 1.0 => "TCP's".into(),
+            Base::Tcp => format!("{factor} of TCP's"),
         };
-        write!(out, "{words}{}{unit} {sign} {factor}{base}", if unit.is_empty() { "" } else { ", " })
+        write!(out, "{words}{}{unit} {sign} {bound}", if unit.is_empty() { "" } else { ", " })
     }
 }
 

@@ -60,6 +60,6 @@ fn a_must_is_missed_by_a_failure_in_any_run_or_by_a_median_beyond_its_share_of_t
     ])
     .verdicts();
     assert!(verdicts.contains("| default | failed <= 0 | 7 MISS | 0 | 0 |"), "{verdicts}");
-    assert!(verdicts.contains("| flood P99, us <= 0.5 TCP's | 500 | 501 MISS | 1000 |"), "{verdicts}");
+    assert!(verdicts.contains("| flood P99, us <= 0.5 of TCP's | 500 | 501 MISS | 1000 |"), "{verdicts}");
     assert!(results(&[(NEW, &[(1.0, 400.0)])]).verdicts().contains("| 400? |"), "TCP did not run");
 }

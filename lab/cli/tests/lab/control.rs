@@ -46,3 +46,20 @@ fn a_load_does_not_fit_if_a_call_over_tcp_takes_too_long() {
         expect_exit(lanebreak().arg("fits").arg(folders.out()), code);
     }
 }
+
+#[test]
+fn the_simulator_keeps_a_run_only_if_it_failed() {
+    for (service_ns, kept) in [(0, 0), (3 * SECOND, 1)] {
+        let folders = Folders::new(&workload([Row { service_ns, ..call(0, 1, 0) }]));
+        let (failed, mut sim) = (tempfile::tempdir().unwrap(), lanebreak());
+        sim.arg("sim")
+            .arg(folders.input())
+            .arg("--out")
+            .arg(folders.out())
+            .env("FAILED_LOADS", failed.path());
+        expect_exit(&mut sim, 0);
+        let runs = Vec::from_iter(failed.path().read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        assert_eq!(runs.len(), kept);
+        runs.iter().for_each(|run| _ = lanebreak_workload::check(run).unwrap());
+    }
+}
