@@ -92,15 +92,27 @@ impl Prober {
         now >= self.raise_at && (self.phase == Phase::Idle || self.may_check(now))
     }
 
-    /// A call has long had no answer at all. Its server is most likely dead or behind, so it is sent little, and ever less.
-    pub fn knock(&mut self, now: Time) {
-        if let Phase::Knocking { since } = self.phase {
-            if now - since >= 2 * (self.check_at - CHECK_EVERY - since) + CHECK_EVERY {
-                self.send_round(now);
+    /// Whether a call that has long had no answer at all would start a round now. Its server is most likely dead or
+    /// behind, so it is sent ever less.
+    pub fn may_knock(&self, now: Time) -> bool {
+        match self.phase {
+            Phase::Knocking { since } => {
+                now - since >= 2 * (self.check_at - CHECK_EVERY - since) + CHECK_EVERY
             }
-        } else if self.may_check(now) {
-            self.begin(now, Phase::Knocking { since: now }, []);
+            _ => self.may_check(now),
         }
+    }
+
+    pub fn knock(&mut self, now: Time) {
+        match self.phase {
+            Phase::Knocking { .. } => self.send_round(now),
+            _ => self.begin(now, Phase::Knocking { since: now }, []),
+        }
+    }
+
+    /// Whether marks are being tested again.
+    pub fn is_remarking(&self) -> bool {
+        self.phase == Phase::Remarking
     }
 
     /// The calls have been answered after all.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::addresses::MAX_PROMPT_PROBES;
+use super::doubts::Doubts;
 use super::prober::Probe;
 use super::session::Session;
 use super::{CallHandle, Caller, Stage};
@@ -30,7 +31,14 @@ pub(super) enum Awaited {
 
 impl Session {
     /// Takes what a call of this `age` is waiting for.
-    pub fn watch_terms<T>(&mut self, now: Time, age: Duration, awaited: Awaited, shared: &mut Shared<T>) {
+    pub fn watch_terms<T>(
+        &mut self,
+        now: Time,
+        age: Duration,
+        awaited: Awaited,
+        doubts: &mut Doubts,
+        shared: &mut Shared<T>,
+    ) {
         let channel = &self.channel;
         let is_moving = match awaited {
             Awaited::Nothing if channel.terms().is_marked => return,
@@ -47,7 +55,7 @@ impl Session {
             return;
         }
         let prober = self.prober.get_or_insert_default();
-        if is_stuck && prober.may_check(now) {
+        if is_stuck && prober.may_check(now) && doubts.try_take(now) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
             prober.check(now, channel.terms(), ceiling);
@@ -104,6 +112,8 @@ impl<T> Caller<T> {
         if let Stage::Sent(flight) = &self.calls[call].stage
             && flight.is_unanswered(now)
             && let Some(session) = self.sessions.get_mut(&flight.session)
+            && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
+            && self.doubts.try_take(now)
         {
             session.prober.get_or_insert_default().knock(now);
             session.send_probes(shared);
@@ -132,6 +142,7 @@ impl<T> Caller<T> {
             prober.stop_knocking();
         }
         let (before, mut terms) = (channel.terms(), channel.terms());
+        let was_remarking = prober.is_remarking();
         prober.on_answer(now, (test.id.get(), probe), &mut terms);
         channel.set_terms(terms);
         let (has_shrunk, is_unmarked) =
@@ -139,7 +150,11 @@ impl<T> Caller<T> {
         shared.counters.mtu_lowered += u64::from(has_shrunk);
         shared.counters.mtu_raised += u64::from(terms.packet_bytes > before.packet_bytes);
         shared.counters.marks_given_up += u64::from(is_unmarked);
-        self.has_lost_marks |= is_unmarked;
+        let has_lost_marks = is_unmarked || was_remarking && !prober.is_remarking() && !terms.is_marked;
+        self.doubts.has_lost_marks |= has_lost_marks;
+        if has_shrunk || has_lost_marks {
+            self.doubts.on_finding(now);
+        }
         session.send_probes(shared);
         if has_shrunk || is_unmarked {
             // This also tells the server.
