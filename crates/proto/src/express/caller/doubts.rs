@@ -1,0 +1,42 @@
+//! Policy: how often a caller may test its paths because calls are stuck, over all its peers (rule T3).
+//!
+//! Congestion holds calls up too, at many peers at once, and tests would add to it. So tests that find nothing become rarer,
+//! and one that finds something frees the rest, since other paths are then likely to have the same fault.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// The gap between two doubts doubles from the first of these to the second. At the second, a call still has four chances.
+const FIRST_GAP: Duration = Duration::from_millis(25);
+const MAX_GAP: Duration = Duration::from_millis(400);
+/// A finding frees tests for this long, and so long without a doubt restores the first gap.
+const MEMORY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    next_at: Time,
+    gap: Duration,
+    free_until: Time,
+    /// Some path has been shown to drop marked packets.
+    pub has_lost_marks: bool,
+    /// When any server was last heard from.
+    pub heard_at: Time,
+}
+
+impl Doubts {
+    /// Whether a doubt may be acted on now. If so, that is counted.
+    pub fn try_take(&mut self, now: Time) -> bool {
+        if now < self.free_until || now < self.next_at {
+            return now < self.free_until;
+        }
+        self.gap =
+            if now > self.next_at + MEMORY { FIRST_GAP } else { (2 * self.gap).clamp(FIRST_GAP, MAX_GAP) };
+        self.next_at = now + self.gap;
+        true
+    }
+
+    pub fn on_finding(&mut self, now: Time) {
+        self.free_until = now + MEMORY;
+    }
+}
