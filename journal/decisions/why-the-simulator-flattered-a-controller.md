@@ -77,7 +77,8 @@ and 19% more goodput beside TCP. On 32 real cores it had been found to have twen
 
 ## What still differs
 
-- **A collapse under small messages is too mild.** The prototype's pages are slower in the simulator, as they should be, but none fails, and `starve-plain` fails an eighth as many calls. The scheduler's work for each waiting message and its lock cost nothing there, which we suspect.
+- **A collapse under small messages is too mild.** The prototype's pages are slower in the simulator, as they should be, but none fails, and `starve-plain` fails an eighth as many calls. In a profile of the real collapse, the receiver's bulk threads spent 31% of their time in sends,
+  most of them lone grants for waiting pages, and 11% in the scheduler, which costs nothing in the simulator. The cipher had 3%. A cost for the scheduler's work is the next thing to model.
 - Beside neighbours the simulator drops 12% where the kernel drops 4%. Its CUBIC has no HyStart, pacing or small queues.
 - Crowded cores are a busy machine. On 32 idle cores the first release fails nothing in `busy-shards` or `starve-plain`, and its step P99 in `pullers-10` is 6 ms, where the simulator has 25 to 37.
 - A hardware switch drops packet by packet, like the default port. There a full port loses short calls too: in `pullers-2` the first release's median step takes 377 ms on such a port, and 70 to 80 on the kernel's. On the real kernel rack it took 5 to 83. Both kinds matter, so the scoreboard has both.
