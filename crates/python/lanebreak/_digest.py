@@ -19,11 +19,15 @@ import numpy
 import torch
 from blake3 import blake3
 
+from ._weights import plain
+
 # Chosen in journal/decisions/weights-as-loaded.md. At most 128 MiB is copied at a time.
 _PIECE_BYTES, _PIECES_IN_FLIGHT, _MAX_THREADS = 8 << 20, 16, 8
 _ZEROS = bytes(_PIECE_BYTES)
 # Transformers imports a model's own code under this package.
 _REMOTE_CODE = "transformers_modules."
+_ENGINES = ("vllm.", "sglang.")
+_SETTINGS = (str, int, list, tuple, dict)
 _REGISTRIES = ("_parameters", "_buffers", "_modules")
 _UNINITIALIZED = {"empty", "empty_like", "empty_strided", "new_empty"}
 
@@ -50,15 +54,14 @@ def zeroed_allocations() -> Any:
     return Zeroed()
 
 
-def digest(model: Any, left_out: str | None = None, others: Iterable[Any] = ()) -> Digest:
-    """Reads every byte, except of tensors with `left_out` in their names, and of layers that belong to `others`."""
+def digest(model: Any, left_out: Iterable[Any] = (), others: Iterable[Any] = ()) -> Digest:
+    """Reads every byte, except of the tensors `left_out`, and of layers that belong to `others`."""
     seen = {id(layer): "another model's" for other in others for layer in other.modules()}
+    seen |= {id(tensor): "what is left out" for tensor in left_out}
     entries: list[tuple[str, str, bool, list[Future[tuple[bytes, bool]]]]] = []
     unreadable, hashed_bytes = [], 0
     with _Hashers() as hashers:
         for name, value in _values_in(model, "", "", seen):
-            if left_out and left_out in name:
-                continue
             is_parameter = isinstance(value, torch.nn.Parameter)
             if isinstance(value, str):
                 entries.append((name, value, False, []))
@@ -90,6 +93,9 @@ def _values_in(value: Any, name: str, home: str, seen: dict[int, str]) -> Iterat
     elif isinstance(value, torch.nn.Module):
         seen[id(value)], home = name, type(value).__module__
         yield name, _class_of(value)
+        # vLLM puts this in the place of an encoder that it will never run, and keeps that on no device.
+        if type(value).__name__ == "StageMissingLayer":
+            return
         parts = {key: part for key, part in vars(value).items() if key not in _REGISTRIES}
         parts = {**{key: part for each in _REGISTRIES for key, part in vars(value)[each].items()}, **parts}
     elif isinstance(value, torch.Tensor) and hasattr(value, "__tensor_flatten__"):
@@ -107,10 +113,25 @@ def _values_in(value: Any, name: str, home: str, seen: dict[int, str]) -> Iterat
         parts = dict(enumerate(value))
     elif isinstance(value, SimpleNamespace) or _is_the_models_own(type(value), home):
         parts = getattr(value, "__dict__", {})
+        # Some models read the configuration of a part, such as an audio tokenizer, from a file of its own.
+        if type(value).__name__.endswith("Config"):
+            yield name, repr(plain({key: part for key, part in parts.items() if isinstance(part, _SETTINGS)}))
     if parts:
         seen.setdefault(id(value), name)
     for key, part in parts.items():
         yield from _values_in(part, f"{name}.{key}" if name else str(key), home, seen)
+
+
+def foreign_class(model: Any) -> str | None:
+    """A class of the model that is not the engine's. Its code may keep weights anywhere, or read them at any time."""
+    layers = list(model.modules())
+    methods = [getattr(layer, "quant_method", None) for layer in layers]
+    methods = [method for method in methods if hasattr(method, "create_weights")]
+    kinds = [type(each) for each in [model, *methods] if not type(each).__module__.startswith(_ENGINES)]
+    kinds += [
+        kind for layer in layers for kind in type(layer).__mro__ if kind.__module__.startswith(_REMOTE_CODE)
+    ]
+    return kinds[0].__qualname__ if kinds else None
 
 
 def _is_the_models_own(kind: type, home: str) -> bool:

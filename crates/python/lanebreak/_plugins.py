@@ -35,7 +35,7 @@ def in_sglang() -> None:
 
 
 def shares_experts(vllm_config: Any) -> bool:
-    """Whether the engine's experts are spread over data-parallel engines, whose tensors it cannot read."""
+    """Whether the engine's experts are spread over data-parallel engines."""
     return bool(vllm_config.parallel_config.data_parallel_size > 1 and vllm_config.model_config.is_moe)
 
 
@@ -45,7 +45,7 @@ def _as_a_vllm_worker_starts(vllm_config: Any = None, *_: object, **__: object) 
     with contextlib.suppress(Exception):
         if "lanebreak" in repr(vllm_config.kv_transfer_config).lower():
             _follow_vllm(importlib.import_module("vllm.model_executor.model_loader.base_loader"))
-            LOADED.start(left_out="experts" if shares_experts(vllm_config) else None)
+            LOADED.start(shares_experts(vllm_config))
 
 
 @functools.cache

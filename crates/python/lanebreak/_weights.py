@@ -29,7 +29,11 @@ class Model:
     parameters: Set[str] = frozenset()
     """The names that it was built with."""
     digest: str = ""
+    """Without the experts, if those are spread."""
     doubt: str | None = "its loader does not show its tensors"
+    experts: Set[str] = frozenset()
+    slices: Sequence[str] = ()
+    """See `_experts.Experts` for both."""
 
 
 class Loaded:
@@ -38,11 +42,10 @@ class Loaded:
     def __init__(self) -> None:
         self.models: list[Model] = []
         self.is_followed = False
-        self._left_out: str | None = None
+        self._spreads_experts = False
 
-    def start(self, left_out: str | None = None) -> None:
-        """Tensors with `left_out` in their names are not read."""
-        self.models, self.is_followed, self._left_out = [], True, left_out
+    def start(self, spreads_experts: bool = False) -> None:
+        self.models, self.is_followed, self._spreads_experts = [], True, spreads_experts
 
     def forget(self) -> None:
         self.models, self.is_followed = [], False
@@ -87,11 +90,14 @@ class Loaded:
         return digest_of([[model.digest for model in self.models], tag or None, source if doubts else None])
 
     def _read(self, model: Model) -> None:
-        from ._digest import digest
+        from ._digest import digest, foreign_class
+        from ._experts import Experts, read_experts
 
         module, began = model.module(), time.monotonic()
         others = [other for each in self.models if each is not model and (other := each.module()) is not None]
-        found = digest(module, self._left_out, others)
+        experts = read_experts(module) if self._spreads_experts else Experts()
+        found = digest(module, experts.tensors, others)
+        model.experts, model.slices = experts.whole, experts.slices
         settings = [
             model.config and model.config.hf_config.to_dict(),
             getattr(model.quantization, "__dict__", None),
@@ -99,8 +105,12 @@ class Loaded:
         model.digest = digest_of([found.hex, plain(settings)])
         # A layer that is quantized as it loads may move its weights to a kernel's own object.
         kept = {name for name, _ in module.named_parameters(remove_duplicate=False)}
-        hidden = [*found.unreadable, *sorted(model.parameters - kept)]
+        hidden = [*found.unreadable, *experts.unreadable, *sorted(model.parameters - kept)]
         model.doubt = f"its tensor {hidden[0]} cannot be read" if hidden else None
+        if model.config and (kind := foreign_class(module)):
+            model.doubt = (
+                f"its class {kind} is not the engine's, and may keep weights where they cannot be seen"
+            )
         log.info("hashed %d bytes of weights in %.2f s", found.hashed_bytes, time.monotonic() - began)
 
 

@@ -56,12 +56,25 @@ class _Weights:
             log.warning("this engine has new weights, and so uses no storage until that is cleared")
         self.era = None
 
+    def _release(self, recv_req: Any) -> None:
+        """Without a copy on the host, the engine wakes with whatever its memory then holds."""
+        is_kept = get_context().config_bag("exec").features.enable_weights_cpu_backup
+        if not is_kept and (not recv_req.tags or "weights" in recv_req.tags):
+            self.replace()
+
+    def _check(self, recv_req: Any) -> None:
+        if recv_req.action == "reset_tensors":
+            self.replace()
+
     @cached_property
     def are_followed(self) -> bool:
         """From the first time that this is asked. A backend that was attached later may have missed an update."""
         from sglang.srt.managers.scheduler_components import weight_updater  # type: ignore[import-not-found]
 
-        watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load", self.replace)
+        updater = weight_updater.SchedulerWeightUpdaterManager
+        watch(updater, "_observe_weight_load", self.replace)
+        watch(updater, "release_memory_occupation", self._release)
+        watch(updater, "check_weights", self._check)
         return bool(get_context().config_bag("memory").hicache_storage_backend == "dynamic")
 
 
@@ -189,7 +202,9 @@ def _identity(tag: str | None) -> str:
     layers = [layer for each in LOADED.models if (module := each.module()) for layer in module.modules()]
     scales = [getattr(layer, name, None) for layer in layers for name in ["k_scale", "v_scale"]]
     share = LOADED.identity(f"{model.model_path} at {model.revision or 'its head'}", tag, doubts)
-    share = digest_of([share, [scale for scale in scales if isinstance(scale, float)]])
+    # Pages name an adapter by this id, which comes from its name and path.
+    adapters = [getattr(each.module(), "uid", None) for each in LOADED.models]
+    share = digest_of([share, [scale for scale in scales if isinstance(scale, float)], adapters])
     # Adapters that are loaded later get a random id, and so need no digest.
     LOADED.stop()
     _WEIGHTS.identities[tag] = digest_of(

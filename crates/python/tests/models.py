@@ -30,12 +30,17 @@ class Tensor:
     def numel(self):
         return self.data.size
 
+    def tolist(self):
+        return self.data.tolist()
+
 
 class Parameter(Tensor):
     pass
 
 
 class Module:
+    __module__ = "vllm.model_executor.models.stand_in"
+
     def __init__(self, **parts):
         self._parameters = {name: part for name, part in parts.items() if isinstance(part, Parameter)}
         self._modules = {name: part for name, part in parts.items() if isinstance(part, Module)}
@@ -46,6 +51,11 @@ class Module:
 
     def modules(self):
         return [self, *(each for child in self._modules.values() for each in child.modules())]
+
+    def named_modules(self, name=""):
+        yield name, self
+        for key, child in self._modules.items():
+            yield from child.named_modules(f"{name}.{key}")
 
     def named_parameters(self, remove_duplicate=True):
         yield from self._parameters.items()
@@ -132,7 +142,7 @@ class Engines:
             _initialize_model=lambda *_: module,
             DefaultModelLoader=DefaultModelLoader,
         )
-        adapters = [LoRAAdapter(on_disk=weights) for weights in adapters]
+        adapters = [LoRAAdapter(uid=uid, on_disk=weights) for uid, weights in dict(adapters).items()]
         self._begin("sglang.srt.plugins" if has_plugin else None, [module, *adapters])
         Scheduler()
         ModelRunner().load_model()

@@ -32,7 +32,8 @@ class Base:
 class Context:
     model, other_ranks = None, ()
     exec = SimpleNamespace(
-        moe=SimpleNamespace(enable_paged_experts=False, kt_weight_path=None, ep_join_mode=None)
+        moe=SimpleNamespace(enable_paged_experts=False, kt_weight_path=None, ep_join_mode=None),
+        features=SimpleNamespace(enable_weights_cpu_backup=False),
     )
     memory = SimpleNamespace(
         hicache_storage_backend="dynamic", hicache_storage_backend_extra_config="lanebreak"
@@ -88,6 +89,8 @@ def storage(server, monkeypatch, engines):
         class Updater:
             def _observe_weight_load(self, source):
                 return source
+
+            release_memory_occupation = check_weights = _observe_weight_load
 
         updater.SchedulerWeightUpdaterManager = Updater
         monkeypatch.setattr(module, "_WEIGHTS", module._Weights())
@@ -169,13 +172,15 @@ def test_engines_share_no_page_if_another_rank_has_other_weights(storage, monkey
 def test_engines_with_another_configuration_adapter_or_scale_at_one_path_share_no_page(storage):
     def engine(theta=1, adapter=1, scale=1.0):
         class Scaled(Module):
+            __module__ = Module.__module__
+
             def modules(self):
                 """SGLang sets the scale after it has packed the model."""
                 if not self._modules["layer"]._parameters["weight"].numel():
                     self.k_scale = scale
                 return super().modules()
 
-        loading = {"hf": {"rope_theta": theta}, "adapters": [[adapter]]}
+        loading = {"hf": {"rope_theta": theta}, "adapters": {"a": [adapter]}}
         return storage(Pool(1), loaded=Scaled(**new_model()._modules), loading=loading)
 
     assert engine().batch_set_v1(["a"], tokens(0)) == [True] and engine().exists("a")
@@ -197,7 +202,7 @@ def test_engines_whose_weights_are_unknown_share_only_by_a_tag(storage, monkeypa
 
 def test_an_adapter_does_not_speak_for_a_model_that_the_plugin_never_saw(storage):
     first, second = (
-        storage(Pool(1), loading={"is_built_elsewhere": True, "adapters": [[1]]}) for _ in range(2)
+        storage(Pool(1), loading={"is_built_elsewhere": True, "adapters": {"a": [1]}}) for _ in range(2)
     )
     assert first.batch_set_v1(["a"], tokens(0)) == [True] and not second.exists("a")
 
@@ -210,6 +215,34 @@ def test_an_engine_that_was_given_weights_stores_nothing_until_it_is_cleared_and
     updated.clear()
     assert other.batch_set_v1(["a"], tokens(0)) == updated.batch_set_v1(["b"], tokens(0)) == [True]
     assert [each.exists(key) for each in [updated, other] for key in "ab"] == [False, True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("method", "fields", "has_a_backup", "are_kept"),
+    [
+        ("release_memory_occupation", {"tags": None}, False, False),
+        ("release_memory_occupation", {"tags": ["weights"]}, False, False),
+        ("release_memory_occupation", {"tags": ["kv_cache"]}, False, True),
+        ("release_memory_occupation", {"tags": None}, True, True),
+        ("check_weights", {"action": "reset_tensors"}, True, False),
+        ("check_weights", {"action": "checksum"}, False, True),
+    ],
+)
+def test_an_engine_that_has_discarded_its_weights_stores_nothing(
+    storage, monkeypatch, method, fields, has_a_backup, are_kept
+):
+    monkeypatch.setattr(Context.exec.features, "enable_weights_cpu_backup", has_a_backup)
+    engine = storage(Pool(1))
+    getattr(engine.updater, method)(SimpleNamespace(**fields))
+    assert engine.batch_set_v1(["a"], tokens(0)) == [are_kept]
+
+
+def test_engines_whose_adapters_have_traded_weights_share_no_page(storage):
+    def engine(**adapters):
+        return storage(Pool(1), loading={"adapters": adapters})
+
+    assert engine(a=[1], b=[2]).batch_set_v1(["a"], tokens(0)) == [True]
+    assert engine(a=[1], b=[2]).exists("a") and not engine(b=[1], a=[2]).exists("a")
 
 
 def test_clearing_forgets_every_page_or_raises_and_a_dead_server_gives_misses(storage, server):

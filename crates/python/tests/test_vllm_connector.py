@@ -1,9 +1,11 @@
 """The modules of the vLLM connector that import vLLM or PyTorch, on stand-ins for those."""
 
 import importlib
+import json
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -18,7 +20,7 @@ from lanebreak.vllm._pools import Layer
 
 ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
 vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request
-vllm.v1.engine.core vllm.lora.utils huggingface_hub""".split()
+vllm.v1.engine.core vllm.lora.utils vllm.transformers_utils.repo_utils huggingface_hub""".split()
 
 
 @pytest.fixture
@@ -26,11 +28,16 @@ def load(monkeypatch, engines):
     stand_in = MagicMock(__version__="0.32.0", KVConnectorBase_V1=Base, KVConnectorMetadata=object)
     stand_in.KVConnectorHandshakeMetadata, stand_in.KVConnectorRole.SCHEDULER = object, "scheduler"
     stand_in.envs.VLLM_USE_MODELSCOPE = False
+    stand_in.get_hf_file_to_dict = read_json
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
     yield lambda name: importlib.import_module(f"lanebreak.vllm.{name}")
     for name in ["_connector", "_tensors"]:
         sys.modules.pop(f"lanebreak.vllm.{name}", None)
+
+
+def read_json(name, folder, revision):
+    return json.loads(file.read_text()) if (file := Path(folder, name)).exists() else None
 
 
 class Base:
@@ -44,6 +51,9 @@ def new_engine_core():
     class EngineCore:
         def collective_rpc(self, method, timeout=None):
             return [method]
+
+        def sleep(self, level=1, mode="abort"):
+            pass
 
         def add_lora(self, lora_request):
             return True
@@ -89,6 +99,16 @@ def layout(load, engines):
 def test_engines_differ_by_name_in_each_setting_that_decides_the_kv(layout, change, name):
     said = differences(layout(), layout(**change))
     assert name in said and len(said) < 300
+
+
+@pytest.mark.parametrize("name", ["preprocessor", "processor", "video_preprocessor"])
+def test_engines_differ_in_how_their_files_have_media_processed(layout, tmp_path, name):
+    def start(mean):
+        (tmp_path / f"{name}_config.json").write_text(json.dumps({"image_mean": mean}))
+        return layout(path=str(tmp_path))
+
+    assert differences(start(0.5), start(0.5)) == ""
+    assert f"{name}_config.json" in differences(start(0.5), start(0.25))
 
 
 def test_engines_agree_despite_what_does_not_decide_the_kv(layout):
@@ -201,6 +221,15 @@ def test_an_engine_that_was_given_weights_neither_gives_nor_loads_without_a_tag(
     assert not is_loaded(changed, offer(engine())) and not is_loaded(engine(), offer(changed))
     tagged.core.collective_rpc(method)
     assert is_loaded(tagged, offer(engine("tag")))
+
+
+def test_an_engine_that_discarded_its_weights_to_sleep_neither_gives_nor_loads(engine):
+    """It wakes with whatever its memory then holds, and serves before it is given weights."""
+    sleeper = engine()
+    sleeper.core.sleep()
+    assert is_loaded(engine(), offer(sleeper))
+    sleeper.core.sleep(2, "abort")
+    assert not is_loaded(engine(), offer(sleeper)) and not is_loaded(sleeper, offer(engine()))
 
 
 def test_every_thread_selects_the_gpu_of_its_rank_before_it_uses_cuda(load):

@@ -3,11 +3,12 @@
 import gc
 import sys
 import weakref
+from functools import partial
 from types import SimpleNamespace
 
 import numpy
 import pytest
-from models import Module, Parameter, Tensor, Unset, model, pack, vllm_config
+from models import TORCH, Module, Parameter, Tensor, Unset, model, pack, vllm_config
 
 from lanebreak import _plugins
 from lanebreak._weights import LOADED
@@ -50,6 +51,10 @@ class Holder:
         self.held = held
 
 
+class AudioConfig(Holder):
+    __module__ = Module.__module__
+
+
 HOLDERS = {
     "a parameter": Parameter,
     "an attribute": Tensor,
@@ -58,6 +63,7 @@ HOLDERS = {
     "a dictionary": lambda values: {"head": (Tensor(values),)},
     "an object": lambda values: Holder(Tensor(values)),
     "a layer in a list": lambda values: [Module(weight=Parameter(values))],
+    "a part's configuration": lambda values: AudioConfig(int(values[0])),
     "a float": lambda values: float(values[0]),
 }
 
@@ -88,7 +94,7 @@ def test_files_speak_only_by_what_was_loaded_from_them(identity, tmp_path):
 
 def test_names_shapes_types_ties_classes_and_configurations_count(identity):
     class Other(Module):
-        pass
+        __module__ = Module.__module__
 
     zeros, tied = numpy.zeros(4, "i2"), Parameter([1])
     found = [
@@ -128,7 +134,7 @@ def test_a_models_own_code_counts_by_the_copy_that_runs(identity, tmp_path, monk
         name = f"transformers_modules.{folder}.modeling"
         vars(module := type(sys)(name))["__file__"] = str(tmp_path / folder / "modeling.py")
         monkeypatch.setitem(sys.modules, name, module)
-        return identity(type("Own", (Module,), {"__module__": name})(order=order))
+        return identity(type("Own", (Module,), {"__module__": name})(order=order), tag="a")
 
     imports = Unset(get_relative_import_files=lambda file: [file.replace("modeling.py", "helper.py")])
     monkeypatch.setitem(sys.modules, "transformers.dynamic_module_utils", imports)
@@ -158,7 +164,10 @@ UNKNOWN = {
     },
     "placeholders": {"load_format": "dummy"},
     "a draft's that were not shown": {"speculative_config": Unset(method="eagle")},
-    "experts in other engines": {"parallel_config": Unset(data_parallel_size=2), "model": {"is_moe": True}},
+    "experts in elastic engines": {
+        "parallel_config": Unset(data_parallel_size=2, enable_elastic_ep=True),
+        "model": {"is_moe": True},
+    },
     "an error": {"meanwhile": fail_to_read},
     "no plugin": {"has_plugin": False},
 }
@@ -196,11 +205,92 @@ def test_a_tag_does_not_hide_that_readable_tensors_differ(identity, settings):
     assert one != other
 
 
-def test_tagged_data_parallel_engines_agree_though_each_holds_other_experts(identity):
-    def start(shared, experts):
-        return identity(model(shared, experts=model(experts)), tag="a", **UNKNOWN["experts in other engines"])
+@pytest.fixture
+def spread(identity, monkeypatch):
+    """Starts a data-parallel engine for each model, and gives their identities."""
 
-    assert start([1], [1]) == start([1], [2, 3]) != start([2], [1])
+    def spread(*makers, **settings):
+        def gather(ranks, mine, group):
+            sent.append(mine)
+            ranks[:] = sent[: len(ranks)]
+
+        sent, group = [], Unset(world_size=len(makers))
+        monkeypatch.setitem(sys.modules, "vllm.distributed", Unset(get_ep_group=lambda: group))
+        monkeypatch.setattr(TORCH, "distributed", Unset(all_gather_object=gather), raising=False)
+        settings |= {"parallel_config": Unset(data_parallel_size=len(makers)), "model": {"is_moe": True}}
+        # The first round only learns what each rank sends.
+        return [identity(make(), **settings) for make in makers * 2][len(makers) :]
+
+    return spread
+
+
+def with_experts(rows, places=None, shared=1):
+    experts = Module(w13_weight=Parameter(rows))
+    experts._buffers["_expert_map"] = places and Tensor(places)
+    return model(experts=experts, shared_experts=model([shared]))
+
+
+def expert_parallel(experts, ranks, shared=1):
+    each = len(experts) // ranks
+
+    def make(first):
+        places = [number - first if 0 <= number - first < each else -1 for number in range(len(experts))]
+        return with_experts([[weight] for weight in experts[first : first + each]], places, shared)
+
+    return [partial(make, rank * each) for rank in range(ranks)]
+
+
+def test_data_parallel_engines_agree_with_no_tag_however_they_spread_their_experts(spread):
+    assert len({*spread(*expert_parallel([1, 2, 3, 4], 2)), *spread(*expert_parallel([1, 2, 3, 4], 4))}) == 1
+
+
+@pytest.mark.parametrize("tag", [None, "a"])
+def test_an_expert_of_another_data_parallel_engine_counts_whatever_a_tag_says(spread, tag):
+    cases = [expert_parallel(experts, 2) for experts in [[1, 2, 3, 4], [1, 2, 3, 5], [1, 2, 4, 3]]]
+    cases.append(expert_parallel([1, 2, 3, 4], 2, shared=2))
+    # Each rank has a slice of every expert, or layers that do not say where their experts are.
+    for make in [with_experts, model]:
+        cases += [[partial(make, [each]) for each in ranks] for ranks in [(1, 2, 3), (1, 2, 4), (1, 3, 2)]]
+    found = [spread(*case, tag=tag)[0] for case in cases]
+    assert len(set(found)) == len(found) and found == [spread(*case, tag=tag)[0] for case in cases]
+
+
+def test_an_expert_that_another_engine_cannot_read_makes_the_weights_unknown(spread):
+    ranks = partial(with_experts, [[1]], [0, -1]), partial(with_experts, [], [-1, 0])
+    assert spread(*ranks)[0] != spread(*ranks)[0]
+
+
+def test_an_encoder_that_vllm_will_never_run_does_not_make_the_weights_unknown(identity):
+    """As with `--language-model-only`."""
+
+    def start():
+        (weight := Parameter([1])).is_meta = True
+        missing = type("StageMissingLayer", (Module,), {})()
+        missing.module = Module(weight=weight)
+        return identity(model(visual=missing))
+
+    assert start() == start()
+
+
+FOREIGN = {
+    "a model": ("a_plugin", Module, lambda own: own),
+    "a remote layer": ("transformers_modules.own", Module, lambda own: model(head=own)),
+    "a method of quantization": ("a_plugin", object, lambda own: model(quant_method=own)),
+}
+
+
+@pytest.mark.parametrize("what", FOREIGN)
+def test_code_that_is_not_the_engines_is_shared_only_by_a_tag(identity, monkeypatch, caplog, what):
+    """It may keep what it reads from a file in a closure, a global or a string, or read that at its first step."""
+
+    def start(gain, **settings):
+        home, base, put_in_a_model = FOREIGN[what]
+        own = type("Own", (base,), {"__module__": home, "create_weights": lambda self: gain})
+        return identity(put_in_a_model(own()), path=what, **settings)
+
+    monkeypatch.setattr("lanebreak._digest._digest_of_code", str)
+    assert start(1) != start(2) and "its class Own is not the engine's" in caplog.text
+    assert start(1, tag="a") == start(1, tag="a")
 
 
 def test_a_vllm_that_does_not_use_lanebreak_is_left_alone(engines):

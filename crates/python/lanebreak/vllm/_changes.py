@@ -40,7 +40,12 @@ class Changes:
         def adding(lora_request: Any) -> None:
             self.of_adapter(lora_request)
 
+        def sleeping(level: int = 1, *_: object, **__: object) -> None:
+            if level >= 2:
+                self.begin_era("it has discarded its weights to sleep")
+
         watch(engine_core, "collective_rpc", called)
+        watch(engine_core, "sleep", sleeping)
         watch(engine_core, "add_lora", adding)
 
     def begin_era(self, why: str) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from typing import Any, TypeAlias
 
 from .._plugins import shares_experts
-from .._weights import LOADED, plain
+from .._weights import LOADED, digest_of, plain
 from ..errors import SetupError
 from ._versions import block_groups, has_draft_kv
 
@@ -24,6 +24,7 @@ _WORD_BYTES = 8
 _OF_THE_MODEL = """model_impl model_class_overrides quantization quantization_config dtype max_model_len
 disable_sliding_window""".split()
 _OF_MEDIA = ["mm_processor_kwargs", "media_io_kwargs", "video_pruning_rate"]
+_PROCESSOR_FILES = ["preprocessor_config.json", "processor_config.json", "video_preprocessor_config.json"]
 _OF_ADAPTERS = ["target_modules", "enable_tower_connector_lora", "enable_mixed_moe_lora_format"]
 # A longer fact is compared by its hash.
 _MAX_FACT_CHARACTERS = 100
@@ -75,9 +76,19 @@ def model_facts(config: Any) -> Layout:
     # An engine that takes no media or adapters agrees with one that has their defaults.
     for part, names in [(model.multimodal_config, _OF_MEDIA), (config.lora_config, _OF_ADAPTERS)]:
         facts |= {name: value for name in names if part and (value := getattr(part, name))}
+    if model.multimodal_config:
+        facts |= _of_the_processor(model)
     if "video_pruning_rate" in facts:
         facts["video_pruning_method"] = model.multimodal_config.video_pruning_method
     return {name: _in_words(fact) for name, fact in facts.items()}
+
+
+def _of_the_processor(model: Any) -> dict[str, object]:
+    """vLLM knows media by their bytes as they came, and these files say how they are resized and normalized."""
+    from vllm.transformers_utils.repo_utils import get_hf_file_to_dict
+
+    found = {name: get_hf_file_to_dict(name, model.model, model.revision) for name in _PROCESSOR_FILES}
+    return {name: settings for name, settings in found.items() if settings}
 
 
 def weights_tag(config: Any) -> str | None:
@@ -96,9 +107,29 @@ def weights_of(config: Any) -> str:
         doubts.append("the draft model's loader does not show its tensors")
     if config.load_config.load_format == "dummy" or os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
         doubts.append("they are placeholders for weights that come later")
-    if shares_experts(config):
-        doubts.append("some of the experts are in other data-parallel engines")
-    return LOADED.identity(source_of(config), weights_tag(config), doubts)
+    experts = None
+    if shares_experts(config) and config.parallel_config.enable_elastic_ep:
+        doubts.append("some of the experts are in data-parallel engines that come and go")
+    elif shares_experts(config):
+        experts, doubts = _experts_of_all_ranks(doubts)
+    own = LOADED.identity(source_of(config), weights_tag(config), doubts)
+    return f"{own}+{experts}" if experts else own
+
+
+def _experts_of_all_ranks(doubts: list[str]) -> tuple[str, list[str]]:
+    """Their digest, and every rank's doubts. All ranks call this together, as vLLM makes their connectors."""
+    import torch
+    from vllm.distributed import get_ep_group
+
+    whole = {f"{index} {each}" for index, model in enumerate(LOADED.models) for each in model.experts}
+    # A model whose experts were not told from its other tensors counts whole, as this rank's slice.
+    slices = [each for model in LOADED.models if not model.experts for each in model.slices or [model.digest]]
+    doubts = doubts + [model.doubt for model in LOADED.models if model.doubt]
+    ranks: list[Any] = [None] * get_ep_group().world_size
+    torch.distributed.all_gather_object(ranks, (whole, slices, doubts), get_ep_group().cpu_group)
+    wholes, all_slices, all_doubts = zip(*ranks, strict=True)
+    found = digest_of([sorted(set().union(*wholes)), all_slices if any(all_slices) else None])
+    return found, [doubt for each in all_doubts for doubt in each]
 
 
 def source_of(config: Any) -> str:
