@@ -5,6 +5,7 @@ import sys
 import weakref
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import numpy
 import pytest
@@ -298,6 +299,21 @@ def test_a_vllm_that_does_not_use_lanebreak_is_left_alone(engines):
     loader = sys.modules["vllm.model_executor.model_loader.base_loader"]
     assert not LOADED.models and not hasattr(loader.initialize_model, "__wrapped__")
     sys.modules["vllm.v1.worker.worker_base"].WorkerBase("a configuration of another version")
+
+
+def test_a_model_is_built_with_zeros_in_the_memory_that_is_never_loaded(engines, monkeypatch):
+    """`engines/check_digest.py` shows what the context does to PyTorch's allocations."""
+    monkeypatch.setattr("lanebreak._digest.zeroed_allocations", lambda: context)
+    context, entered = MagicMock(), []
+    LOADED.start()
+    LOADED.build(lambda: entered.append(context.__enter__.called) or model(), None, None)
+    assert entered == [True] and context.__exit__.called
+
+
+def test_a_process_forgets_its_last_engines_weights_as_it_starts_another(engines):
+    engines.vllm(config := vllm_config(), model())
+    sys.modules["vllm.v1.worker.worker_base"].WorkerBase(Unset(kv_transfer_config="another connector"))
+    assert weights_of(config) != weights_of(config)
 
 
 def test_a_model_is_not_kept_alive(engines):
