@@ -6,7 +6,7 @@ use super::universe::{Chance, Universe};
 use crate::script::{Drops, Middlebox};
 
 pub(super) fn add(universe: &mut Universe, chance: &mut Chance) {
-    let largest = u64::from(universe.workload.topology.mtu);
+    let largest = universe.workload.topology.mtu;
     for _ in 0..chance.0.u32(1..3) {
         // Mostly just after a call has begun, so that its message is under way.
         let row = chance.pick(&universe.workload.trace);
