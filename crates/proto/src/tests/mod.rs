@@ -11,9 +11,13 @@ mod bulk_lane;
 #[cfg(test)]
 mod calls;
 #[cfg(test)]
+mod copies;
+#[cfg(test)]
 mod deadlines;
 #[cfg(test)]
 mod failover;
+#[cfg(test)]
+mod false_alarms;
 pub mod hostile;
 #[cfg(test)]
 mod impostors;
