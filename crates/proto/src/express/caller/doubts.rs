@@ -22,15 +22,12 @@ pub(super) struct Doubts {
     pub has_lost_marks: bool,
     /// When any server was last heard from.
     pub heard_at: Time,
-    /// The window's latest sign of congestion. Queues explain stuck calls, and a path that drops packets makes none.
-    pub congested_at: Option<Time>,
 }
 
 impl Doubts {
     /// Whether a doubt may be acted on now. If so, that is counted.
     pub fn try_take(&mut self, now: Time) -> bool {
-        let is_explained = self.congested_at.is_some_and(|at| now < at + MAX_GAP);
-        if now < self.free_until || now < self.next_at || is_explained {
+        if now < self.free_until || now < self.next_at {
             return now < self.free_until;
         }
         self.gap =
