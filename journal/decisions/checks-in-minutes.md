@@ -19,6 +19,18 @@ Times are from a fresh machine with 32 virtual cores, and a clean clone with not
 | Go (43 s), the wheel (90 s) and nextest's own build (99 s), beside the build | 232 s | inside the build's 124 s |
 | Clippy in a folder of its own, in idle time | not timed alone | ends with the tests |
 
+Whole runs, while the code was changing:
+
+| Cores | Start | Time | Result |
+|---|---|---|---|
+| 32 | clean | 4 min 41 s | Rust's tests passed. Python's did not run (below) |
+| 32 | clean, on a host that withheld much of the time; then built, twice | 6 min 26 s; 2 min 44 s twice | The same five tests failed each time, from changes to what they quote or imitate |
+| 32 | clean, with QEMU's stage and a branch under way; then built | 5 min 14 s; 3 min 4 s | 23 tests failed each time, with that branch |
+| 2, of a busy machine | clean, with the tools installed | 55 min 13 s, of which the build took 31 | Every stage passed. This was before QEMU's stage (104 s on two cores), and with debug information |
+
+Those runs showed no failure by chance. The tests of the branch were then run on pairs of cores, where two more failed, once each. Neither is explained:
+`more_pulls_to_relative_paths…` found 201 entries in a folder for 200, and a call in `store_and_load`, in `no_member_exhausts_a_cache` ran out of time.
+
 ## Options
 
 | Option | Result |

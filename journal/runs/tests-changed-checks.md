@@ -13,10 +13,12 @@
 | `a_hook_that_is_set_while_a_runtime_is_asked_stays` | expected failure | It has 50,000 rounds for 5,000, and stops at the first loss. In 40 runs that came in rounds 4 to 2,907, about 900 on average. It is still a race, which needs two cores |
 | The case `a_crowd_puts_half_of_a_slow_link_to_use` | expected failure | Nothing. It moved 11.3 to 14.9 MB in six runs, and asks for 17.5. `side_by_side` has no open cases any more |
 | `senders_behind_a_full_link_do_not_hold_up_a_message_from_another` | ordinary | Nothing. It passed 16 runs of 16 on two or four cores of its own. The simulator's tests keep its bug open |
+| `a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call_on_any_seed` | expected failure | Nothing. Its one seed fails about 9,500 calls of 14,000 |
+| `jitter_hides_an_overflowing_port_on_no_seed` | ordinary | Nothing. Its one seed no longer shows the bug, which other tests keep open |
 
 Python's `xfail` is now strict by default. The uses of `may_fail` in `c_core_tests.rs` and `maps.rs`, and the non-strict marks, went with the fixes of their bugs.
 
-**Still `may_fail`**, since the code that they test is being replaced: `healing.rs` (one), `lab/cli/tests/lab/processes.rs` (two) and `lab/sim/tests/sim/fitting.rs` (two). `may_fail` and its own test go with the last of them.
+**Still `may_fail`**, since the code that they test is being replaced: `healing.rs` (one) and `lab/cli/tests/lab/processes.rs` (two). `may_fail` and its own test go with the last of them.
 
 ## Tests that quote a text
 

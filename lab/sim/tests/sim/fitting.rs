@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::{expect_failure, may_fail};
+use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery, scenarios};
 use rayon::prelude::*;
 
@@ -301,7 +301,7 @@ fn a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call() {
 fn a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call_on_any_seed() {
     let load = Load::new("jitter-after-a-pause", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4))
         .with(Action::Jitter, 0..1, 1_000..40_000, 50_000.0);
-    may_fail("bug-half-a-second-of-ambient-delay-sheds-calls", || {
+    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
         assert_no_errors_on(7_427..7_428, load.with(Action::Pause, 0..1, 600..1_000, 0.0));
     });
 }
@@ -513,12 +513,10 @@ fn jitter_does_not_hide_a_port_that_responses_overflow() {
     });
 }
 
-/// A few seeds in a hundred show it, and any change may move it to another.
+/// This seed once showed that it can. A few in a hundred still do.
 #[test]
 fn jitter_hides_an_overflowing_port_on_no_seed() {
-    may_fail("bug-jitter-hides-an-overflowing-port", || {
-        assert_few_end_unknown(8_032..8_033, overflow_amid_jitter(2_000.0));
-    });
+    assert_few_end_unknown(8_032..8_033, overflow_amid_jitter(2_000.0));
 }
 
 /// A caller on idle links loses so many packets each way, from 1 s on.
