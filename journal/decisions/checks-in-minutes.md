@@ -29,7 +29,7 @@ Whole runs, while the code was changing:
 | 2, of a busy machine | clean, with the tools installed | 55 min 13 s, of which the build took 31 | Every stage passed. This was before QEMU's stage (104 s on two cores), and with debug information |
 
 Those runs showed no failure by chance. The tests of the branch were then run on pairs of cores, where two more failed, once each. Neither is explained:
-`more_pulls_to_relative_paths…` found 201 entries in a folder for 200, and a call in `store_and_load`, in `no_member_exhausts_a_cache` ran out of time.
+`more_pulls_to_relative_paths…` found 201 entries in a folder for 200, and the other caller's `exists` in `no_member_exhausts_a_cache` ran out of time.
 
 ## Options
 
