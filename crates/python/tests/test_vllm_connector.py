@@ -92,6 +92,7 @@ def layout(load, engines):
         ({"max_model_len": 131_072}, "max_model_len"),
         ({"disable_sliding_window": True}, "disable_sliding_window"),
         ({"media": {"mm_processor_kwargs": {"do_normalize": False}}}, "mm_processor_kwargs"),
+        ({"hf_image_processor_config": {"image_mean": 0.25}}, "the image processor"),
         ({"lora": Unset(target_modules=["q_proj"])}, "target_modules"),
         ({"weights": (1, 3)}, "the identity of the weights"),
     ],

@@ -249,6 +249,7 @@ def test_data_parallel_engines_agree_with_no_tag_however_they_spread_their_exper
 def test_an_expert_of_another_data_parallel_engine_counts_whatever_a_tag_says(spread, tag):
     cases = [expert_parallel(experts, 2) for experts in [[1, 2, 3, 4], [1, 2, 3, 5], [1, 2, 4, 3]]]
     cases.append(expert_parallel([1, 2, 3, 4], 2, shared=2))
+    cases.append([cases[0][0], cases[-1][1]])
     # Each rank has a slice of every expert, or layers that do not say where their experts are.
     for make in [with_experts, model]:
         cases += [[partial(make, [each]) for each in ranks] for ranks in [(1, 2, 3), (1, 2, 4), (1, 3, 2)]]

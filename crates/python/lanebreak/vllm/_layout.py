@@ -88,6 +88,8 @@ def _of_the_processor(model: Any) -> dict[str, object]:
     from vllm.transformers_utils.repo_utils import get_hf_file_to_dict
 
     found = {name: get_hf_file_to_dict(name, model.model, model.revision) for name in _PROCESSOR_FILES}
+    # vLLM read this before the weights, so it shows a file that has been replaced since.
+    found["the image processor"] = model.hf_image_processor_config
     return {name: settings for name, settings in found.items() if settings}
 
 
@@ -122,6 +124,8 @@ def _experts_of_all_ranks(doubts: list[str]) -> tuple[str, list[str]]:
     from vllm.distributed import get_ep_group
 
     whole = {f"{index} {each}" for index, model in enumerate(LOADED.models) for each in model.experts}
+    # The rest is usually alike in every engine, but some models spread an embedding table too.
+    whole |= {model.digest for model in LOADED.models}
     # A model whose experts were not told from its other tensors counts whole, as this rank's slice.
     slices = [each for model in LOADED.models if not model.experts for each in model.slices or [model.digest]]
     doubts = doubts + [model.doubt for model in LOADED.models if model.doubt]
