@@ -34,8 +34,12 @@ Updates still end sharing. vLLM's adapters stay known by their files, since a wo
 | | **Tensors, arrays and floats, through containers and the model's own objects** | Chosen |
 | Memory that is never loaded | Hash it as it is | Equal engines disagree: `check_digest.py` shows a padded tensor with an earlier one's bytes |
 | | **Zero what `torch.empty` gives while the model is built** | Chosen. Any value is right for such memory. Zeros that are not parameters are then left out, since scratch space is sized by the batch, in which prefill and decode engines differ |
-| Experts spread over data-parallel engines | Gather over those engines too | Not built. Prefill and decode usually spread them differently, so the digests would still differ |
-| | **They are unknown, and a tag vouches for them** | Chosen. Hashing each expert under its global number would need no tag, and is the next step |
+| Experts spread over data-parallel engines | Gather each rank's digest | Not enough. Prefill and decode usually spread them differently, so the digests would still differ |
+| | They are unknown, and a tag vouches for them | Built first (c88c711c). The tag outlived overwritten experts |
+| | **Hash each expert under its global number, and gather the set** | Chosen (`_experts.py`). Slices of experts are gathered by rank |
+| A model whose code is not the engine's | Ask it to keep its weights where they are hashed | Built first (c88c711c). Nothing told a user that a model did not |
+| | Hash its strings, closures and globals too | Not built. They hold paths and addresses, and a file that is read at the first step would still be missed |
+| | **It is unknown, and a tag vouches for what is not hashed** | Chosen |
 | `MultiConnector` before vLLM 0.35, which passes on one connector's handshake | Fall back to a tag | Built first, and dropped: the tag then hid readable differences, in the usual pairing with NIXL |
 | | **Attach the digest to that connector's metadata** | Chosen |
 
@@ -72,7 +76,7 @@ The argument does not say that *no* foreign write can be seen. One that stays wo
 That would read all the weights once more for each step, and on a CPU the packed ones cannot be read at all.
 
 So it is [a precondition](../../docs/cache.md#which-weights-are-the-same). `test_tensors_that_foreign_code_writes_after_the_loading_keep_their_identity` pins what happens without it.
-The precondition also says where a model keeps its weights. That part is a choice and not a necessity: see "What to hash".
+[An independent review](../runs/an-independent-review-of-weights.md) checked this argument.
 
 ## vLLM's releases
 

@@ -103,6 +103,9 @@ def check(address, kind, layout):
 class Model(torch.nn.Module):
     """Its layer is packed as a quantized one is."""
 
+    # Only SGLang's own models share without a tag.
+    __module__ = "sglang.srt.models.stand_in"
+
     def __init__(self, config, **_):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.empty(1_000), requires_grad=False)
@@ -178,7 +181,13 @@ def check_engines(address):
             SimpleNamespace(metrics_collector=None), "disk"
         ):
             assert not storage.exists("page")
-    print("and so do weights that are unknown, or have been updated")
+    with engine(), backend(address, pool, "MHA") as storage:
+        assert storage.exists("page")
+        # The backend hears of the call before SGLang fails for want of a scheduler.
+        with contextlib.suppress(AttributeError):
+            SchedulerWeightUpdaterManager.release_memory_occupation(None, SimpleNamespace(tags=None))
+        assert not storage.exists("page")
+    print("and so do weights that are unknown, or have been updated or released")
 
 
 def main():

@@ -153,6 +153,14 @@ def test_a_draft_model_counts_though_it_refers_to_the_packed_layers_of_its_targe
     assert start([1]) == start([1]) != start([2])
 
 
+def test_a_draft_model_with_no_kv_does_not_count(engines, identity):
+    alone = identity(model())
+    for method, drafts in [("medusa", [model([9])]), ("ngram", [])]:
+        engines.vllm(config := vllm_config(speculative_config=Unset(method=method)), model(), *drafts)
+        config.speculative_config.draft_model_config = LOADED.models[-1].config
+        assert weights_of(config) == alone
+
+
 def fail_to_read(module):
     module._modules["layer"]._parameters["weight"].data = None
 

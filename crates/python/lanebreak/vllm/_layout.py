@@ -99,7 +99,12 @@ def weights_tag(config: Any) -> str | None:
 
 
 def weights_of(config: Any) -> str:
-    """The identity of this worker's share of the weights, with its draft model's."""
+    """The identity of this worker's share of the weights, with its draft model's if that has KV."""
+    if config.speculative_config and not has_draft_kv(config):
+        # Such a draft changes no KV, and often only the decoder has one. With n-grams, vLLM names the target here.
+        draft = config.speculative_config.draft_model_config
+        if draft is not config.model_config:
+            LOADED.models = [model for model in LOADED.models if model.config is not draft]
     doubts = []
     if not LOADED.is_followed:
         doubts.append("the plugin 'lanebreak' did not see them loaded (check VLLM_PLUGINS)")
