@@ -28,8 +28,9 @@ Whole runs, while the code was changing:
 | 32 | clean, with QEMU's stage and a branch under way; then built | 5 min 14 s; 3 min 4 s | 23 tests failed each time, with that branch |
 | 2, of a busy machine | clean, with the tools installed | 55 min 13 s, of which the build took 31 | Every stage passed. This was before QEMU's stage (104 s on two cores), and with debug information |
 
-Those runs showed no failure by chance. The tests of the branch were then run on pairs of cores, where two more failed, once each. Neither is explained:
-`more_pulls_to_relative_paths…` found 201 entries in a folder for 200, and the other caller's `exists` in `no_member_exhausts_a_cache` ran out of time.
+Those runs showed no failure by chance. The tests of the branch were then run on pairs of cores, where two more failed, once each.
+`more_pulls_to_relative_paths…` found 201 entries in a folder for 200. That came back in none of 30 runs alone, and in 21 of 120 with three at once on two cores. By reading, a commit ignores a removal that found no descriptor, and leaves its hidden folder.
+The other caller's `exists` in `no_member_exhausts_a_cache` ran out of time, which was not traced.
 
 ## Options
 
