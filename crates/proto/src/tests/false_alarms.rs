@@ -1,5 +1,7 @@
 //! Loss that only looks like a narrow path, or like one that drops marks, costs a session nothing for long (rules T3 and T4).
 
+use std::time::Duration;
+
 use super::network::*;
 use crate::*;
 
@@ -40,7 +42,8 @@ fn a_session_is_as_before_soon_after_heavy_random_loss() {
             network.run(20 * MS);
         }
         network.script = Box::new(|_| on_time());
-        assert_eq!(mtu_after(&mut network, 10), 1_500, "seed {seed}, {length} bytes");
+        // A search ends within 12 bytes.
+        assert!(mtu_after(&mut network, 10) >= 1_488, "seed {seed}, {length} bytes");
         assert!(network.sent.iter().all(|packet| packet.dscp != 0), "seed {seed}, {length} bytes");
     }
 }
@@ -56,4 +59,44 @@ fn the_longest_heads_fit_a_send_in_the_smallest_packets() {
         let calls = [first - 2_000, 40_000].map(|length| (length, network.call(0, 1, ECHO, payload(length))));
         assert!(calls.into_iter().all(|(length, call)| network.finish(call) == Ok(payload(length))));
     }
+}
+
+/// Starts a call to host 1 every so often, for so long.
+fn load(network: &mut Network, length: usize, every: Duration, span: Duration) -> Vec<usize> {
+    let start = |_| {
+        network.run(every);
+        network.call(0, 1, ECHO, payload(length))
+    };
+    (0..span.div_duration_f64(every) as usize).map(start).collect()
+}
+
+/// A route that moves into a tunnel gets both longer and narrower, so its losses come with what looks like a queue.
+#[test]
+fn a_path_that_narrows_is_not_taken_for_congestion_if_it_also_gets_longer() {
+    for (delay, every) in [1, 5, 40].into_iter().flat_map(|ms| [(ms * MS, MS / 5), (ms * MS, 2 * MS)]) {
+        let mut network = Network::new(2);
+        load(&mut network, SHORT, every, 500 * MS);
+        network.script = Box::new(move |packet| if packet.bytes.len() > 1_372 { vec![] } else { vec![delay] });
+        let calls = load(&mut network, SHORT, every, 5_000 * MS);
+        let failed = calls.iter().filter(|&&call| network.finish(call).is_err()).count();
+        let lowered = network.hosts[0].express.counters().mtu_lowered;
+        eprintln!("{failed} of {} failed, {delay:?} {every:?} {lowered}", calls.len());
+        assert!(lowered > 0);
+    }
+}
+
+#[test]
+fn congestion_at_one_peer_does_not_keep_a_narrow_path_to_another_from_being_found() {
+    let (mut network, mut random) = (Network::new(3), fastrand::Rng::with_seed(1));
+    (0..200).for_each(|nth| network.echo(0, 1 + nth % 2, 10));
+    network.script = Box::new(move |packet| match host_at(packet.to) {
+        1 if random.u8(..3) == 0 => vec![],
+        1 => vec![5 * MS],
+        2 if packet.bytes.len() > 1_372 => vec![],
+        _ => on_time(),
+    });
+    load(&mut network, 10, MS, 500 * MS);
+    let call = network.call(0, 2, ECHO, payload(SHORT));
+    load(&mut network, 10, MS, 2_000 * MS);
+    assert_eq!(network.finish(call).map(|response| response.len()), Ok(SHORT));
 }

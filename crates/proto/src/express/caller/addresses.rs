@@ -56,7 +56,8 @@ impl<T> Caller<T> {
         let Addressing::Caller(tokens) = &mut channel.addressing else { return false };
         let has_waited = match oldest.map(|call| (&call.stage, call.deadline)) {
             Some((Stage::Sent(flight), deadline)) if !tokens.is_empty() => {
-                is_out_of_patience(now, tokens.heard_at.max(now - flight.age(now)), deadline)
+                let since = tokens.heard_at.max(now - flight.age(now));
+                flight.has_missed_answer() && is_out_of_patience(now, since, deadline)
             }
             // Only an idle session that works has nothing to wait for.
             call => {

@@ -41,7 +41,7 @@ impl Session {
     ) {
         let channel = &self.channel;
         let is_moving = match awaited {
-            Awaited::Nothing if channel.terms().is_marked => return,
+            Awaited::Nothing if self.prober.is_none() || !channel.has_fallen_back() => return,
             Awaited::Nothing => true,
             Awaited::Head => false,
             Awaited::LongRequest => channel.has_chunks,

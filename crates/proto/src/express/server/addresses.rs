@@ -59,9 +59,6 @@ fn follow_caller<T>(
         channel.peer.set_port(port);
     }
     *keeps_ports |= back.is_validated() && back.address == channel.peer;
-    if back.address == from {
-        channel.local = Some(to.ip());
-    }
     if let Some(token) = token.filter(|_| bytes >= CHALLENGE_BYTES && back.try_challenge(now, waited)) {
         let sighting = Sighting { address: from.into(), token };
         let challenge =
