@@ -70,9 +70,9 @@ impl Test {
         if is_whole { Ok(test) } else { Err(Dropped::Malformed) }
     }
 
-    /// Whether it is as short as can be, and has neither DSCP nor ECN.
+    /// Whether it is as short as can be, and not ECN-capable.
     pub fn is_control(&self) -> bool {
-        usize::from(self.bytes.get()) == Self::BYTES && self.way & Self::UNMARKED != 0
+        usize::from(self.bytes.get()) == Self::BYTES && self.way & Self::ECT == 0
     }
 
     /// How it is sent, which is how its answer is too.

@@ -1,6 +1,6 @@
 //! Policy: finds the terms that a session's path allows, by packetization-layer probes as in RFC 8899 (rules T3 and T4).
 //!
-//! A *round* is a few tests and then a *control*, which is small and unmarked. A test has failed only if the control's answer
+//! A *round* is a few tests and then a *control*, which is small, and unmarked if no mark seems to pass. A test has failed only if the control's answer
 //! comes without its own, so an outage or a dead server proves nothing. There is no timer: each control's answer starts the
 //! next round, and whatever gave the reason for a round that was lost gives it again.
 
@@ -64,8 +64,13 @@ pub(super) struct Prober {
     /// What the session's ends and this host's route allow.
     ceiling: u16,
     check_at: Time,
+    /// The latest check began with a knock, and not with a frame from the server.
+    has_knocked: bool,
     raise_at: Time,
     raise_after: Duration,
+    /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
+    /// A full port drops large packets more than small ones, but a path that cannot carry them drops them all.
+    pub trusted_until: [Time; 2],
     /// What the caller has yet to send.
     pub outbox: Vec<Probe>,
 }
@@ -74,7 +79,20 @@ impl Default for Prober {
     fn default() -> Self {
         let (round, first_round, unanswered, ceiling, check_at, raise_at, outbox) = Default::default();
         let (phase, raise_after) = (Phase::Idle, FIRST_RAISE_AFTER);
-        Self { phase, round, first_round, unanswered, ceiling, check_at, raise_at, raise_after, outbox }
+        let (trusted_until, has_knocked) = Default::default();
+        Self {
+            phase,
+            round,
+            first_round,
+            unanswered,
+            ceiling,
+            check_at,
+            raise_at,
+            raise_after,
+            trusted_until,
+            has_knocked,
+            outbox,
+        }
     }
 }
 
@@ -104,6 +122,7 @@ impl Prober {
     }
 
     pub fn knock(&mut self, now: Time) {
+        self.has_knocked = true;
         match self.phase {
             Phase::Knocking { .. } => self.send_round(now),
             _ => self.begin(now, Phase::Knocking { since: now }, []),
@@ -115,6 +134,12 @@ impl Prober {
         self.phase == Phase::Remarking
     }
 
+    /// Whether the control must go unmarked. Otherwise it does not: behind priorities that are overloaded it would lie in
+    /// the switch for ever, and take the buffer that shows callers the overload.
+    pub fn doubts_top_mark(&self) -> bool {
+        self.has_knocked && !matches!(self.phase, Phase::Searching { .. }) || self.phase == Phase::Remarking
+    }
+
     /// The calls have been answered after all.
     pub fn stop_knocking(&mut self) {
         if let Phase::Knocking { .. } = self.phase {
@@ -124,7 +149,7 @@ impl Prober {
 
     /// The server answers, but a call's bytes do not get through.
     pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16) {
-        self.ceiling = ceiling;
+        (self.ceiling, self.has_knocked) = (ceiling, false);
         let marks = MARKS.into_iter().filter(|_| terms.is_marked);
         self.begin(now, CHECKING, marks.chain([Probe::Size(terms.packet_bytes)]));
     }
@@ -166,7 +191,10 @@ impl Prober {
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Knocking { .. } => self.check(now, *terms, self.ceiling),
+            Phase::Knocking { .. } => {
+                self.check(now, *terms, self.ceiling);
+                self.has_knocked = true;
+            }
             Phase::Remarking => {
                 terms.is_marked = true;
                 self.search(now, *terms, self.ceiling, self.ceiling + 1);

@@ -17,6 +17,8 @@ use crate::wire::{Dropped, kind};
 /// A call is stuck if its bytes have not got through in this long and so many round trips. Repairing a loss takes less.
 const STUCK_AFTER: Duration = Duration::from_millis(10);
 const STUCK_ROUND_TRIPS: u32 = 4;
+/// What has got through is not doubted for this long.
+const TRUST_FOR: Duration = Duration::from_millis(200);
 
 /// What a server's frame shows that a call is waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,7 +26,9 @@ pub(super) enum Awaited {
     /// Its handler, or nothing.
     Nothing,
     /// A head, one way or the other, which has been lost.
-    Head,
+    Head {
+        is_response: bool,
+    },
     LongRequest,
     LongResponse,
 }
@@ -40,10 +44,16 @@ impl Session {
         shared: &mut Shared<T>,
     ) {
         let channel = &self.channel;
+        self.heard_at = now;
+        if let (Some(prober), Awaited::Head { is_response }) = (&self.prober, awaited)
+            && now < prober.trusted_until[usize::from(is_response)]
+        {
+            return;
+        }
         let is_moving = match awaited {
             Awaited::Nothing if channel.terms().is_marked => return,
             Awaited::Nothing => true,
-            Awaited::Head => false,
+            Awaited::Head { .. } => false,
             Awaited::LongRequest => channel.has_chunks,
             Awaited::LongResponse => channel.gets_chunks(now),
         };
@@ -51,7 +61,7 @@ impl Session {
         let is_stuck = !is_moving
             && channel.has_token()
             && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
-        if !is_stuck && awaited == Awaited::Head {
+        if !is_stuck && matches!(awaited, Awaited::Head { .. }) {
             return;
         }
         let prober = self.prober.get_or_insert_default();
@@ -64,6 +74,15 @@ impl Session {
             prober.raise(now, channel.terms(), ceiling);
         }
         self.send_probes(shared);
+    }
+
+    /// Takes the lengths of the request and the response of a call that has succeeded.
+    pub fn trust_terms(&mut self, now: Time, lengths: [usize; 2]) {
+        for (leg, length) in lengths.into_iter().enumerate() {
+            if length >= self.channel.packet_bytes() {
+                self.prober.get_or_insert_default().trusted_until[leg] = now + TRUST_FOR;
+            }
+        }
     }
 
     /// Whether nothing of a long request of this `age` has got through, nor anything else in the bulk lane.
@@ -88,9 +107,10 @@ impl Session {
         let (Some(prober), channel) = (&mut self.prober, &self.channel) else { return };
         let (top, unmarked) =
             (Priority::TOP.level() as u8, if channel.terms().is_marked { 0 } else { Test::UNMARKED });
+        let control = if prober.doubts_top_mark() { Test::UNMARKED } else { top | unmarked };
         for probe in prober.outbox.drain(..) {
             let (bytes, way) = match probe {
-                Probe::Control => (Test::BYTES as u16, Test::UNMARKED),
+                Probe::Control => (Test::BYTES as u16, control),
                 Probe::Size(bytes) => (bytes, top | unmarked),
                 Probe::Marks { is_top } => (Test::BYTES as u16, Test::ECT | (top - u8::from(!is_top))),
             };
@@ -112,6 +132,7 @@ impl<T> Caller<T> {
         if let Stage::Sent(flight) = &self.calls[call].stage
             && flight.is_unanswered(now)
             && let Some(session) = self.sessions.get_mut(&flight.session)
+            && now >= session.heard_at + TRUST_FOR
             && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
             && self.doubts.try_take(now)
         {
