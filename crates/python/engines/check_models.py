@@ -37,7 +37,6 @@ MODELS = [
         {},
     ),
     *((kind, {}, {}) for kind in ["llama", "qwen3", "gemma3_text", "phi3", "gpt2"]),
-    ("llama", {}, {"model_impl": "transformers"}),
 ]
 
 
@@ -100,3 +99,5 @@ if __name__ == "__main__":
         for case in MODELS:
             check(Path(scratch), *case)
         check_media(Path(scratch))
+        # Last, since vLLM then changes Transformers' classes.
+        check(Path(scratch), "llama", {}, {"model_impl": "transformers"})
