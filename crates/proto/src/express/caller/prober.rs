@@ -1,6 +1,6 @@
 //! Policy: finds the terms that a session's path allows, by packetization-layer probes as in RFC 8899 (rules T3 and T4).
 //!
-//! A *round* is a few tests and then a *control*, which is small, and unmarked if no mark seems to pass. A test has failed only if the control's answer
+//! A *round* is a few tests and then a *control*, which is small, and unmarked if marks are in doubt. A test has failed only if the control's answer
 //! comes without its own, so an outage or a dead server proves nothing. There is no timer: each control's answer starts the
 //! next round, and whatever gave the reason for a round that was lost gives it again.
 
@@ -10,8 +10,8 @@ use crate::units::Time;
 use crate::wire::terms::Terms;
 use crate::wire::{BASE_PACKET_BYTES, MIN_PACKET_BYTES};
 
-/// Terms that are in use are given up after so many failed rounds. With 5% loss each way, chance does that once in 10,000 checks.
-const ROUNDS_TO_FALL_BACK: u8 = 4;
+/// Terms that are in use are given up after so many failed rounds. With 20% loss each way, chance does that once in 3,000 checks.
+const ROUNDS_TO_FALL_BACK: u8 = 8;
 /// Better terms are given up sooner, since that costs little.
 const ROUNDS_TO_STAY: u8 = 2;
 /// The least time between two checks, and the wait for a control that may be lost.
@@ -64,8 +64,6 @@ pub(super) struct Prober {
     /// What the session's ends and this host's route allow.
     ceiling: u16,
     check_at: Time,
-    /// The latest check began with a knock, and not with a frame from the server.
-    has_knocked: bool,
     raise_at: Time,
     raise_after: Duration,
     /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
@@ -79,7 +77,7 @@ impl Default for Prober {
     fn default() -> Self {
         let (round, first_round, unanswered, ceiling, check_at, raise_at, outbox) = Default::default();
         let (phase, raise_after) = (Phase::Idle, FIRST_RAISE_AFTER);
-        let (trusted_until, has_knocked) = Default::default();
+        let trusted_until = Default::default();
         Self {
             phase,
             round,
@@ -90,7 +88,6 @@ impl Default for Prober {
             raise_at,
             raise_after,
             trusted_until,
-            has_knocked,
             outbox,
         }
     }
@@ -122,7 +119,6 @@ impl Prober {
     }
 
     pub fn knock(&mut self, now: Time) {
-        self.has_knocked = true;
         match self.phase {
             Phase::Knocking { .. } => self.send_round(now),
             _ => self.begin(now, Phase::Knocking { since: now }, []),
@@ -136,8 +132,9 @@ impl Prober {
 
     /// Whether the control must go unmarked. Otherwise it does not: behind priorities that are overloaded it would lie in
     /// the switch for ever, and take the buffer that shows callers the overload.
-    pub fn doubts_top_mark(&self) -> bool {
-        self.has_knocked && !matches!(self.phase, Phase::Searching { .. }) || self.phase == Phase::Remarking
+    pub fn doubts_marks(&self) -> bool {
+        matches!(self.phase, Phase::Knocking { .. })
+            || self.unanswered.iter().any(|test| MARKS.contains(test))
     }
 
     /// The calls have been answered after all.
@@ -148,9 +145,9 @@ impl Prober {
     }
 
     /// The server answers, but a call's bytes do not get through.
-    pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16) {
-        (self.ceiling, self.has_knocked) = (ceiling, false);
-        let marks = MARKS.into_iter().filter(|_| terms.is_marked);
+    pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16, doubts_marks: bool) {
+        self.ceiling = ceiling;
+        let marks = MARKS.into_iter().filter(|_| terms.is_marked && doubts_marks);
         self.begin(now, CHECKING, marks.chain([Probe::Size(terms.packet_bytes)]));
     }
 
@@ -191,10 +188,7 @@ impl Prober {
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Knocking { .. } => {
-                self.check(now, *terms, self.ceiling);
-                self.has_knocked = true;
-            }
+            Phase::Knocking { .. } => self.check(now, *terms, self.ceiling, true),
             Phase::Remarking => {
                 terms.is_marked = true;
                 self.search(now, *terms, self.ceiling, self.ceiling + 1);

@@ -28,6 +28,7 @@ pub(super) enum Awaited {
     /// A head, one way or the other, which has been lost.
     Head {
         is_response: bool,
+        is_top: bool,
     },
     LongRequest,
     LongResponse,
@@ -45,7 +46,7 @@ impl Session {
     ) {
         let channel = &self.channel;
         self.heard_at = now;
-        if let (Some(prober), Awaited::Head { is_response }) = (&self.prober, awaited)
+        if let (Some(prober), Awaited::Head { is_response, .. }) = (&self.prober, awaited)
             && now < prober.trusted_until[usize::from(is_response)]
         {
             return;
@@ -68,7 +69,13 @@ impl Session {
         if is_stuck && prober.may_check(now) && doubts.try_take(now) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
-            prober.check(now, channel.terms(), ceiling);
+            // The frame that has just come had the top mark.
+            prober.check(
+                now,
+                channel.terms(),
+                ceiling,
+                !matches!(awaited, Awaited::Head { is_top: true, .. }),
+            );
         } else if !is_stuck && prober.may_raise(now) {
             let ceiling = channel.consult_route(&shared.config);
             prober.raise(now, channel.terms(), ceiling);
@@ -107,7 +114,7 @@ impl Session {
         let (Some(prober), channel) = (&mut self.prober, &self.channel) else { return };
         let (top, unmarked) =
             (Priority::TOP.level() as u8, if channel.terms().is_marked { 0 } else { Test::UNMARKED });
-        let control = if prober.doubts_top_mark() { Test::UNMARKED } else { top | unmarked };
+        let control = if prober.doubts_marks() { Test::UNMARKED } else { top | unmarked };
         for probe in prober.outbox.drain(..) {
             let (bytes, way) = match probe {
                 Probe::Control => (Test::BYTES as u16, control),
