@@ -22,12 +22,15 @@ pub(super) struct Doubts {
     pub has_lost_marks: bool,
     /// When any server was last heard from.
     pub heard_at: Time,
+    /// The window's latest sign of congestion, which explains a short wait.
+    pub congested_at: Option<Time>,
 }
 
 impl Doubts {
-    /// Whether a doubt may be acted on now. If so, that is counted.
-    pub fn try_take(&mut self, now: Time) -> bool {
-        if now < self.free_until || now < self.next_at {
+    /// Whether a doubt about what has `waited` so long may be acted on now. If so, that is counted.
+    pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
+        let is_explained = waited < 2 * MAX_GAP && self.congested_at.is_some_and(|at| now < at + MAX_GAP);
+        if now < self.free_until || now < self.next_at || is_explained {
             return now < self.free_until;
         }
         self.gap =

@@ -66,7 +66,7 @@ impl Session {
             return;
         }
         let prober = self.prober.get_or_insert_default();
-        if is_stuck && prober.may_check(now) && doubts.try_take(now) {
+        if is_stuck && prober.may_check(now) && doubts.try_take(now, age) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
             // The frame that has just come had the top mark.
@@ -141,7 +141,7 @@ impl<T> Caller<T> {
             && let Some(session) = self.sessions.get_mut(&flight.session)
             && now >= session.heard_at + TRUST_FOR
             && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
-            && self.doubts.try_take(now)
+            && self.doubts.try_take(now, flight.age(now))
         {
             session.prober.get_or_insert_default().knock(now);
             session.send_probes(shared);
