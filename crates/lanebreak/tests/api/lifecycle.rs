@@ -98,7 +98,10 @@ fn call_whose_answer_is_lost_for_a_while(drains: bool) -> Result<Bytes, Failure>
     std::thread::spawn(move || {
         let (mut packet, mut first_loss) = ([0; 2_048], None);
         while let Ok((length, from)) = socket.recv_from(&mut packet) {
-            if length < 1_000 || first_loss.get_or_insert_with(Instant::now).elapsed().as_millis() > 300 {
+            if from != servers
+                || length < 400
+                || first_loss.get_or_insert_with(Instant::now).elapsed().as_millis() > 300
+            {
                 let _ = socket.send_to(&packet[..length], if from == servers { clients } else { servers });
             }
         }

@@ -76,7 +76,8 @@ fn a_hop_that_clears_dscp_is_found_in_both_directions() {
     let said = through_bad_hop(1_500, 2, 0);
     assert_says(&said, "56 arrives as 0");
     assert_says(&said, "DSCP back poor");
-    assert_says(&said, "paths     poor     Only 1 of 8 work");
+    // The two ports that it listens on are all that a firewall must open.
+    assert_says(&said, "paths     ok");
 }
 
 #[test]
