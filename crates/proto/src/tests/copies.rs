@@ -186,3 +186,42 @@ fn random_copies_end_no_call_reuse_no_nonce_and_draw_fewer_bytes_than_they_cost(
         network.assert_nothing_is_left();
     }
 }
+
+/// Rule V1. The outsider outruns only the hello, and passes on its welcome.
+#[test]
+fn a_forged_hello_does_not_change_the_name_that_handlers_are_told() {
+    for length in [10, LONG] {
+        let mut network = slow_callers();
+        let first = network.call(0, 1, ECHO, payload(length));
+        watch(&mut network, first, |network, packet| match packet.bytes[0] {
+            kind::HELLO => network.inject(Packet { from: address(VICTIM), ..packet }, network.now),
+            kind::WELCOME => network.inject(Packet { to: address(0), ..packet }, network.now),
+            _ => {}
+        });
+        network.run(10 * MS);
+        network.echo(0, 1, 10);
+        let names = Vec::from_iter(network.executed.iter().map(|(_, request)| request.peer));
+        assert_eq!(names, [address(0); 2], "{length} bytes");
+    }
+}
+
+/// Rule V1. Now it outruns every packet.
+#[test]
+fn an_outsider_that_outruns_a_new_session_does_not_change_the_name_that_handlers_are_told() {
+    let names = [10, LONG].map(|first| {
+        let mut network = slow_callers();
+        for length in [first, 10] {
+            let call = network.call(0, 1, ECHO, payload(length));
+            pass_for_a_router(&mut network, call);
+            network.run(10 * MS);
+        }
+        Vec::from_iter(network.executed.iter().map(|(_, request)| request.peer))
+    });
+    lanebreak_test_support::expect_failure(
+        "bug-an-outsider-names-a-new-session",
+        "handlers were told",
+        || {
+            assert!(names == [[address(0); 2]; 2], "handlers were told {names:?}");
+        },
+    );
+}

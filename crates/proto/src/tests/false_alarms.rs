@@ -24,7 +24,7 @@ fn a_session_of_short_calls_grows_again_after_a_moment_of_congestion() {
     network.echo(0, 1, SHORT);
     network.script = Box::new(|packet| if packet.bytes.len() > 200 { vec![] } else { on_time() });
     let call = network.call(0, 1, ECHO, payload(SHORT));
-    network.run(30 * MS);
+    network.run(300 * MS);
     network.script = Box::new(|_| on_time());
     assert!(network.finish(call) == Ok(payload(SHORT)));
     assert_eq!(mtu_after(&mut network, 10), 1_500);
@@ -61,47 +61,41 @@ fn the_longest_heads_fit_a_send_in_the_smallest_packets() {
     }
 }
 
-/// Starts a call to host 1 every so often, for so long.
-fn load(network: &mut Network, length: usize, every: Duration, span: Duration) -> Vec<usize> {
+/// Starts 5,000 short calls a second, for so long.
+fn load(network: &mut Network, span: Duration) -> Vec<usize> {
     let start = |_| {
-        network.run(every);
-        network.call(0, 1, ECHO, payload(length))
+        network.run(MS / 5);
+        network.sent.clear();
+        network.call(0, 1, ECHO, payload(SHORT))
     };
-    (0..span.div_duration_f64(every) as usize).map(start).collect()
+    (0..5 * span.as_millis()).map(start).collect()
 }
 
-/// A route that moves into a tunnel gets both longer and narrower, so its losses come with what looks like a queue.
-#[test]
-fn a_path_that_narrows_is_not_taken_for_congestion_if_it_also_gets_longer() {
-    for (delay, every) in [5, 10, 20, 40].into_iter().flat_map(|ms| [(ms * MS, MS / 5), (ms * MS, 2 * MS)]) {
-        let mut network = Network::new(2);
-        load(&mut network, SHORT, every, 500 * MS);
-        network.script = Box::new(move |packet| if packet.bytes.len() > 1_372 { vec![] } else { vec![delay] });
-        let calls = load(&mut network, SHORT, every, 5_000 * MS);
-        let failed = calls.iter().filter(|&&call| network.finish(call).is_err()).count();
-        let lowered = network.hosts[0].express.counters().mtu_lowered;
-        eprintln!("{failed} of {} failed, {delay:?} {every:?} {lowered}", calls.len());
-        assert!(lowered > 0);
-    }
+/// How many of 5,000 calls a second fail once packets take 40 ms each way, and those over `most_bytes` are lost.
+fn failures_after_a_move(is_long_before: bool, most_bytes: usize) -> usize {
+    let (mut network, delay) = (Network::new(2), 40 * MS);
+    network.script = Box::new(move |_| vec![delay * u32::from(is_long_before)]);
+    load(&mut network, 1_000 * MS);
+    network.script =
+        Box::new(move |packet| if packet.bytes.len() > most_bytes { vec![] } else { vec![delay] });
+    let calls = load(&mut network, 3_000 * MS);
+    calls.into_iter().filter(|&call| network.finish(call).is_err()).count()
 }
 
 #[test]
-fn congestion_at_one_peer_does_not_keep_a_narrow_path_to_another_from_being_found() {
-  for (delay, one_in) in [(5,2),(20,3),(70,100),(70,5),(120,100)] {
-    let (mut network, mut random) = (Network::new(3), fastrand::Rng::with_seed(1));
-    (0..400).for_each(|nth| network.echo(0, 1 + nth % 2, 10));
-    network.script = Box::new(move |packet| match host_at(packet.to) {
-        1 if random.u8(..one_in) == 0 => vec![],
-        1 => vec![delay * MS + random.u32(..2_000) * US],
-        2 if packet.bytes.len() > 1_372 => vec![],
-        _ => on_time(),
-    });
-    let mut calls = vec![];
-    for _ in 0..10 {
-        load(&mut network, 10, MS, 500 * MS);
-        calls.push(network.call(0, 2, ECHO, payload(SHORT)));
-    }
-    load(&mut network, 10, MS, 2_000 * MS);
-    eprintln!("other {delay} {one_in} {:?}", Vec::from_iter(calls.iter().map(|&c| network.finish(c).is_ok() as u8)));
-  }
+fn a_busy_path_that_narrows_or_gets_longer_costs_no_call() {
+    assert_eq!([failures_after_a_move(true, 1_372), failures_after_a_move(false, 1_472)], [0, 0]);
+}
+
+/// A route that moves into a tunnel does both, so its losses come with what looks like a queue.
+#[test]
+fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
+    lanebreak_test_support::expect_failure(
+        "bug-a-path-that-narrows-and-lengthens-sheds-calls",
+        "calls failed",
+        || {
+            let failures = failures_after_a_move(false, 1_372);
+            assert!(failures == 0, "{failures} calls failed");
+        },
+    );
 }

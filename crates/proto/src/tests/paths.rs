@@ -50,8 +50,11 @@ fn both_lanes_find_the_one_path_that_works_both_ways_and_keep_to_it() {
             [10, LONG].into_iter().for_each(|length| network.echo(0, 1, length))
         });
         // If only the server's side is cut, a request's chunks may keep to a path on which its challenges are lost.
-        let of_cut_host = |it: &&Packet| host_at(it.from) == cut_host && it.bytes[0] != kind::BULK_CHALLENGE;
-        assert!(network.sent.iter().filter(of_cut_host).all(|packet| path_of(packet) == alive));
+        let may_stray = |it: &Packet| {
+            cut_host == 1
+                && matches!((host_at(it.from), it.bytes[0]), (0, kind::DATA) | (1, kind::BULK_CHALLENGE))
+        };
+        assert!(network.sent.iter().all(|packet| path_of(packet) == alive || may_stray(packet)));
         assert!(network.now - began < 3 * MS);
         assert!(network.sent.iter().all(|packet| packet.to.port() <= 7_401));
         assert_eq!(network.hosts.iter().map(|host| host.express.counters().sessions_opened).sum::<u64>(), 2);

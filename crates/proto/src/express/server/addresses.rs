@@ -54,7 +54,7 @@ fn follow_caller<T>(
     let was_validated = back.is_validated();
     let token = back.on_packet(channel.id, from, (path, number, header.token), bytes);
     // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
-    if back.is_validated() && !was_validated && channel.flows.get().is_none() {
+    if !was_validated && channel.flows.get().is_none() {
         let port = std::mem::replace(&mut channel.peer, back.address).port();
         channel.peer.set_port(port);
     }
