@@ -1,6 +1,8 @@
-//! Loss that only looks like a narrow path, or like one that drops marks, costs a session nothing for long (rules T3 and T4).
+//! Congestion and a narrow path look alike. Neither is taken for the other for long (rules T3 and T4).
 
 use std::time::Duration;
+
+use lanebreak_test_support::expect_failure;
 
 use super::network::*;
 use crate::*;
@@ -71,10 +73,10 @@ fn load(network: &mut Network, span: Duration) -> Vec<usize> {
     (0..5 * span.as_millis()).map(start).collect()
 }
 
-/// How many of 5,000 calls a second fail once packets take 40 ms each way, and those over `most_bytes` are lost.
-fn failures_after_a_move(is_long_before: bool, most_bytes: usize) -> usize {
-    let (mut network, delay) = (Network::new(2), 40 * MS);
-    network.script = Box::new(move |_| vec![delay * u32::from(is_long_before)]);
+/// How many of them fail once packets take `delay` each way, and those over `most_bytes` are lost.
+fn failures_after_a_move((before, delay): (Duration, Duration), most_bytes: usize) -> usize {
+    let mut network = Network::new(2);
+    network.script = Box::new(move |_| vec![before]);
     load(&mut network, 1_000 * MS);
     network.script =
         Box::new(move |packet| if packet.bytes.len() > most_bytes { vec![] } else { vec![delay] });
@@ -84,18 +86,70 @@ fn failures_after_a_move(is_long_before: bool, most_bytes: usize) -> usize {
 
 #[test]
 fn a_busy_path_that_narrows_or_gets_longer_costs_no_call() {
-    assert_eq!([failures_after_a_move(true, 1_372), failures_after_a_move(false, 1_472)], [0, 0]);
+    assert_eq!(failures_after_a_move((20 * MS, 20 * MS), 1_372), 0);
+    assert_eq!(failures_after_a_move((Duration::ZERO, 20 * MS), 1_472), 0);
 }
 
 /// A route that moves into a tunnel does both, so its losses come with what looks like a queue.
 #[test]
 fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
-    lanebreak_test_support::expect_failure(
-        "bug-a-path-that-narrows-and-lengthens-sheds-calls",
-        "calls failed",
-        || {
-            let failures = failures_after_a_move(false, 1_372);
-            assert!(failures == 0, "{failures} calls failed");
-        },
-    );
+    expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
+        for delay in [20 * MS, 40 * MS, 80 * MS] {
+            let failures = failures_after_a_move((Duration::ZERO, delay), 1_372);
+            assert!(failures == 0, "{failures} calls failed at {delay:?}");
+        }
+    });
+}
+
+/// Host 0 calls host 2 five times a second, and the packets to it that `is_lost` picks never arrive. Host 1 gets many small calls.
+/// Asserts that those to host 2 succeed from the second second on.
+fn assert_the_fault_is_found(
+    is_lost: fn(&Packet) -> bool,
+    (length, timeout): (usize, Duration),
+    is_congested: bool,
+) {
+    let (mut network, mut random) = (Network::new(3), fastrand::Rng::with_seed(1));
+    (0..400).for_each(|nth| network.echo(0, 1 + nth % 2, 10));
+    network.script = Box::new(move |packet| match host_at(packet.to) {
+        1 if is_congested && random.u8(..3) == 0 => vec![],
+        1 if is_congested => vec![20 * MS + random.u32(..2_000) * US],
+        2 if is_lost(packet) => vec![],
+        _ => on_time(),
+    });
+    let mut calls = Vec::new();
+    for nth in 0..16_000 {
+        network.call(0, 1, ECHO, payload(10));
+        network.run(MS / 4);
+        if nth >= 4_000 && nth % 800 == 0 {
+            calls.push(network.start(0, NewCall { timeout, ..network.new_call(2, ECHO, payload(length)) }).0);
+        }
+    }
+    let failures = calls[5..].iter().filter(|&&call| network.finish(call) != Ok(payload(length))).count();
+    assert!(failures == 0, "{failures} calls failed, of {length} bytes and {timeout:?}");
+}
+
+fn is_too_large(packet: &Packet) -> bool {
+    packet.bytes.len() > 1_372
+}
+
+#[test]
+fn calls_with_short_timeouts_find_a_narrow_path() {
+    for length in [SHORT, 200_000] {
+        assert_the_fault_is_found(is_too_large, (length, 5 * MS), false);
+        assert_the_fault_is_found(is_too_large, (length, 100 * MS), true);
+    }
+}
+
+#[test]
+fn calls_of_20_ms_find_a_narrow_path_while_another_peer_is_congested() {
+    expect_failure("bug-very-short-timeouts-miss-a-fault-in-the-path", "calls failed", || {
+        assert_the_fault_is_found(is_too_large, (SHORT, 20 * MS), true);
+    });
+}
+
+#[test]
+fn calls_of_20_ms_find_a_path_that_drops_only_their_priority() {
+    expect_failure("bug-very-short-timeouts-miss-a-fault-in-the-path", "calls failed", || {
+        assert_the_fault_is_found(|packet| packet.dscp == 6, (SHORT, 20 * MS), false);
+    });
 }

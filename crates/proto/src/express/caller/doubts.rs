@@ -10,6 +10,8 @@ use crate::units::Time;
 /// The gap between two doubts doubles from the first of these to the second. At the second, a call still has four chances.
 const FIRST_GAP: Duration = Duration::from_millis(25);
 const MAX_GAP: Duration = Duration::from_millis(400);
+/// Congestion explains a wait of up to this long.
+pub(super) const MAX_EXPLAINED: Duration = MAX_GAP.saturating_mul(2);
 /// A finding frees tests for this long, and so long without a doubt restores the first gap.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -29,7 +31,7 @@ pub(super) struct Doubts {
 impl Doubts {
     /// Whether a doubt about what has `waited` so long may be acted on now. If so, that is counted.
     pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
-        let is_explained = waited < 2 * MAX_GAP && self.congested_at.is_some_and(|at| now < at + MAX_GAP);
+        let is_explained = waited < MAX_EXPLAINED && self.congested_at.is_some_and(|at| now < at + MAX_GAP);
         if now < self.free_until || now < self.next_at || is_explained {
             return now < self.free_until;
         }

@@ -69,6 +69,8 @@ pub(super) struct Prober {
     /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
     /// A full port drops large packets more than small ones, but a path that cannot carry them drops them all.
     pub trusted_until: [Time; 2],
+    /// When the first call left that has run out of a short timeout since the last check.
+    pub expiring_since: Option<Time>,
     /// What the caller has yet to send.
     pub outbox: Vec<Probe>,
 }
@@ -88,6 +90,7 @@ impl Default for Prober {
             raise_at,
             raise_after,
             trusted_until,
+            expiring_since: None,
             outbox,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::addresses::MAX_PROMPT_PROBES;
-use super::doubts::Doubts;
+use super::doubts::{Doubts, MAX_EXPLAINED};
 use super::prober::Probe;
 use super::session::Session;
 use super::{CallHandle, Caller, Stage};
@@ -58,6 +58,8 @@ impl Session {
             Awaited::LongRequest => channel.has_chunks,
             Awaited::LongResponse => channel.gets_chunks(now),
         };
+        let expiring_since = self.prober.as_ref().and_then(|prober| prober.expiring_since);
+        let age = expiring_since.map_or(age, |since| age.max(now - since));
         // Without a token, the server would not answer a large test.
         let is_stuck = !is_moving
             && channel.has_token()
@@ -69,6 +71,7 @@ impl Session {
         if is_stuck && prober.may_check(now) && doubts.try_take(now, age) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
+            prober.expiring_since = None;
             // The frame that has just come had the top mark.
             prober.check(
                 now,
@@ -81,6 +84,13 @@ impl Session {
             prober.raise(now, channel.terms(), ceiling);
         }
         self.send_probes(shared);
+    }
+
+    /// Takes a call of this `age` that is running out of time. If that is too short to raise a doubt, later calls inherit it.
+    pub fn on_expiry(&mut self, now: Time, age: Duration) {
+        if age < MAX_EXPLAINED {
+            self.prober.get_or_insert_default().expiring_since.get_or_insert(now - age);
+        }
     }
 
     /// Takes the lengths of the request and the response of a call that has succeeded.

@@ -1,0 +1,31 @@
+# A busy path that gets narrower and much longer at once sheds calls for seconds
+
+Found as: an independent review
+
+Kind: Restarts, failover and the rest
+
+Users see: If a busy route moves into a tunnel that silently drops full packets and adds 40 ms or more to the round trip, most calls can fail for seconds after the packet size has been found.
+
+## How it showed
+
+A caller made 5,000 calls a second of 8,000 bytes. Its path then began to drop packets of over 1,400 bytes, and to delay the rest. These are the failures among the next 20,000 calls:
+
+| Delay each way | Only longer | Only narrower | Both |
+|---|---|---|---|
+| 10 ms | 0 | 0 | 0 |
+| 20 ms | 0 | 0 | 19,596 |
+| 40 ms | 0 | 0 | 0 |
+| 80 ms | 0 | 8,451 | 14,100 |
+
+Small changes to the prober move it between the rows: an earlier one failed 12,164 at 10 ms and 14,434 at 40 ms.
+
+## Cause
+
+Not traced. The size was found within 0.6 s in the runs with the earlier prober, and failures went on for seconds. Until then every answer shows a loss and more delay than the least, which is
+how the window knows an overflowing queue (rule R6). At 80 ms, the eight rounds of a check also take most of a call's time.
+
+## Test
+
+An expected failure in `crates/proto/src/tests/false_alarms.rs`:
+
+    cargo test -p lanebreak-proto --lib a_busy_path_that_narrows
