@@ -4,10 +4,10 @@ use std::io;
 
 use cap_std::fs::{Dir, MetadataExt};
 
-use crate::locality::is_on_a_block_device;
+use crate::locality::is_on_a_local_disk;
 use crate::message::Ticket;
 
-/// Stands for the mount on a block device, whose number may change when its host restarts.
+/// Stands for the mount on a local disk. Only one kernel at a time uses that, whatever its host is called.
 const DISK: &str = "disk";
 
 /// How the writer of a draft is related to this process.
@@ -30,11 +30,8 @@ pub(crate) fn new_id(folder: &Dir) -> io::Result<String> {
         Err(error) if crate::descriptors::is_shortage(&error) => return Err(error),
         boot => plain(&boot.unwrap_or_default(), 13),
     };
-    let mount = if is_on_a_block_device(folder) {
-        DISK.into()
-    } else {
-        format!("{:x}", folder.dir_metadata()?.dev())
-    };
+    let mount =
+        if is_on_a_local_disk(folder) { DISK.into() } else { format!("{:x}", folder.dir_metadata()?.dev()) };
     Ok(format!("{host}.{boot}.{mount}.{:016x}", Ticket::random().0))
 }
 
@@ -42,15 +39,13 @@ pub(crate) fn new_id(folder: &Dir) -> io::Result<String> {
 pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
     let ([host, boot, mount, random], [own_host, own_boot, own_mount, _]) = (parts(id)?, parts(own_id)?);
     let is_this_boot = boot == own_boot && (!boot.is_empty() || host == own_host);
-    (random.len() == 16).then_some(
-        if mount == own_mount && (is_this_boot || mount == DISK && host == own_host) {
-            Writer::ThisMount
-        } else if host == own_host && !is_this_boot {
-            Writer::EarlierBoot
-        } else {
-            Writer::OtherHost
-        },
-    )
+    (random.len() == 16).then_some(if mount == own_mount && (is_this_boot || mount == DISK) {
+        Writer::ThisMount
+    } else if host == own_host && !is_this_boot {
+        Writer::EarlierBoot
+    } else {
+        Writer::OtherHost
+    })
 }
 
 fn parts(id: &str) -> Option<[&str; 4]> {

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use lanebreak::internal::{PerProcess, Process};
+use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
 use crate::lock;
 use crate::message::Ticket;
@@ -30,6 +31,8 @@ const MAX_KEPT: usize = 128;
 const REFUSE_WITHOUT_A_WRITER: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 /// tmpfs, ramfs and hugetlbfs never write a page back, so a write through a map may move no time.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+const OVERLAY: u32 = 0x794c_7630;
+const FS_IOC_FIEMAP: u32 = 0xc020_660b;
 /// The watcher could also take this signal when it is sent to the whole process, so it is one that nothing sends.
 const SIGNAL: libc::c_int = libc::SIGSTKFLT;
 const F_SETSIG: libc::c_int = 10;
@@ -61,9 +64,12 @@ impl Lease {
     /// Waits briefly for writers, and then fails. It gives `None` if no lease is to be had, as on another user's file.
     pub fn take(file: &Arc<File>) -> io::Result<Option<Arc<Self>>> {
         let (began, facts) = (Instant::now(), file.metadata()?);
-        let kind = rustix::fs::fstatfs(file).map_or(0, |system| system.f_type as u32);
+        let kind = fstatfs(file).map_or(0, |system| system.f_type as u32);
         if REFUSE_WITHOUT_A_WRITER.contains(&kind) {
             return Ok(None);
+        }
+        if let Some(reason) = why_no_writer_would_show(file) {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
         }
         let ticket = IN_MEMORY.contains(&kind).then(Ticket::random);
         let (identity, process) = ((facts.dev(), facts.ino()), Process::current());
@@ -156,6 +162,33 @@ impl Leases {
         }
         self.watcher = self.watcher.filter(|_| !self.all.is_empty());
         self.watcher.is_some()
+    }
+}
+
+/// Two kinds of file in memory are granted a lease though a map can write to them, and such a write moves no time.
+fn why_no_writer_would_show(file: &File) -> Option<&'static str> {
+    let is_a_memfd = || {
+        std::fs::read_link(format!("/proc/thread-self/fd/{}", file.as_raw_fd()))
+            .is_ok_and(|path| path.as_os_str().as_encoded_bytes().starts_with(b"/memfd:"))
+    };
+    // An overlay reports the sizes of its upper file system. tmpfs counts in pages, reserves none, and has no extents.
+    let is_over_tmpfs = |system: StatFs| {
+        let mut extents = [0, 1, 0, 0_u64];
+        system.f_type as u32 == OVERLAY
+            && system.f_bsize as usize == rustix::param::page_size()
+            && system.f_bfree == system.f_bavail
+            // SAFETY: the array is a `struct fiemap` with room for no extents, so the kernel writes only within it.
+            && checked(unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as _, extents.as_mut_ptr()) })
+                .is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP))
+    };
+    if fcntl_get_seals(file).is_ok_and(|seals| !seals.contains(SealFlags::WRITE)) && is_a_memfd() {
+        Some("it is a memfd, where no change would show; seal it with F_SEAL_WRITE, or push its buffer")
+    } else if fstatfs(file).is_ok_and(is_over_tmpfs) {
+        Some(
+            "it is on an overlay over tmpfs, where no change would show; send it from a disk, or from /dev/shm",
+        )
+    } else {
+        None
     }
 }
 

@@ -1,16 +1,20 @@
-//! Whether this kernel sees every user of a file. No protocol depends on the answer. A yes only saves work: a name
-//! need not be looked up again, a resume need not copy its draft, and a leased source need not be read twice.
+//! Whether this kernel sees every user of a file. A yes saves work: a name need not be looked up again, a resume need
+//! not copy its draft, and a leased source need not be read twice. A wrong yes could deliver a mix, and a wrong no only
+//! costs that work. So the answer is no for every file system that is not named here.
 
 use std::os::fd::AsFd;
 
-use rustix::fs::{fcntl_get_seals, fstat, major};
+use rustix::fs::{fcntl_get_seals, fstat, fstatfs, major};
 
-/// A network file system's device is anonymous, whatever type it reports. So are those of btrfs, ZFS and overlays.
-pub(crate) fn is_on_a_block_device(file: impl AsFd) -> bool {
-    fstat(file).is_ok_and(|facts| major(facts.st_dev) != 0)
+const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
+
+/// Neither sign is enough alone. 9P reports its server's type, and hosts share a block device in a cluster's file system.
+pub(crate) fn is_on_a_local_disk(file: impl AsFd) -> bool {
+    fstat(&file).is_ok_and(|facts| major(facts.st_dev) != 0)
+        && fstatfs(&file).is_ok_and(|system| EXT4_AND_XFS.contains(&(system.f_type as u32)))
 }
 
 /// For a regular file. Only those in this kernel's shared memory have seals.
 pub(crate) fn is_local(file: impl AsFd) -> bool {
-    is_on_a_block_device(&file) || fcntl_get_seals(&file).is_ok()
+    is_on_a_local_disk(&file) || fcntl_get_seals(&file).is_ok()
 }

@@ -9,7 +9,7 @@ use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, StatxFlags, linkat, statx};
 
 use crate::descriptors::is_shortage;
-use crate::locality::is_on_a_block_device;
+use crate::locality::is_on_a_local_disk;
 use crate::page_cache::was_made;
 use crate::store::if_found;
 
@@ -18,7 +18,7 @@ const MAX_LINKS: usize = 40;
 
 /// Makes the next look at `name` show all that other hosts have done to it until now.
 pub(crate) fn refresh_name(folder: &Dir, name: impl AsRef<Path>) -> io::Result<()> {
-    if is_on_a_block_device(folder) {
+    if is_on_a_local_disk(folder) {
         return Ok(());
     }
     let ask_the_server = |path: &Path| {
@@ -60,7 +60,7 @@ pub(crate) fn open_afresh<T: AsFd>(
     open: impl Fn() -> io::Result<T>,
     refresh: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<T> {
-    if let Some(opened) = open().ok().filter(|opened| is_on_a_block_device(opened)) {
+    if let Some(opened) = open().ok().filter(|opened| is_on_a_local_disk(opened)) {
         return Ok(opened);
     }
     refresh()?;

@@ -55,9 +55,7 @@ impl Rights {
         let set_mode = |mode| _ = file.set_permissions(Permissions::from_mode(mode));
         set_mode(self.mode & 0o700);
         let has_group = file.metadata()?.gid() == self.group || fchown(file, None, Some(self.group)).is_ok();
-        // In another group, a user may change from the group's class to the others', or back.
-        let for_both = self.mode >> 3 & self.mode & 0o7;
-        let mode = if has_group { self.mode } else { self.mode & 0o700 | for_both << 3 | for_both };
+        let mode = if has_group { self.mode } else { for_another_group(self.mode) };
         match &self.acl {
             Some((name, acl)) if has_group => {
                 _ = rustix::fs::fsetxattr(file, *name, acl, XattrFlags::empty())
@@ -78,6 +76,12 @@ impl Rights {
             "its file system would let more users read the new file than the old one; remove that first",
         ))
     }
+}
+
+/// In another group, a user may change from the group's class to the others', or back. So each keeps what both had.
+pub(crate) fn for_another_group(mode: u32) -> u32 {
+    let for_both = mode >> 3 & mode & 0o7;
+    mode & !0o2077 | for_both << 3 | for_both
 }
 
 pub(crate) fn posix_acl(file: &File) -> io::Result<Option<Vec<u8>>> {

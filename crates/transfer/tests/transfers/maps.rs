@@ -140,19 +140,32 @@ fn pulls_of_one_file_in_memory_at_once_do_not_take_each_others_lease_for_a_chang
     }
 }
 
-/// The guide's precondition on maps. An overlay's lease does not show a map whose descriptor is closed, and tmpfs writes nothing back.
+/// An overlay's lease does not show a map whose descriptor is closed, and tmpfs writes nothing back.
 #[test]
-fn a_file_on_an_overlay_over_tmpfs_that_only_a_map_changes_cannot_be_told_from_one_at_rest() {
+fn a_file_on_an_overlay_over_tmpfs_is_refused() {
     on_an_overlay(
         || TempDir::new_in("/dev/shm").ok(),
         "rw",
         |overlay| {
-            let (file, path) = file_in(overlay).into_parts();
-            let flip = through_a_map(&file);
-            drop(file);
-            assert!(is_delivered_as_a_mix(&path, flip), "the precondition is no longer needed");
+            let results = push_and_pull(&file_in(overlay).into_temp_path());
+            assert!(results.iter().all(|result| is_refused(result, "from a disk")), "{results:?}");
         },
     );
+}
+
+/// The kernel does not count the descriptor that made such a file as a writer, so it grants a lease.
+#[test]
+fn a_memfd_is_sent_only_once_it_is_sealed_against_writes() {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+    in_own_process(|| {
+        let file = File::from(memfd_create("a", MemfdFlags::ALLOW_SEALING).unwrap());
+        file.set_len(LENGTH as u64).unwrap();
+        let path = PathBuf::from(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
+        let result = push(&path, &serve(store()));
+        assert!(is_refused(&result, "F_SEAL_WRITE"), "{result:?}");
+        fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
+        push(&path, &serve(store())).unwrap();
+    });
 }
 
 /// In a process of its own, since a child that another test starts would hold the writer's descriptor for a moment.
@@ -400,6 +413,17 @@ fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_and_is
         push_flipping(at_client, never_back(through_a_map(at_server)));
         for result in push_and_pull(at_client) {
             result.unwrap();
+        }
+    });
+}
+
+/// A lease there shows no other host's writer.
+#[test]
+fn a_file_that_another_host_of_a_shared_block_device_changes_through_a_map_is_not_delivered_as_a_mix() {
+    in_own_network(|| {
+        let at_server = file_in(Path::new("/dev/shm")).into_file();
+        if let Some(mounted) = RemoteFile::mount_with_a_device(at_server.try_clone().unwrap()) {
+            push_flipping(&mounted.path(), never_back(through_a_map(&at_server)));
         }
     });
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{PermissionsExt, chown};
 
-use lanebreak_test_support::{in_own_network, skip};
+use lanebreak_test_support::{in_own_network, in_own_process, skip};
 
 use crate::remote_file::{RemoteFile, Request};
 use crate::*;
@@ -150,33 +150,53 @@ fn where_hard_links_are_forbidden_a_file_is_replaced_and_a_renamed_folder_keeps_
     });
 }
 
-#[test]
+/// Runs `work` as a user who is in no group but their own. Use it in a process of the test's own, which is root's.
 #[allow(unsafe_code)]
+fn as_user<T>(user: u32, umask: u32, work: impl FnOnce() -> T) -> T {
+    // SAFETY: the only pointer is to a list of no groups.
+    unsafe {
+        libc::umask(umask);
+        assert_eq!([libc::setgroups(0, std::ptr::null()), libc::setegid(user), libc::seteuid(user)], [0; 3]);
+        let result = work();
+        assert_eq!([libc::seteuid(0), libc::setegid(0)], [0; 2]);
+        libc::umask(0o022);
+        result
+    }
+}
+
+#[test]
 fn in_a_folder_that_users_share_anothers_draft_is_no_obstacle_and_in_a_sticky_one_it_is_not_trusted() {
-    for (mode, is_replaced) in [(0o777, true), (0o1777, false)] {
-        let there = with_an_old_file();
-        fs::set_permissions(&there, PermissionsExt::from_mode(mode)).unwrap();
-        if chown(there.path().join("a"), Some(4_242), None).is_err() {
+    in_own_process(|| {
+        for (mode, is_replaced) in [(0o777, true), (0o1777, false)] {
+            let there = with_an_old_file();
+            fs::set_permissions(&there, PermissionsExt::from_mode(mode)).unwrap();
+            if chown(there.path().join("a"), Some(4_242), None).is_err() {
+                return skip("it needs root");
+            }
+            let store = folder(&there);
+            as_user(65_534, 0o022, || drop(written(&store, "a", b"planted")));
+            let result = as_user(4_242, 0o022, || {
+                let mut draft = store.draft("a", 3)?;
+                assert_eq!(draft.held(), 0);
+                draft.write_at(0, b"new").and_then(|()| draft.commit())
+            });
+            assert_eq!(result.is_ok(), is_replaced, "{result:?}");
+            assert_eq!(contents(there.path()), if is_replaced { "new" } else { "old" });
+        }
+    });
+}
+
+#[test]
+fn a_umask_that_is_meant_for_files_does_not_shut_a_user_out_of_their_own_draft() {
+    in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        fs::set_permissions(&there, PermissionsExt::from_mode(0o1777)).unwrap();
+        if !rustix::process::geteuid().is_root() {
             return skip("it needs root");
         }
-        let store = folder(&there);
-        let as_another = || {
-            // SAFETY: they take no pointer. Root gives up its rights over files, in this thread alone.
-            unsafe { libc::setfsuid(65_534) };
-            drop(written(&store, "a", b"planted"));
-        };
-        std::thread::scope(|scope| scope.spawn(as_another).join().unwrap());
-        let as_its_owner = || {
-            // SAFETY: as above.
-            unsafe { libc::setfsuid(4_242) };
-            let mut draft = store.draft("a", 3)?;
-            assert_eq!(draft.held(), 0);
-            draft.write_at(0, b"new").and_then(|()| draft.commit())
-        };
-        let result = std::thread::scope(|scope| scope.spawn(as_its_owner).join().unwrap());
-        assert_eq!(result.is_ok(), is_replaced, "{result:?}");
-        assert_eq!(contents(there.path()), if is_replaced { "new" } else { "old" });
-    }
+        as_user(4_242, 0o177, || written(&folder(&there), "a", b"new").commit()).unwrap();
+        assert_eq!(fs::metadata(there.path().join("a")).unwrap().permissions().mode() & 0o777, 0o600);
+    });
 }
 
 /// A process of this host has died with the turn, under an earlier boot.
