@@ -36,7 +36,7 @@ An intent is removed by its owner, or by a later commit if its owner used a loca
 
 ### Who frees a turn
 
-Since removal is safe, who may do it is a question of progress alone. A host frees a turn at once if its lock is free and the ID has this boot and mount, or this host's name and another boot.
+Since removal is safe, who may do it is a question of progress alone. A host frees a turn at once if its lock is free and the ID has this boot and mount, or this host's name and another boot, or was made on this local disk.
 It never frees another host's, since a host that is only slow would then never finish. It fails after 5 s of one holder, and names the folder.
 
 ## What was tried
@@ -74,7 +74,8 @@ A draft of one byte and its commit, by `Store::draft`, as the mean of 100. Three
 
 On a network file system each look is a round trip. That was not measured outside the emulator. The crate's source grew by about 370 lines: the gate, the clues and Landlock went, and the spare, the rights and the leases came.
 
-- [A resume copies its draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) on btrfs, ZFS and overlays too. One question about the file system is left, in `locality.rs`: whether the file is on a block device or has seals. It only saves work.
+- [A resume copies its draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) on btrfs, ZFS and overlays too. One question about the file system is left, in `locality.rs`: whether the file is on ext4 or XFS, or has seals. A yes saves work, and any doubt is a no.
+  At first any block device was a yes, which [a review](../runs/an-independent-review-of-commits-and-leases.md) showed to deliver a mix.
 - A folder that is renamed in the instant of a commit gets the new file as well as the old, and one that is renamed just after it fails the transfer too.
 - Without hard links each replacement copies the old file, and a file is put back by a rename, which could replace one that arrives in that instant.
 - A push whose rename was begun can appear after its server has died, when another transfer puts its spare in place.

@@ -32,10 +32,10 @@ A draft stays open for up to 30 s after its push has stopped.
 |---|---|
 | The map is on the server of NFS 3 or 9P, or on another client | NFS 3 has no lease, and 9P grants one without asking. A reader's sync does not reach the writer's pages |
 | The same on NFS 4 | A delegation does show a map on the server. But a server need never give one, and its refusal looks like a writer |
-| An overlay whose upper folder is on tmpfs, if the writer has closed its descriptor | The map holds only the file beneath, which the lease does not see, and tmpfs writes nothing back. This host is not remote, but the runs are as alike |
 | A sandbox that pretends to lease or to sync, and forbids direct reads | It gives the answers of run A |
 
 Where the premise is false the sender refuses B: a local writer fails the lease, and another user's file on a disk is written back, so its next write moves the times.
 Where it holds but refusing costs little, as for another user's file in shared memory, the sender refuses both runs.
+It also refuses an unsealed memfd, and a file on an overlay over tmpfs. The argument does not cover those, since a map on the sender's own host shows in `/proc`.
 
-**Tests.** The two whose names end in `cannot_be_told_from_one_at_rest`, in `crates/transfer/tests/transfers/maps.rs`.
+**Test.** `a_file_that_its_server_changes_and_changes_back_through_a_map_cannot_be_told_from_one_at_rest`, in `crates/transfer/tests/transfers/maps.rs`.

@@ -1,4 +1,4 @@
-# A resume copies its draft, unless that is on a block device or in tmpfs
+# A resume copies its draft, unless that is on ext4, XFS or tmpfs
 
 Found as: an independent review
 
@@ -33,7 +33,7 @@ Both were undone.
 
 ## Since the commit protocol changed
 
-With [one commit protocol](../../decisions/one-commit-protocol.md) the copy is made wherever a free lock does not prove that the writer has gone: on all but block devices and tmpfs. That adds btrfs, ZFS and overlays.
+With [one commit protocol](../../decisions/one-commit-protocol.md) the copy is made wherever a free lock does not prove that the writer has gone: on all but ext4, XFS and tmpfs. That adds btrfs, ZFS and overlays.
 The second attempt above is now the fallback when the disk is full, so a resume needs no room for two drafts: `a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second` passes.
 
 ## Test
