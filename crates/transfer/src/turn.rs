@@ -58,8 +58,8 @@ pub(crate) struct Commit<'a> {
 impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
     pub fn run(&self, draft: Locked) -> io::Result<()> {
-        let result = again_if_gone(self.rename(&draft));
-        let is_local = is_local(&*draft);
+        let (is_local, mut draft) = (is_local(&*draft), Some(draft));
+        let result = again_if_gone(self.rename(&mut draft));
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
@@ -82,14 +82,23 @@ impl Commit<'_> {
     }
 
     /// Does all up to the rename. Returns the names that other commits had left by then.
-    fn rename(&self, draft: &File) -> io::Result<Vec<String>> {
+    fn rename(&self, draft: &mut Option<Locked>) -> io::Result<Vec<String>> {
         let Drafts { folder, place } = self.drafts;
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
         let has_old = patiently(|| self.look())?;
         if has_old {
             patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
         }
-        patiently(|| self.take_the_turn())?;
+        let draft = match (patiently(|| self.take_the_turn()), draft) {
+            (Ok(()), Some(draft)) => draft,
+            (Err(error), _) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            // SMB renames no folder while a file in it is open. Nobody else writes to a file under this name meanwhile.
+            (_, draft) => {
+                *draft = None;
+                patiently(|| self.take_the_turn())?;
+                draft.insert(Locked::new(patiently(|| self.drafts.open_plain(&in_turn, true))?)?)
+            }
+        };
         let mut earlier = patiently(|| {
             self.look()?;
             self.drafts.remove_others(self.id)?;

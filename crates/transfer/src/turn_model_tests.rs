@@ -200,7 +200,10 @@ impl World {
                 self.object = draft_of(self.turn.take()?.into());
                 LookAtThePath
             }
-            (Rename, 0) => only_if(design != Design::NoPuttingBack, PutBack),
+            (Rename, 0) => {
+                host.has_spare &= host.old != 0 || design == Design::NoOldFileAside;
+                only_if(design != Design::NoPuttingBack, PutBack)
+            }
             (PutBack, 0) if self.object != 0 || self.spares() == 0 => {
                 self.object = if self.object == 0 { host.old } else { self.object };
                 GiveUp
@@ -255,9 +258,8 @@ impl World {
 }
 
 /// How many states there are, or else the first fault with the states that lead to it.
-fn explore(design: Design, hosts: usize) -> Result<usize, (&'static str, Vec<World>)> {
-    let first =
-        World { object: FIRST, turn: None, hosts: Default::default(), confirmed: FIRST, archived: None };
+fn explore(design: Design, hosts: usize, object: Files) -> Result<usize, (&'static str, Vec<World>)> {
+    let first = World { object, turn: None, hosts: Default::default(), confirmed: object, archived: None };
     let (mut seen, mut found, mut at) = (HashSet::from([first]), vec![(first, 0)], 0);
     while let Some(&(world, _)) = found.get(at) {
         if let Some(fault) = world.fault() {
@@ -276,7 +278,7 @@ fn explore(design: Design, hosts: usize) -> Result<usize, (&'static str, Vec<Wor
 
 #[test]
 fn no_interleaving_of_three_hosts_loses_a_confirmed_or_an_archived_file() {
-    match explore(Design::Whole, HOSTS) {
+    match explore(Design::Whole, HOSTS, 0).and_then(|new| Ok(new + explore(Design::Whole, HOSTS, FIRST)?)) {
         Ok(states) => println!("{states} states"),
         Err((fault, path)) => {
             for world in path.iter().rev() {
@@ -306,8 +308,8 @@ fn the_model_finds_a_fault_if_any_one_rule_is_left_out() {
         NoPuttingBack,
     ] {
         // Most need only two hosts, which is far quicker.
-        let (fault, path) = explore(design, 2)
-            .and_then(|_| explore(design, HOSTS))
+        let (fault, path) = explore(design, 2, FIRST)
+            .and_then(|_| explore(design, HOSTS, FIRST))
             .expect_err(&format!("{design:?} has no fault"));
         println!("{design:?}: {fault}, after {} steps", path.len() - 1);
     }

@@ -246,3 +246,24 @@ fn a_link_in_place_of_the_hidden_folder_is_removed_and_not_followed() {
     client.push(server.address(), "a", "new").wait().unwrap();
     assert_eq!([&there, &outside].map(|folder| fs::read_dir(folder).unwrap().count()), [1, 0]);
 }
+
+/// As on SMB, and on the drives of Windows.
+#[test]
+fn a_file_system_that_renames_no_folder_with_an_open_file_in_it_commits() {
+    in_own_network(|| {
+        let there = with_an_old_file();
+        let is_a_draft_open = || {
+            let open = fs::read_dir("/proc/self/fd").unwrap().flat_map(|entry| fs::read_link(entry?.path()));
+            let is_in_the_mount = |path: &PathBuf| path.to_string_lossy().contains("/a/.lanebreak-draft-");
+            open.filter(is_in_the_mount).any(|path| path.file_name() == path.parent().unwrap().file_name())
+        };
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+            matches!(request, Request::RenameTo(name) if name == c"turn" && is_a_draft_open())
+                .then_some(libc::EACCES)
+        }) else {
+            return;
+        };
+        written(&Folder::open(mounted.path()).unwrap(), "a", b"new").commit().unwrap();
+        assert_eq!((&*contents(there.path()), fs::read_dir(&there).unwrap().count()), ("new", 1));
+    });
+}
