@@ -49,9 +49,13 @@ impl Drafts<'_> {
 
     /// Gives the object its name again, if a rename may have taken that.
     pub fn put_back(self) -> io::Result<()> {
+        let mut tried = None;
         while self.place.occupant(self.folder)?.is_none()
             && let Some((spare, _)) = self.spare()?
         {
+            if tried.replace(spare.clone()).as_ref() == Some(&spare) {
+                return Err(io::Error::other("its name is empty, and cannot be used just now; try again"));
+            }
             self.link_back(&spare)?;
         }
         Ok(())

@@ -58,13 +58,21 @@ pub(crate) struct Commit<'a> {
 impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
     pub fn run(&self, draft: Locked) -> io::Result<()> {
-        let (is_local, mut draft) = (is_local(&*draft), Some(draft));
-        let result = again_if_gone(self.rename(&mut draft));
+        let (is_local, mut draft, mut is_stranded) = (is_local(&*draft), Some(draft), false);
+        let result = again_if_gone(self.rename(&mut draft, &mut is_stranded));
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
                 drop(draft);
                 self.confirm(&earlier, is_local)
+            }
+            // It leaves all as if it had died, so that the next transfer puts a file back.
+            Err(error) if is_stranded => {
+                let hidden = self.drafts.place.path_of_folder().join(self.drafts.path(""));
+                return Err(io::Error::other(format!(
+                    "its rename has failed ({error}), and the old file is kept in {}; close that file, and try again",
+                    hidden.display()
+                )));
             }
             Err(error) => {
                 let _ = patiently(|| self.drafts.give_back_the_turn(self.id));
@@ -82,7 +90,8 @@ impl Commit<'_> {
     }
 
     /// Does all up to the rename. Returns the names that other commits had left by then.
-    fn rename(&self, draft: &mut Option<Locked>) -> io::Result<Vec<String>> {
+    /// It sets `is_stranded` if the rename has failed, and may have removed a file that cannot be put back now.
+    fn rename(&self, draft: &mut Option<Locked>, is_stranded: &mut bool) -> io::Result<Vec<String>> {
         let Drafts { folder, place } = self.drafts;
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
         let has_old = patiently(|| self.look())?;
@@ -135,17 +144,17 @@ impl Commit<'_> {
             let renamed = turn.rename(self.id, folder, &place.name);
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
-            renamed.inspect_err(|_| {
+            if let Err(error) = renamed {
                 // Where there was no file, this one must not appear after an error.
                 if !has_old {
                     self.remove(&self.own(NEW));
                 }
-                let _ = patiently(|| {
-                    self.drafts
-                        .put_back()
-                        .and_then(|()| self.drafts.link_back(&self.drafts.path(&self.own(OLD))))
-                });
-            })?;
+                let old = self.drafts.path(&self.own(OLD));
+                let put_back =
+                    patiently(|| self.drafts.put_back().and_then(|()| self.drafts.link_back(&old)));
+                *is_stranded = put_back.is_err();
+                return Err(error);
+            }
             // If somebody has put the spare in place meanwhile, both names led to one file, and the rename did nothing.
             if turn.symlink_metadata(self.id).is_ok() {
                 turn.remove_file(self.id)?;
