@@ -217,3 +217,7 @@ fn start_watcher() -> io::Result<libc::pid_t> {
 fn checked(result: libc::c_int) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
+
+#[cfg(test)]
+#[path = "lease_tests.rs"]
+mod tests;
