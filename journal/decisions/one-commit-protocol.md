@@ -59,7 +59,7 @@ One wrong guess was found by a test and not by the model: a rename between two n
 ## Evidence
 
 `turn_model_tests.rs` has three hosts. Each may stop anywhere, anybody may remove the turn, the folder may be renamed, and any rename may first remove its target.
-It finds no fault in 4,716,638 states, and finds one for each rule that is left out. It leaves out the contents of drafts, stale caches, file systems without links, and a user who removes the object.
+It starts with an object and with none. It finds no fault in 7,704,991 states, and finds one for each rule that is left out. It leaves out the contents of drafts, stale caches, file systems without links, and a user who removes the object.
 `scripts/test-file-systems` tries the code itself on five file systems, with stale caches.
 
 ## What it costs

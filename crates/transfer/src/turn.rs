@@ -152,7 +152,13 @@ impl Commit<'_> {
                 let old = self.drafts.path(&self.own(OLD));
                 let put_back =
                     patiently(|| self.drafts.put_back().and_then(|()| self.drafts.link_back(&old)));
-                *is_stranded = put_back.is_err();
+                // On SMB a name that has been removed still shows while its file is open, but cannot be opened.
+                let is_removed = || {
+                    place.occupant(folder).is_ok_and(|file| file.is_some())
+                        && if_found(self.drafts.open_plain(&place.name, false))
+                            .is_ok_and(|file| file.is_none())
+                };
+                *is_stranded = put_back.is_err() || is_removed();
                 return Err(error);
             }
             // If somebody has put the spare in place meanwhile, both names led to one file, and the rename did nothing.

@@ -268,21 +268,28 @@ fn a_file_system_that_renames_no_folder_with_an_open_file_in_it_commits() {
     });
 }
 
-/// As on SMB while a program has the old file open: its name can be neither seen nor used until that closes it.
+/// As on SMB while a program has the old file open. Its name may still show, but cannot be used, and goes at the close.
 #[test]
 fn a_rename_that_removes_its_target_where_nothing_can_be_put_back_frees_no_file() {
     in_own_network(|| {
-        for errno in [libc::EACCES, libc::ENOENT] {
+        for (errno, still_shows) in [(libc::EACCES, true), (libc::EACCES, false), (libc::ENOENT, false)] {
             let there = with_an_old_file();
             let (path, mut is_removed) = (there.path().join("a"), false);
-            let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
-                let is_the_rename = matches!(request, Request::RenameTo(name) if name == c"a");
-                is_removed = is_removed || is_the_rename && fs::remove_file(&path).is_ok();
-                (is_the_rename || is_removed && matches!(request, Request::Link)).then_some(errno)
-            }) else {
+            let Some(mounted) =
+                RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| match request {
+                    Request::RenameTo(name) if name == c"a" => {
+                        is_removed = is_removed || still_shows || fs::remove_file(&path).is_ok();
+                        Some(errno)
+                    }
+                    Request::Link => is_removed.then_some(errno),
+                    Request::Open => is_removed.then_some(libc::ENOENT),
+                    _ => None,
+                })
+            else {
                 return;
             };
             let error = written(&Folder::open(mounted.path()).unwrap(), "a", b"new").commit().unwrap_err();
+            let _ = fs::remove_file(there.path().join("a"));
             let hidden = fs::read_dir(&there).unwrap().next().unwrap().unwrap().path();
             let mut kept = fs::read_dir(hidden).unwrap().flat_map(|entry| fs::read(entry?.path()));
             assert!(kept.any(|file| file == b"old"), "the old file is lost");
