@@ -28,7 +28,7 @@ The upper folder in `mountinfo` would be exact, but a container cannot look it u
 ## What held
 
 A file and a draft that 694d3396 had left; names of 255 bytes, with a newline, and `turn`; a file that is being appended to; a copy of a served file onto itself; and `cp` through a paused server, a cut link, and a rival's push during its outage.
-`scripts/test-file-systems` passed on all five, before and after the fixes for SMB.
+`scripts/test-file-systems` passed on all five before the fixes for SMB. In the next run QEMU itself ended with a segmentation fault, whose cause was not found.
 
 ## Costs that stay
 
