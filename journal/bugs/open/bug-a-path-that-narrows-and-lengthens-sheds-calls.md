@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Kind: Restarts, failover and the rest
+Kind: Calls that fail though their load fits
 
 Users see: If a busy route moves into a tunnel that silently drops full packets and adds 40 ms or more to the round trip, most calls can fail for seconds after the packet size has been found.
 

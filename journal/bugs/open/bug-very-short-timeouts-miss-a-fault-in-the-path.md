@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Kind: Restarts, failover and the rest
+Kind: Calls that fail though their load fits
 
 Users see: If every call to a peer has a timeout of 20 ms or less, calls of a few kilobytes keep failing on a path that drops only their DSCP, or on a narrow path while another peer is congested.
 
