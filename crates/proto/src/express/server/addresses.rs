@@ -1,0 +1,74 @@
+//! Follows a caller to each address that it proves to be its own, and challenges any other (rules V1 and V2).
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use crate::express::Shared;
+use crate::express::channel::{Addressing, Channel};
+use crate::path::Path;
+use crate::units::Time;
+use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
+use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
+
+/// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed.
+pub(super) fn open_from_caller<'a, T>(
+    channel: &mut Channel,
+    (now, waited): (Time, Duration),
+    (from, to): (SocketAddr, SocketAddr),
+    (packet, bytes): (&Sealed<'_, SessionHeader>, usize),
+    scratch: &'a mut [u8],
+    shared: &mut Shared<T>,
+) -> Result<&'a [u8], Dropped> {
+    let is_copy = channel.is_copy(packet);
+    if is_copy && from == channel.destination() {
+        return Err(Dropped::Replayed);
+    }
+    // If an outsider's copy came first, the later one is what shows where the caller is. And a session's first request
+    // must not be taken in the name of a forged address, while the true packet is about to prove another.
+    let is_misplaced = matches!(&channel.addressing,
+        Addressing::Server { back, .. } if back.is_first_proof_misplaced(channel.id, from, packet.header.token));
+    let body = if is_copy || is_misplaced {
+        channel.decrypt(packet, scratch)
+    } else {
+        channel.open(packet, scratch)
+    }?;
+    follow_caller(channel, (now, waited), (from, to), (packet.header, bytes), shared);
+    if is_copy || is_misplaced { Err(Dropped::Replayed) } else { Ok(body) }
+}
+
+/// Takes the addresses of an authentic packet.
+fn follow_caller<T>(
+    channel: &mut Channel,
+    (now, waited): (Time, Duration),
+    (from, to): (SocketAddr, SocketAddr),
+    (header, bytes): (&SessionHeader, usize),
+    shared: &mut Shared<T>,
+) {
+    let (path, number) = Path::unpack(header.number.get());
+    if channel.is_latest(number.saturating_add(1)) {
+        channel.path = path;
+    }
+    let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
+    let was_validated = back.is_validated();
+    let token = back.on_packet(channel.id, from, (number, header.token), bytes);
+    // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
+    if back.is_validated() && !was_validated && channel.flows.get().is_none() {
+        let port = std::mem::replace(&mut channel.peer, back.address).port();
+        channel.peer.set_port(port);
+    }
+    *keeps_ports |= back.is_validated() && back.address == channel.peer;
+    if back.address == from {
+        channel.local = Some(to.ip());
+    }
+    if let Some(token) = token.filter(|_| bytes >= CHALLENGE_BYTES && back.try_challenge(now, waited)) {
+        let sighting = Sighting { address: from.into(), token };
+        let challenge =
+            Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };
+        let reply = Transmit::reply((from, to), path, header.terms);
+        shared.counters.challenges_sent += 1;
+        // A full queue loses it as the network might.
+        _ = shared.outbox.push_handshake(reply, &[&channel.secret.sign(challenge.as_bytes())]);
+    }
+}
