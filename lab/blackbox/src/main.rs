@@ -15,7 +15,7 @@ mod watch;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;
 
-/// A host listens on this port and the next, and is reached through the relay at a port beyond all of its own.
+/// A host listens on this port and the next, and is reached through the relay at two others.
 const PORT: u16 = 17_400;
 const RELAYED_PORT: u16 = 17_420;
 

@@ -1,11 +1,10 @@
 //! Carries every packet between hosts, and mistreats those of the hosts that it is told to.
 //!
-//! Each endpoint gets an alias with as many ports as it has itself. What arrives at B's alias from A leaves A's alias
-//! for B, by the same path. The relay also watches DATA packets go by, which tells how long a message stood still
-//! without asking the library.
+//! Each real port has an alias, as behind a NAT that keeps IP addresses. What arrives at B's alias from A leaves A's alias
+//! for B. The relay also watches DATA packets go by, which tells how long a message stood still without asking the library.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Mutex, RwLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,27 +14,36 @@ use serde_json::json;
 
 use crate::record::{note, now};
 use crate::tuned::is_tuned;
-use crate::{gauge, outsider, real_address, relayed_address, setting};
+use crate::{PORT, gauge, outsider, real_address, relayed_address, setting};
 
 const HELLO: u8 = 0x01;
 /// The top three bits of this byte of a hello are its path.
 const HELLO_PATH_AT: usize = 22;
-const PATHS: u16 = 8;
 pub const DATA: u8 = 0x12;
 pub const BUFFER_BYTES: usize = 4 << 20;
 
-static ALIASES: Mutex<Vec<&'static Alias>> = Mutex::new(Vec::new());
+static HOSTS: Mutex<Vec<&'static Host>> = Mutex::new(Vec::new());
+/// By real address and lane.
+static ALIASES: RwLock<BTreeMap<(SocketAddr, u16), &'static Alias>> = RwLock::new(BTreeMap::new());
 /// The host, what is done to its packets, and with what chance.
 static WEATHER: RwLock<Vec<(u8, String, f64)>> = RwLock::new(Vec::new());
 static DELAYED: Mutex<BTreeMap<Instant, Packet>> = Mutex::new(BTreeMap::new());
 static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
 
-struct Alias {
-    host: u8,
-    real: SocketAddr,
-    /// The two lanes' ports, and then those that they send from on each other path.
-    ports: Vec<UdpSocket>,
+/// Ports with the same IP address belong to one host.
+struct Host {
+    number: u8,
+    ip: IpAddr,
     arriving: Mutex<HashMap<[u8; 8], Message>>,
+}
+
+struct Alias {
+    host: &'static Host,
+    real: SocketAddr,
+    lane: u16,
+    /// Whether the host listens at the real port. A packet between two such ports is on the first path.
+    listens: bool,
+    socket: UdpSocket,
 }
 
 /// What has been seen of one long message.
@@ -50,13 +58,13 @@ struct Message {
 struct Packet {
     from: &'static Alias,
     to: &'static Alias,
-    lane: u16,
-    path: u16,
     bytes: Vec<u8>,
 }
 
 pub fn run() -> anyhow::Result<()> {
-    (0..setting("HOSTS")).for_each(|host| _ = alias(real_address(host)));
+    for host in 0..setting("HOSTS") {
+        (0..2).for_each(|lane| _ = alias(at_lane(real_address(host), lane), lane));
+    }
     thread::spawn(release_delayed);
     if is_tuned() {
         outsider::start_rushes(Rng::with_seed(setting("SEED")));
@@ -73,16 +81,15 @@ pub fn run() -> anyhow::Result<()> {
         weather.retain(|old| (old.0, &old.1) != (host, &action));
         weather.extend((chance > 0.0).then_some((host, action, chance)));
     }
-    ALIASES.lock().unwrap().iter().for_each(|alias| alias.note_messages());
+    HOSTS.lock().unwrap().iter().for_each(|host| host.note_messages());
     note("relayed", json!({ "counts": *COUNTS.lock().unwrap() }));
     Ok(())
 }
 
 /// Between two addresses that no host has.
 fn note_capacity() -> std::io::Result<()> {
-    let [source, sink] = [0, 1].map(|nth| alias(real_address(setting::<u8>("HOSTS") + nth)));
-    let (from, to) = (at_lane(source.real, 1), at_lane(sink.real, 1));
-    let rate = gauge::packets_per_second(from, sink.ports[1].local_addr()?, to)?;
+    let [source, sink] = [0, 1].map(|nth| at_lane(real_address(setting::<u8>("HOSTS") + nth), 1));
+    let rate = gauge::packets_per_second(source, alias(sink, 1).socket.local_addr()?, sink)?;
     note("capacity", json!({ "packets_per_s": rate }));
     Ok(())
 }
@@ -91,60 +98,59 @@ fn at_lane(address: SocketAddr, lane: u16) -> SocketAddr {
     (address.ip(), address.port() + lane).into()
 }
 
-/// Endpoints with the same IP address belong to one host.
-fn alias(real: SocketAddr) -> &'static Alias {
-    let mut aliases = ALIASES.lock().unwrap();
-    if let Some(known) = aliases.iter().find(|alias| alias.real == real) {
+fn host(ip: IpAddr) -> &'static Host {
+    let mut hosts = HOSTS.lock().unwrap();
+    if let Some(known) = hosts.iter().find(|host| host.ip == ip) {
         return known;
     }
-    let number = aliases.len() as u8;
-    let host = aliases.iter().find(|alias| alias.real.ip() == real.ip()).map_or(number, |alias| alias.host);
-    let ports = Vec::from_iter((0..2 * PATHS).map(|offset| {
-        let socket = UdpSocket::bind(at_lane(relayed_address(number), offset)).unwrap();
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES).unwrap();
-        socket
-    }));
-    let alias = &*Box::leak(Box::new(Alias { host, real, ports, arriving: Mutex::default() }));
-    aliases.push(alias);
-    (0..2).for_each(|lane| _ = thread::spawn(move || carry(alias, lane)));
-    alias
+    let host = Box::leak(Box::new(Host { number: hosts.len() as u8, ip, arriving: Mutex::default() }));
+    hosts.push(host);
+    host
 }
 
-/// The endpoint that sent `packet`, and by which path. The first that the relay sees of an endpoint is a hello.
-fn sender(source: SocketAddr, packet: &[u8]) -> Option<(&'static Alias, u16)> {
-    let listener = |path: u16| Some(SocketAddr::new(source.ip(), source.port().checked_sub(2 * path)?));
-    if packet.first() == Some(&HELLO) {
-        let path = u16::from(packet.get(HELLO_PATH_AT)? >> 5);
-        count(if path == 0 { "hellos" } else { "hellos by another path" });
-        return Some((alias(listener(path)?), path));
+/// A port that a host listens at has its alias at a fixed port. The kernel chooses the others.
+fn alias(real: SocketAddr, lane: u16) -> &'static Alias {
+    if let Some(known) = ALIASES.read().unwrap().get(&(real, lane)) {
+        return known;
     }
-    let known = (0..PATHS).find_map(|path| {
-        let real = listener(path)?;
-        Some((*ALIASES.lock().unwrap().iter().find(|alias| alias.real == real)?, path))
-    });
-    Some(known.unwrap_or_else(|| (alias(source), 0)))
+    ALIASES.write().unwrap().entry((real, lane)).or_insert_with(|| {
+        let (host, listens) = (host(real.ip()), real.port() == PORT + lane);
+        let mut address = at_lane(relayed_address(host.number), lane);
+        if !listens {
+            count("ports that the kernel chose");
+            address.set_port(0);
+        }
+        let socket = UdpSocket::bind(address).unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES).unwrap();
+        let alias = &*Box::leak(Box::new(Alias { host, real, lane, listens, socket }));
+        thread::spawn(move || carry(alias));
+        alias
+    })
 }
 
-fn carry(to: &'static Alias, lane: u16) {
-    let mut rng = Rng::with_seed(setting::<u64>("SEED") << 16 | u64::from(to.host) << 1 | u64::from(lane));
-    let mut buffer = [0; 65_536];
+fn carry(to: &'static Alias) {
+    let port = if to.listens { to.lane } else { to.real.port() };
+    let mut rng =
+        Rng::with_seed(setting::<u64>("SEED") << 24 | u64::from(to.host.number) << 16 | u64::from(port));
+    let mut buffer = vec![0; 65_536];
     let is_overheard = is_tuned();
     loop {
-        let (length, source) = to.ports[usize::from(lane)].recv_from(&mut buffer).unwrap();
-        let Some((from, path)) = sender((source.ip(), source.port() - lane).into(), &buffer[..length]) else {
-            continue;
-        };
-        if lane == 1 && buffer[0] == DATA {
-            to.watch(from.host, &buffer[..length]);
+        let (length, source) = to.socket.recv_from(&mut buffer).unwrap();
+        let (from, bytes) = (alias(source, to.lane), &buffer[..length]);
+        match (to.lane, bytes.first(), bytes.get(HELLO_PATH_AT)) {
+            (0, Some(&HELLO), Some(..32)) => count("hellos"),
+            (0, Some(&HELLO), _) => count("hellos by another path"),
+            (1, Some(&DATA), _) => to.host.watch(from.host.number, bytes),
+            _ => {}
         }
-        if is_overheard && let Some(bytes) = outsider::overhear(&buffer[..length], to.real, &mut rng) {
-            Packet { from: to, to: from, lane, path, bytes }.send();
+        if is_overheard && let Some(bytes) = outsider::overhear(bytes, to.real, &mut rng) {
+            Packet { from: to, to: from, bytes }.send();
         }
-        Packet { from, to, lane, path, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
+        Packet { from, to, bytes: bytes.to_vec() }.mistreat(&mut rng);
     }
 }
 
-impl Alias {
+impl Host {
     fn watch(&self, from: u8, data: &[u8]) {
         let (mut arriving, t) = (self.arriving.lock().unwrap(), now());
         let message = arriving.entry(data[2..10].try_into().unwrap()).or_insert_with(|| {
@@ -152,7 +158,7 @@ impl Alias {
             Message { from, first: t, last: t, bytes: 0 }
         });
         if t - message.last > 0.04 && data[2..10] != gauge::TAG {
-            note("gap", json!({ "began": message.last, "from": from, "to": self.host }));
+            note("gap", json!({ "began": message.last, "from": from, "to": self.number }));
         }
         message.last = t;
         message.bytes += data.len();
@@ -198,23 +204,22 @@ impl Packet {
     }
 
     fn involves(&self, host: u8) -> bool {
-        host == self.from.host || host == self.to.host
+        host == self.from.host.number || host == self.to.host.number
     }
 
     /// A cut stops copies and late packets too.
     fn send(&self) {
         let is_cut = WEATHER.read().unwrap().iter().any(|(host, action, _)| match action.as_str() {
             "cut" => self.involves(*host),
-            "cut first path" => self.path == 0 && self.involves(*host),
-            "mute" => *host == self.from.host,
-            "deafen" => *host == self.to.host,
+            "cut first path" => self.from.listens && self.to.listens && self.involves(*host),
+            "mute" => *host == self.from.host.number,
+            "deafen" => *host == self.to.host.number,
             _ => false,
         });
         if is_cut {
             return count("stopped by a cut");
         }
-        let port = &self.from.ports[usize::from(2 * self.path + self.lane)];
-        _ = port.send_to(&self.bytes, at_lane(self.to.real, self.lane));
+        _ = self.from.socket.send_to(&self.bytes, self.to.real);
     }
 }
 

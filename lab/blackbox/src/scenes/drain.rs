@@ -13,7 +13,7 @@ use lanebreak::{Bytes, Handler};
 use super::{bind, echoing};
 
 const ROUNDS: u64 = 40;
-/// Its length tells this answer's packet from every other.
+/// Its length tells this answer's packet from the server's others.
 const ANSWER: [u8; 1000] = [7; 1000];
 
 pub fn a_drain_outlasts_a_lost_answer(spoilt: bool) -> Result<String> {
@@ -57,7 +57,7 @@ fn lose_the_first_answer(
     thread::spawn(move || {
         let mut buffer = [0; 2048];
         while let Ok((length, from)) = socket.recv_from(&mut buffer) {
-            if length < ANSWER.len() || was_lost.swap(true, Relaxed) {
+            if from != server || length < ANSWER.len() || was_lost.swap(true, Relaxed) {
                 _ = socket.send_to(&buffer[..length], if from == server { caller } else { server });
             }
         }
