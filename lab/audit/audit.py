@@ -40,7 +40,6 @@ def can_fail(record, name, passed):
 def judge(folder):
     gc.disable()
     record, verdicts = Record(folder), {}
-    record.figures = []
     for name, (rule, _) in RULES.items():
         judged = list(rule(record))
         if judged:

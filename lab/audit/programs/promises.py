@@ -73,6 +73,14 @@ TABLE = [
     ("P122", "check.followed", "keys"),
     ("P124", "object.needless check.doctor", "keys"),
     ("P128", "check.doctor", "keys"),
+    ("P134", "object.owed", "blocked"),
+    ("P137", "object.reason", "blocked"),
+    ("P146", "check.private", "sources"),
+    ("P147", "check.writer object.whole", "sources"),
+    ("P148", "object.owed object.whole object.saved", "outages"),
+    ("P152", "exchange.upload exchange.order exchange.once exchange.outcome", "uploads"),
+    ("P152", "exchange.upload", "proxies"),
+    ("P153", "check.unguarded exchange.outcome", "uploads"),
 ]
 
 

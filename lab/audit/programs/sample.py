@@ -18,12 +18,12 @@ def sample():
 
     # Transfers. The server is killed at 20, and another is behind a blocked port.
     add("push", 1, 2, name="a", needs=["server"], digest="A", ok=True, had=10_000_000, resumed=10_000_000)
-    add("pull", 3, 4, name="a", needs=["server"], digest="A", ok=True)
+    add("pull", 3, 4, name="a", needs=["server"], digest="A", ok=True, is_owed=True)
     add("look", 5, 6, name="a", digest="A", after_power_loss=True, disk="served")
     fault("kill", "server", 20, 24)
     add("pull", 19, 21.9, name="a", needs=["server"], before="A", digest="A", ok=False, error="silent")
     fault("block", "blocked", 0, 100)
-    add("push", 1, 32, name="b", needs=["blocked"], digest="B", ok=False, error="stalled")
+    add("push", 1, 32, name="b", needs=["blocked"], digest="B", ok=False, error="port 7401", must_name="7401")
 
     # A cache, which is restarted before it is used.
     fault("kill", "cache", 1, 2)

@@ -23,10 +23,10 @@ def own_file(purpose):
 
 
 class Copy:
-    def __init__(self, entry, words, pulled=None):
+    def __init__(self, entry, words, pulled=None, patient=False):
         self.entry, self.pulled, self.signalled = entry, pulled, False
-        # The rules judge how soon a silent server is noticed, so a copy does not wait for it to come back.
-        command = [os.environ["AUDIT_COMMAND"], "cp", "--wait=0", *map(str, words)]
+        # The rules judge how soon a silent server is noticed, so only a patient copy waits for it to come back.
+        command = [os.environ["AUDIT_COMMAND"], "cp", *["--wait=0"] * (not patient), *map(str, words)]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def signal(self, number):
@@ -52,6 +52,7 @@ def push(server, address, name, data, *options, **fields):
     copy = Copy(
         Entry("push", name=name, needs=[server], digest=digest(data), **fields),
         [*options, source, f"{address}/{name}"],
+        patient=fields.get("patient"),
     )
     threading.Thread(target=lambda: (copy.process.wait(), source.unlink(missing_ok=True))).start()
     return copy
@@ -60,7 +61,7 @@ def push(server, address, name, data, *options, **fields):
 def pull(server, address, name, *options, to=None, **fields):
     to = to or own_file("copy")
     entry = Entry("pull", name=name, needs=[server], before=digest_of_file(to), **fields)
-    return Copy(entry, [*options, f"{address}/{name}", to], to)
+    return Copy(entry, [*options, f"{address}/{name}", to], to, fields.get("patient"))
 
 
 def fresh(rng, size):

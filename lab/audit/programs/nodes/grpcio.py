@@ -122,9 +122,14 @@ def say_nothing(seed, port):
     repeat_on_threads(seed, wait)
 
 
-def client(seed, address, needs, threads):
+def open_channel(address):
     backoffs = [(f"grpc.{it}_reconnect_backoff_ms", 100) for it in ("initial", "max")]
     # The proxy is local, so an `http_proxy` of the environment must not come between.
-    with grpc.insecure_channel(address, [*backoffs, ("grpc.enable_http_proxy", 0)]) as channel:
-        grpc.channel_ready_future(channel).result(10)
+    channel = grpc.insecure_channel(address, [*backoffs, ("grpc.enable_http_proxy", 0)])
+    grpc.channel_ready_future(channel).result(10)
+    return channel
+
+
+def client(seed, address, needs, threads):
+    with open_channel(address) as channel:
         repeat_on_threads(seed, *[partial(call, channel, needs)] * threads)

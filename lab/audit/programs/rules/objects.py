@@ -169,3 +169,22 @@ def needless(record):
             words in (it.error or "") for words in ("another push", "object changed")
         )
         yield it, not (it.ok or it.absent or gave_way) and f"this {it.kind} of {it.name} failed: {it.error}"
+
+
+@rule("object.owed", setting(ok=False))
+def owed(record):
+    """No fault of its scene excuses such a copy."""
+    for it in record.of("push", "pull"):
+        if it.is_owed:
+            yield it, not it.ok and f"this {it.kind} of {it.name} failed: {it.error}"
+
+
+@rule("object.reason", setting(error="overloaded"))
+def reason(record):
+    for it in record.of("push", "pull"):
+        if it.must_name:
+            yield (
+                it,
+                it.must_name not in (it.error or "")
+                and f"its error does not name {it.must_name}: {it.error}",
+            )

@@ -71,6 +71,6 @@ def checks(subject):
                 yield it, it.found != it.expected and f"{it.what}: {it.found}, and not {it.expected}"
 
 
-SUBJECTS = "bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor".split()
+SUBJECTS = "bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor writer private unguarded".split()
 for subject in SUBJECTS:
     checks(subject)

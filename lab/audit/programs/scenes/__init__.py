@@ -10,12 +10,21 @@ SCENES = {
             storage.folder,
             storage.tampering,
             storage.syncs,
+            storage.sources,
             storage.blocked,
+            storage.outages,
             storage.forks,
             storage.movers,
         ),
         *(caches.caches, caches.connector),
-        *(exchanges.proxies, exchanges.generators, exchanges.slow, exchanges.pages, exchanges.narrow),
+        *(
+            exchanges.proxies,
+            exchanges.uploads,
+            exchanges.generators,
+            exchanges.slow,
+            exchanges.pages,
+            exchanges.narrow,
+        ),
         operating.keys,
     )
 }

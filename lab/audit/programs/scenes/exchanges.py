@@ -42,6 +42,25 @@ def proxies(stage):
     stage.finish(linger=LATE_SECONDS)
 
 
+def uploads(stage):
+    """grpcio's uploads through both proxies are cut in every way. One server on threads has the interceptor, and one lacks it."""
+    nodes = {}
+    for name, is_guarded in ("", True), ("-unguarded", False):
+        near, far = stage.host(), stage.host(1000)
+        address, needs = f"{far.ip}:{PORT}", [it + name for it in ("proxy-in", "proxy-out", "server")]
+        stage.python(needs[2], far, "uploads.server", is_server=True, address=GRPC, is_guarded=is_guarded)
+        nodes[name] = (
+            stage.command(needs[1], far, "proxy", "out", "--listen", address, "--upstream", GRPC),
+            stage.command(needs[0], near, "proxy", "in", "--listen", LOCAL, "--peer", address),
+        )
+        stage.python(
+            f"client{name}", near, "uploads.client", address=LOCAL, needs=needs, is_guarded=is_guarded
+        )
+    outlet, inlet = nodes[""]
+    stage.inflict(*[(stage.kill, outlet), (stage.kill, inlet)] * 2, (stage.cut, outlet), calm=(1.5, 2))
+    stage.finish(linger=LATE_SECONDS)
+
+
 def handlers(stage, name, function="on_threads", mbps=1000, **settings):
     host = stage.host(mbps)
     address = f"{host.ip}:{PORT}"

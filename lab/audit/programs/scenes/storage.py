@@ -7,7 +7,8 @@ from pathlib import Path
 
 from network import sh
 from nodes.cp import look
-from record import Entry, note, now
+from nodes.tampering import arrived
+from record import Entry, content, note, now
 from stage import LONG_SECONDS, PORT, slow_syncs, slowed
 
 NAMES = ["a", "b", "deep/down/c"]
@@ -159,13 +160,53 @@ def blocked(stage):
     with stage.network.dropping(*matches):
         for host, peer in clients:
             Entry("fault", how="block", target=peer[0])
+            due = dict(port=dict(must_name=str(PORT + 1)), mtu=dict(is_owed=True))[peer[0]]
             stage.python(
-                f"{peer[0]}-push", host, "disks.push_once", server=peer, name=peer[0], size=20_000_000
+                f"{peer[0]}-push", host, "disks.push_once", server=peer, name=peer[0], size=20_000_000, **due
             )
             stage.python(
-                f"{peer[0]}-pull", host, "disks.pull_once", server=peer, name="old", to=f"{peer[0]}.copy"
+                f"{peer[0]}-pull",
+                host,
+                "disks.pull_once",
+                server=peer,
+                name="old",
+                to=f"{peer[0]}.copy",
+                **due,
             )
         stage.finish(patience=45)
+
+
+def outages(stage):
+    """`cp` with no options, both ways, while its server is cut off, dead, paused or drained for 3 to 6 s."""
+    server, peer = serve(stage, "server", "served", mbps=100)
+    host, size, owed = stage.host(), 20_000_000, dict(server=peer, patient=True, is_owed=True)
+    stage.wait(stage.python("client", host, "disks.push_once", name="old", size=size, **owed))
+    for number, fault in enumerate([stage.cut, stage.kill, stage.pause, stage.drain]):
+        name = f"round{number}/weights"
+        os.mkdir(f"round{number}")
+        copies = [
+            stage.python("pusher", host, "disks.push_once", name=name, size=size, **owed),
+            stage.python("puller", host, "disks.pull_once", name="old", to=name, **owed),
+        ]
+        # A copy waits only for a server that has answered it.
+        while all(it.process.poll() is None for it in copies) and not (
+            arrived(f"served/round{number}", content(name, size))
+            and arrived(f"round{number}", content("old", size))
+        ):
+            time.sleep(0.01)
+        fault(server, stage.rng.uniform(3, 6))
+        stage.wait(*copies, patience=30)
+        look(name, Path("served", name))
+    stage.finish()
+
+
+def sources(stage):
+    """`cp` sends files that are half written or change through a map, and replaces private ones."""
+    os.umask(0o022)
+    server, peer = serve(stage, "server", "served", mbps=600)
+    stage.python("client", stage.host(), "sources", server=peer, folder="served")
+    stage.inflict(*[(stage.kill, server)] * 3, (stage.pause, server), (stage.lose, server, 1), calm=(1, 2))
+    stage.finish()
 
 
 def python_server(stage, function, mbps):
