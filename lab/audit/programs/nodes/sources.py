@@ -43,9 +43,9 @@ def changed_and_changed_back(peer, folder, name, rng):
     with open(source, "r+b") as writer, mmap.mmap(writer.fileno(), SIZE) as mapped:
         writer.close()
         for _ in range(10):
-            mapped[::4096] = other[::4096]
+            mapped[::4096] = bytes(other[::4096])
             time.sleep(0.02)
-            mapped[::4096] = data[::4096]
+            mapped[::4096] = bytes(data[::4096])
     copy.wait()
     look(name, Path(folder, name))
 
