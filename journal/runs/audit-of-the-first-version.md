@@ -30,9 +30,9 @@ drained or cut off, for 10 ms to 2.6 s. Its packets are lost, duplicated, reorde
 | `stated-overload` | The same, at a host that states a link rate of 2 Gbit/s |
 | `tuned-surge` | `tuned`, with those floods amid its calls and faults |
 | `tuned-rolling` | `tuned`, with no fault but that hosts drain, close and are replaced |
-| `tuned-named` | `tuned`, calling by thousands of names. With it go [scenes](../../lab/blackbox/src/scenes) without load, most with a slow name server |
+| `tuned-named` | `tuned`, calling by thousands of names. With it go [scenes](../../lab/audit/relayed/src/scenes) without load, most with a slow name server |
 
-[`lab/blackbox/rules`](../../lab/blackbox/rules) judges the record, which is then doctored to show that each rule can fail. A missed time limit that the
+[`lab/blackbox/rules`](../../lab/audit/relayed/rules) judges the record, which is then doctored to show that each rule can fail. A missed time limit that the
 kernel's count of waiting for a core covers is reported apart.
 
 It was run once on the library of `4830598`, with the seed that [earlier versions had failed](earlier-audits.md#the-audit-at-ec65eee), on 32 nearly idle cores. It exited 0.
@@ -70,7 +70,7 @@ That run kept all that it checked. Where a finding is named, a promise has limit
 | A call that is cancelled as it is answered still ends in time, and truthfully | [`late_cancels`](#late-cancellations) | 10,277 |
 | A restart costs no call that begins a second later | `no_needless_errors` | every restart, for calls begun once the server is back |
 | A drain finishes what it has begun to serve, takes nothing new, and exits 0 in about 2 s | `drains_take_nothing_new`, `drains_end` | 21,652 calls, 55 drains |
-| After a close, calls wait for a successor or end *not executed* | `closes_are_announced`, `successors_take_over`; [`successors`](../../lab/blackbox/examples/successors.rs) | 12,971 and 11,722; 300 restarts, with 64 calls waiting for each |
+| After a close, calls wait for a successor or end *not executed* | `closes_are_announced`, `successors_take_over`; [`successors`](../../lab/audit/relayed/examples/successors.rs) | 12,971 and 11,722; 300 restarts, with 64 calls waiting for each |
 | No process crashes | `processes_survive_and_drain` | all |
 | A delivered message may be kept, and a lent buffer is left alone once given up | `memory_stays_put`, `buffers_are_let_go` | 19,848 and 17,023 |
 | A failed call's lent buffer is dropped | `lent_buffers_are_dropped` | 2,016 |
@@ -105,7 +105,7 @@ That run kept all that it checked. Where a finding is named, a promise has limit
 
 ### What fits
 
-Before and after each flood, the relay [gauges](../../lab/blackbox/src/gauge.rs) how many full packets a second it can carry to one host, with plain UDP.
+Before and after each flood, the relay [gauges](../../lab/audit/relayed/src/gauge.rs) how many full packets a second it can carry to one host, with plain UDP.
 What fits is the whole calls that the mean of those two rates carries in 1.9 s, or that a stated rate does if that is fewer. Headers count.
 Run these layers on idle cores: the gauge cannot know how busy the machine was in between, and these rules excuse nothing.
 
@@ -165,7 +165,7 @@ Five transfers met a store that hung, in opening or part of the way through. Eac
 ### Late cancellations
 
 A cancellation that comes too late for a response of over 2 KB [gets only a notice](../../docs/protocol.md#r-recovery-of-heads), and the caller must fetch the response. The layers seldom do that, so
-[`late_cancels`](../../lab/blackbox/examples/late_cancels.rs) makes 3,000 such calls on each of five links. It cancels most of them, 10,277 in all, within one and a half round trips. Every outcome was true.
+[`late_cancels`](../../lab/audit/relayed/examples/late_cancels.rs) makes 3,000 such calls on each of five links. It cancels most of them, 10,277 in all, within one and a half round trips. Every outcome was true.
 
 | Loss and delay, each way | Cancelled, and got the response | *Not executed* | Interrupted | *Unknown* | Longest call |
 |---|---|---|---|---|---|

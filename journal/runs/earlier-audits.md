@@ -224,7 +224,7 @@ No message had a wrong byte, no call ran twice or ended late, and no outcome was
 
 Fifteen calls of 12,037 broke `closes_are_announced`. A host with six express threads was replaced after 2.6 s, and one caller seems to have been welcomed 2 ms before the successor's `bind` returned.
 11 ms later, 137 calls that it had been holding ended *unknown*, with a lost session. None had run, so a safe retry was lost too. The rule judges those that began within a second of the close.
-It needed no load. In [`successors`](../../lab/blackbox/examples/successors.rs), 64 callers each hold a call through each of 100 restarts.
+It needed no load. In [`successors`](../../lab/audit/relayed/examples/successors.rs), 64 callers each hold a call through each of 100 restarts.
 
 | Express threads | Library | Cores | Restarts that cost a call | Calls lost, of 6,400 |
 |---|---|---|---|---|

@@ -11,7 +11,7 @@ An independent review, by someone who wrote none of the library, gave a verdict 
 | **Broken** | An open bug or the last audit breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P29, P31, P40, P49, P51, P56, P57, P59, P60, P61, P62, P64, P65, P66, P78, P79, P81, P83, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
 | Not judged | Nothing that was run judges it | P76, P111 |
 
-*Audit* and *Programs* are the rules of [the audit's two parts](../../lab/audit/README.md), and *Black box* those of [the black box](../../docs/testing.md#the-black-box). All that are named passed on the final code, but for the black box's under P22, P29, P31, W5 and W15.
+*Audit* and *Programs* are the rules of [the audit's two parts](../../lab/audit/README.md), and *Black box* those of [the black box](../../lab/audit/README.md#through-a-relay). All that are named passed on the final code, but for the black box's under P22, P29, P31, W5 and W15.
 Each named test is in `scripts/test`, was read to see that it asserts its promise, and passed. That and the probes by hand were on the earlier commit. A row names what suffices, and not every test of its subject.
 
 No promise on the list is broken by [a lost panic hook](../bugs/open/bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](../bugs/open/bug-crowded-links-miss-their-aims.md) or [rare turns](../bugs/open/bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.

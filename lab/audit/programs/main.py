@@ -36,9 +36,9 @@ def play_inside(name, seed, built, out):
         AUDIT_NODE="stage",
         AUDIT_RECORD=f"{memory}/record",
         AUDIT_POOL=f"{memory}/pool",
-        AUDIT_COMMAND=f"{built}/command",
+        AUDIT_COMMAND=f"{built.parent}/build/release/lanebreak",
     )
-    os.environ.update(LANEBREAK_KEY_FILE=f"{memory}/keys", PYTHONPATH=f"{HERE}:{built}")
+    os.environ.update(LANEBREAK_KEY_FILE=f"{memory}/keys", PYTHONPATH=f"{HERE}:{built.parent}/python")
     try:
         SCENES[name](Stage(f"{seed} {name}"))
     finally:

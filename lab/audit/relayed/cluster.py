@@ -14,9 +14,10 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-NATIVE, CLI = ROOT / "target/release/lanebreak-blackbox", ROOT / "target/release/lanebreak"
-PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "lab/blackbox/clients"
+HERE = Path(__file__).resolve().parent
+WORK = HERE.parents[2] / "target/audit"
+NATIVE, CLI = WORK / "build/release/lanebreak-blackbox", WORK / "build/release/lanebreak"
+PYTHON, CLIENTS = WORK / "venv/bin/python", HERE / "clients"
 STATED_LAYER = "stated-overload"  # The host that is flooded states its link's rate.
 TUNED_LAYERS = ["tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tuned-named"]
 PATHS_LAYER = "paths"  # Half of the hosts never have their first path, and that excuses nothing.

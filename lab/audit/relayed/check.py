@@ -1,12 +1,9 @@
-#!/usr/bin/env python3
-"""Judges the records in the folders given. Then it doctors them, to show that each rule can fail."""
+"""Judges a layer's record. Then it doctors it, to show that each rule can fail."""
 
 import copy
 import math
 import re
-import sys
 from collections import Counter
-from pathlib import Path
 
 from record import Event, Record
 from rules import RULES, drains, ends, errors, moves, once, overload, whole
@@ -130,8 +127,8 @@ def describe(record):
 
 
 def report(folder):
-    """Prints the verdicts, and returns whether every promise was kept."""
-    record = Record(folder)
+    """Prints the verdicts, and returns whether all is well, and for each rule with something to judge whether it was broken."""
+    record, is_broken = Record(folder), {}
     kept = any(
         call.outcome == "ok" for call in record.calls
     )  # A run in which nothing happened proves nothing.
@@ -144,6 +141,7 @@ def report(folder):
         caught = catches_doctoring(record, rule, verdicts)
         kept &= not broken and caught is not False
         if verdicts:
+            is_broken[rule.__name__] = bool(broken)
             doctored = {True: "caught", False: "MISSED", None: "not tried"}[caught]
             counts = (
                 f"{len(verdicts):7} judged {len(broken):4} broken {len(complaints) - len(broken):4} late core"
@@ -154,8 +152,4 @@ def report(folder):
                 k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))
             }
             print(f"      {complaint}: {fields}")
-    return kept
-
-
-if __name__ == "__main__":
-    sys.exit(0 if all([report(Path(folder)) for folder in sys.argv[1:]]) else 1)
+    return kept, is_broken
