@@ -25,6 +25,11 @@ ksmbd was tried first, and crashed the guest's kernel. The first fix for the los
 The overlay is told by three signs: its type, sizes like those of tmpfs, and no `FIEMAP` for the file. An overlay on XFS has such sizes too, so a file of a FUSE, NFS or squashfs layer under it should be refused needlessly. That was not tried.
 The upper folder in `mountinfo` would be exact, but a container cannot look it up.
 
+## A hidden folder that stays when descriptors run out
+
+`more_pulls_to_relative_paths…` failed by chance, since the clean-up took a shortage of descriptors for a refusal, and left a hidden folder. It now waits for a descriptor.
+With six copies of the test at once on two cores, it failed in 5 runs of 19 before, and **still in 1 of 20**. That cause was not found; the clean-up gives up after 2 s. No pull failed.
+
 ## What held
 
 A file and a draft that 694d3396 had left; names of 255 bytes, with a newline, and `turn`; a file that is being appended to; a copy of a served file onto itself; and `cp` through a paused server, a cut link, and a rival's push during its outage.

@@ -28,6 +28,14 @@ pub(crate) fn is_shortage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
 }
 
+/// A shortage of descriptors is neither a yes nor a no.
+pub(crate) fn succeeds<T>(attempt: io::Result<T>) -> io::Result<bool> {
+    match attempt {
+        Err(error) if is_shortage(&error) => Err(error),
+        attempt => Ok(attempt.is_ok()),
+    }
+}
+
 /// Makes a shortage an error of the kind that means "ask again".
 pub(crate) fn busy_if_short(error: io::Error) -> io::Error {
     if is_shortage(&error) { io::Error::new(io::ErrorKind::WouldBlock, error) } else { error }

@@ -25,7 +25,7 @@ use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 
 use crate::Version;
 use crate::commit::{is_withdrawn, publish, start_again};
-use crate::descriptors::{is_shortage, patiently};
+use crate::descriptors::{is_shortage, patiently, succeeds};
 use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
 use crate::error::Displaced;
@@ -266,7 +266,7 @@ impl Commit<'_> {
             }
             self.remove(&format!("{id}{NEW}"));
         }
-        let _ = folder.remove_dir(self.drafts.path(TURN));
+        succeeds(folder.remove_dir(self.drafts.path(TURN)))?;
         folder.remove_dir(self.drafts.path(""))
     }
 
