@@ -33,7 +33,7 @@ With six copies of the test at once on two cores, it failed in 5 runs of 19 befo
 ## What held
 
 A file and a draft that 694d3396 had left; names of 255 bytes, with a newline, and `turn`; a file that is being appended to; a copy of a served file onto itself; and `cp` through a paused server, a cut link, and a rival's push during its outage.
-`scripts/test-file-systems` passed on all five before the fixes for SMB. In the next run QEMU itself ended with a segmentation fault, whose cause was not found.
+`scripts/test-file-systems` passed on all five before the fixes for SMB. In the next run QEMU itself ended with a segmentation fault before any scene, for an unknown reason. A third run, with those fixes, passed on all five.
 
 ## Costs that stay
 
