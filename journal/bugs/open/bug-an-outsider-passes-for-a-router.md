@@ -4,7 +4,12 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: An outsider that sees a caller's packets and outruns them by 100 ms, or a quarter of a short timeout, can have a new session's responses sent to a third party. Against a caller that dials an alias, any lead will do.
+Users see: An outsider that sees a caller's packets and outruns them by 100 ms, or a quarter of a short timeout, can have a new session's responses sent to a third party.
+
+## Since wire version 3
+
+Tokens have replaced the tied welcome that is described below (rule V3). A caller that dials an alias is now protected like any other.
+The rest stays: after 100 ms, such an outsider cannot be told from a NAT. The responses return to the caller once one of its own packets is validated.
 
 ## How it showed
 

@@ -113,14 +113,16 @@ fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
 fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
     let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 0.05) };
     let workload = pages(topology, (51, 50), 0.7 * 0.05, 250);
-    let [unknown, known] = [true, false].map(|no_link_rate| {
-        let options = Options { hosts: Hosts::Tuned, no_link_rate, ..Options::default() };
+    let play = |no_link_rate, seed| {
+        let options = Options { hosts: Hosts::Tuned, no_link_rate, seed, ..Options::default() };
         errors_and_stall_ms(&run(&workload, options))
-    });
+    };
+    let unknown = play(true, Options::default().seed);
     assert!(matches!(unknown, (0, ..500)), "CONTROL: with no known rate, {unknown:?}");
     expect_failure("bug-turns-fill-a-very-slow-bottleneck", "errors, and a stall", || {
-        let (errors, stall_ms) = known;
-        assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+        for (errors, stall_ms) in (0..16).map(|seed| play(false, seed)) {
+            assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+        }
     });
 }
 
