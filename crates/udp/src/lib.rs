@@ -6,11 +6,12 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
-mod borrowers;
+mod datagrams;
 mod ecn;
 mod fallback;
 mod group;
 mod link;
+mod memory;
 mod netlink;
 mod pages;
 mod process;
@@ -24,10 +25,12 @@ mod socket;
 mod sys;
 mod wait;
 
+pub use datagrams::Datagrams;
 pub use ecn::Ecn;
 pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use link::{Link, link_of, link_toward, links_of_wildcard};
+pub use memory::{MemoryNetwork, MemorySocket};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]
 pub use process::Process;
@@ -38,4 +41,6 @@ pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
+#[cfg(feature = "tokio")]
+pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

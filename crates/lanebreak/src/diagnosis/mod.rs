@@ -19,7 +19,7 @@ const REPORT: Method = Method::named("lanebreak.report");
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct View {
-    /// The largest IP packet that it sends or allows.
+    /// The largest IP packet that it begins a session with.
     pub mtu: u64,
     /// The rate that it paces to, if it knows one.
     pub link_mbps: Option<u64>,
@@ -39,10 +39,10 @@ pub struct SocketView {
     pub dscps: u64,
     /// One bit for each value of the ECN field that they had.
     pub ecns: u64,
-    /// One bit for each [`Path`](crate::internal::Path) whose port they came from.
-    pub paths: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
     pub largest_batch: u64,
+    /// The longest UDP payload among them.
+    pub largest_payload: u64,
     /// Whether the socket's own segmentation offload works.
     pub sends_batches: bool,
     /// What the kernel has given the socket.
@@ -111,8 +111,8 @@ impl View {
             [
                 seen.dscps,
                 seen.ecns,
-                seen.paths,
                 seen.largest_batch,
+                seen.largest_payload,
                 seen.sends_batches.into(),
                 seen.receive_buffer_bytes,
                 seen.kernel_drops,
@@ -134,8 +134,8 @@ impl View {
             Some(SocketView {
                 dscps: word()?,
                 ecns: word()?,
-                paths: word()?,
                 largest_batch: word()?,
+                largest_payload: word()?,
                 sends_batches: word()? != 0,
                 receive_buffer_bytes: word()?,
                 kernel_drops: word()?,

@@ -20,7 +20,7 @@ fn welcomes(network: &Network) -> Vec<Welcome> {
 }
 
 fn respond(member: &mut Member, network: &mut Network) {
-    let piece = Piece { length: 6, offset: 0, again: false };
+    let piece = Piece { length: 6, offset: 0, chunk_bytes: 0, again: false };
     let says = Says::Response { echo: Echo::default(), failed: false, piece };
     member.say(network, Frame { seq: Seq(0), says }, b"forged");
 }
@@ -54,7 +54,7 @@ fn a_member_cannot_guess_the_name_of_a_session_from_its_own_to_reset_it() {
     for guess in known - 100..known + 100 {
         let bytes = Reset::new(guess.into()).as_bytes().to_vec();
         let (from, to) = (address(MEMBER), address(1));
-        network.inject(Packet { from, to, path: Path::FIRST, priority: Priority::TOP, bytes }, network.now);
+        network.inject(Packet::new(from, to, bytes), network.now);
     }
     network.run(MS);
     assert_eq!(network.hosts[1].express.counters().dropped_stray, 200);

@@ -1,0 +1,157 @@
+//! What the two lanes share of one session: where its bulk packets may go (rules V4 and V5), and on what terms (section T).
+//!
+//! A *flow* is the packets between one of a caller's ports and the port that it calls. Only the caller opens one. A server
+//! sends on it only to an address that has been validated, and speaks first only while firewalls are sure to remember it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use crate::crypto::TokenKey;
+use crate::own_addresses::OwnAddresses;
+use crate::path::Path;
+use crate::units::Time;
+use crate::wire::terms::Terms;
+
+/// A third of the time for which Linux tracks an idle UDP flow, and the least that other firewalls do.
+const OPEN_FOR: Duration = Duration::from_secs(10);
+/// A flow that leaves grants unanswered for this long may have been rebound. It is over the longest that a grant is held.
+const UNANSWERED_FOR: Duration = Duration::from_millis(100);
+
+/// A message that waits its turn usually gets a chunk several times in this long.
+const CHUNKS_WITHIN: Duration = Duration::from_millis(200);
+
+/// One session's flows in the bulk lane. They last from its first long message to its end.
+#[derive(Debug)]
+pub(crate) struct Flows {
+    pub end: End,
+    /// The grants that this end has sent, and that are in no [tally](crate::Tally) yet.
+    pub grants_sent: AtomicU64,
+    /// Set by the express lane.
+    packet_bytes: AtomicU16,
+    is_marked: AtomicBool,
+    /// When a chunk last arrived.
+    chunk_at: AtomicU64,
+    by_path: Mutex<[Flow; Path::COUNT]>,
+}
+
+/// Which end of the session this is, and what that end validates addresses with.
+#[derive(Debug)]
+pub(crate) enum End {
+    Caller {
+        /// The server's bulk port.
+        server: SocketAddr,
+        own_addresses: Arc<OwnAddresses>,
+        /// Whether the server sees our ports as they are.
+        keeps_ports: AtomicBool,
+    },
+    Server(TokenKey),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Flow {
+    /// At a server, the caller's validated address.
+    address: Option<SocketAddr>,
+    heard_at: Option<Time>,
+    /// When the first grant since then left.
+    asked_at: Option<Time>,
+}
+
+impl Flows {
+    /// At a server, `first` is the caller's address on the first path, if the handshake has validated that.
+    pub fn new(end: End, first: Option<SocketAddr>, terms: Terms) -> Self {
+        let mut by_path = [Flow::default(); Path::COUNT];
+        by_path[Path::FIRST.index()].address = first;
+        let (packet_bytes, is_marked) = (terms.packet_bytes.into(), terms.is_marked.into());
+        Self {
+            end,
+            grants_sent: 0.into(),
+            packet_bytes,
+            is_marked,
+            chunk_at: 0.into(),
+            by_path: by_path.into(),
+        }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { packet_bytes: self.packet_bytes.load(Relaxed), is_marked: self.is_marked.load(Relaxed) }
+    }
+
+    pub fn set_terms(&self, terms: Terms) {
+        self.packet_bytes.store(terms.packet_bytes, Relaxed);
+        self.is_marked.store(terms.is_marked, Relaxed);
+    }
+
+    /// Takes a chunk other than a message's last, which may be short enough to pass where no other does.
+    pub fn on_full_chunk(&self, now: Time) {
+        self.chunk_at.store(now.0, Relaxed);
+    }
+
+    /// Whether such chunks are arriving.
+    pub fn has_chunks(&self, now: Time) -> bool {
+        let at = Time(self.chunk_at.load(Relaxed));
+        at > Time(0) && now < at + CHUNKS_WITHIN
+    }
+
+    /// Where packets on `path` go, if anywhere yet.
+    pub fn address(&self, path: Path) -> Option<SocketAddr> {
+        match self.end {
+            End::Caller { server, .. } => Some(server),
+            End::Server(_) => self.by_path()[path.index()].address,
+        }
+    }
+
+    /// The same, or an address that leads nowhere.
+    pub fn destination(&self, path: Path) -> SocketAddr {
+        self.address(path).unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into())
+    }
+
+    /// Whether a packet from `source` needs no validation. A caller answers only the address that it dialled.
+    pub fn is_known(&self, path: Path, source: SocketAddr) -> bool {
+        matches!(self.end, End::Caller { .. }) || self.address(path) == Some(source)
+    }
+
+    /// Takes an authentic packet from a known source.
+    pub fn on_packet(&self, now: Time, path: Path) {
+        let flow = &mut self.by_path()[path.index()];
+        (flow.heard_at, flow.asked_at) = (Some(now), None);
+    }
+
+    pub fn on_validated(&self, now: Time, path: Path, address: SocketAddr) {
+        self.by_path()[path.index()] = Flow { address: Some(address), heard_at: Some(now), asked_at: None };
+    }
+
+    /// When a packet last came by any path.
+    pub fn heard_at(&self) -> Option<Time> {
+        self.by_path().iter().filter_map(|flow| flow.heard_at).max()
+    }
+
+    /// Whether nothing at all has come for a message that `began` then. Load never does that, since every message gets its turns.
+    pub fn is_blocked(&self, now: Time, began: Time) -> bool {
+        now >= began + CHUNKS_WITHIN && self.heard_at() < Some(began)
+    }
+
+    /// Notes that this end is about to grant on `path`. Returns where to, if that flow is open or this end may open it.
+    pub fn on_grant(&self, now: Time, path: Path) -> Option<SocketAddr> {
+        self.grants_sent.fetch_add(1, Relaxed);
+        if let End::Caller { server, .. } = self.end {
+            return Some(server);
+        }
+        let flow = &mut self.by_path()[path.index()];
+        let is_open =
+            now < flow.heard_at? + OPEN_FOR && now < *flow.asked_at.get_or_insert(now) + UNANSWERED_FOR;
+        flow.address.filter(|_| is_open)
+    }
+
+    pub fn set_keeps_ports(&self, does: bool) {
+        if let End::Caller { keeps_ports, .. } = &self.end {
+            keeps_ports.store(does, Relaxed);
+        }
+    }
+
+    fn by_path(&self) -> MutexGuard<'_, [Flow; Path::COUNT]> {
+        self.by_path.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
