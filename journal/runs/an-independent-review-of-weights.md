@@ -60,3 +60,6 @@ Each of the review's own 16 rules fails a test when it is undone.
 | Not run | `check_lmcache.py`, any later vLLM, a GPU, a real quantized or draft model, and whole data-parallel servers: `check_experts.py` has only vLLM's loader and groups |
 
 An earlier start failed in the review's own new check of media, which built a model after vLLM had changed Transformers' classes. It now runs before that.
+
+The scene `unknown` was then run apart, and **failed**: it found no warning of a recomputed request in the decoder's log. That run had `VLLM_LOGGING_LEVEL=ERROR` by mistake, which hides those warnings.
+So it shows nothing either way, and it was not repeated.
