@@ -28,3 +28,4 @@ Packets grew by 2 to 6 bytes. The simulator is chaotic, so that alone moved the 
 | The shrunk `relapse` | It sheds 4,844 calls, for 861 | **The strict test is an expected failure, and the loose limit is 6,000, for 3,000** |
 | `long_messages_get_through_at_a_busy_host_beside_a_neighbour_whose_queue_grows` | Its control began to fail on its one seed, and does on 2 of 8 | **The control may fail on 3 seeds of 8** |
 | `waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck` | An expected failure that stopped showing on its one seed | 16 seeds |
+| `thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter` | Likewise, on its six seeds. It shows on 12 of 48 others | Four of those too |

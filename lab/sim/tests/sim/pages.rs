@@ -263,7 +263,7 @@ fn a_pressed_hosts_turns_leave_time_for_a_long_round_trip() {
 #[test]
 fn thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter() {
     expect_failure("bug-a-pressed-host-amid-jitter-stalls-or-fails-calls", "a stall of", || {
-        for seed in [270, 0, 1, 2, 3, 4] {
+        for seed in [28, 26, 6, 5, 270, 0, 1, 2, 3, 4] {
             Burst::pulls_across_jitter(
                 Burst::topology(2, 3.0, 1, 100_000),
                 5,
