@@ -100,17 +100,17 @@ No promise on the list is broken by [a lost panic hook](../bugs/open/bug-a-panic
 
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
-| P56 | Nobody sees a part | **Broken**: [a shared draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.whole`. Programs: `object.whole`, `object.untouched` |
-| P57 | A success is in place | **Broken**: [a server that cannot look](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a shared draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.saved`. Programs: `object.saved` |
+| P56 | Nobody sees a part | **Broken**: [a shared draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.whole`. Programs: `object.whole`, `object.untouched` |
+| P57 | A success is in place | **Broken**: [a server that cannot look](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a shared draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.saved`. Programs: `object.saved` |
 | P58 | It is on disk | Held | Programs: `object.durable`. On ext4, with a copied image for the loss of power |
-| P59 | One version | **Broken**: [a memory map](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Audit: `transfer.whole`. Test: `a_file_that_is_written_to_while_it_is_pushed_is_not_delivered` |
-| P60 | No push replaces a later one | **Broken**: [a shared draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.fence`. Programs: `object.fence` |
-| P61 | A push goes on | **Broken**: [a server that cannot look](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.needless`. Programs: `object.needless` |
+| P59 | One version | **Broken**: [a memory map](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Audit: `transfer.whole`. Test: `a_file_that_is_written_to_while_it_is_pushed_is_not_delivered` |
+| P60 | No push replaces a later one | **Broken**: [a shared draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md) | Audit: `transfer.fence`. Programs: `object.fence` |
+| P61 | A push goes on | **Broken**: [a server that cannot look](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.needless`. Programs: `object.needless` |
 | P62 | Only what differs is sent again | **Broken**: [a copied draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.resumes` |
 | P63 | A quick restart is no error | Held | Audit: `transfer.needless`. Programs: `object.needless` |
 | P64 | Load is no error | **Broken**: [long load or a dead end](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.needless`. Programs: `object.needless` |
 | P65 | Silence fails it | **Broken**: [long load or a dead end](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.silence`. Programs: `object.silence`, `object.stalled` |
-| P66 | Nothing outside the folder | **Broken**: [a server that cannot look](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Programs: `check.confined` |
+| P66 | Nothing outside the folder | **Broken**: [a server that cannot look](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Programs: `check.confined` |
 | P67 | Cancelling stops it | Held | Audit: `transfer.silence`. Programs: `check.still` |
 
 ## The cache
@@ -153,7 +153,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/open/bug-a-panic
 | P91 | A waiting request is not executed | Held | Audit: `once.not-executed`, `handler.start`. Programs: `exchange.start` |
 | P92 | Lists and `Pages` | Held | Audit: `whole.*`. Tests: `test_pages_of_one_array_arrive_in_other_pages_and_the_rest_are_untouched`, `test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied` |
 | P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
-| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md), [a shared draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md), [a copied draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
+| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md), [a shared draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md), [a copied draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
 | P95 | The GIL, threads and Ctrl-C | Held | Tests: `test_the_lanes_move_and_drop_buffers_while_the_gil_is_held`, `test_ctrl_c_interrupts_a_call_and_frees_its_buffer`. Audit: `whole.*` |
 | P96 | Exits and forks | Held | Programs: `check.fork`. Test: `test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way` |
 
@@ -232,6 +232,6 @@ Each was an excuse in the guides. *Gone* means that no open bug shows it, and th
 | W13 | A congested caller's restart | **Remains**: [a congested caller](../bugs/open/bug-restart-costs-a-congested-caller-a-call.md) | The bug's test |
 | W14 | Hundreds of suspects | **Remains**: [many suspects](../bugs/open/bug-one-of-many-suspects-returns-late.md) | Test: `a_suspect_that_returns_is_served_within_a_second_beside_hundreds_of_others` |
 | W15 | A call that crosses a close | **Remains**: [a first call](../bugs/open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](../bugs/open/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Black box: `closes_are_announced` |
-| W16 | Slow disks, and memory maps | **Remains**: [a memory map](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | The bug's test |
+| W16 | Slow disks, and memory maps | **Remains**: [a memory map](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | The bug's test |
 | W17 | A dead cache server after a lull | Gone | Test: `after_a_lull_a_dead_server_is_not_waited_for_again_and_one_that_is_back_is_used` |
 | W18 | Frozen servers and long messages at the proxies | **Remains**: [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) | Programs: `exchange.silence`, `exchange.reason` |

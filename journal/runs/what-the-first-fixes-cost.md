@@ -47,4 +47,4 @@ A push of 1 GB from tmpfs takes 1.5 s for 1.0, since the file is read twice.
 
 ## Formats
 
-The packets are unchanged. The calls of streams and transfers are not, nor are the connectors' digests and keys: see the [changelog](../../CHANGELOG.md#mended-after-independent-reviews).
+The packets are unchanged. The calls of streams and transfers are not, nor are the connectors' digests and keys: see the [changelog](what-the-fixes-changed-for-users.md).

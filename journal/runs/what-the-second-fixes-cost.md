@@ -42,4 +42,4 @@ Not measured: an upload to grpcio takes up to four more system calls and a copy 
 
 ## Formats
 
-The wire is now version 2, and does not talk to version 1. The connectors' keys have changed again. See the [changelog](../../CHANGELOG.md#mended-after-independent-reviews).
+The wire is now version 2, and does not talk to version 1. The connectors' keys have changed again. See the [changelog](what-the-fixes-changed-for-users.md).

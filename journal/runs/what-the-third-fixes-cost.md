@@ -46,4 +46,4 @@ Not measured: two more system calls for each piece that a folder serves, and a c
 
 ## Formats
 
-In wire version 2 a CLOCK now [names a call](../bugs/fixed/bug-a-reading-came-round.md), in a field that was zero. The connectors' keys and offers have changed again. See the [changelog](../../CHANGELOG.md#mended-after-independent-reviews).
+In wire version 2 a CLOCK now [names a call](../bugs/fixed/bug-a-reading-came-round.md), in a field that was zero. The connectors' keys and offers have changed again. See the [changelog](what-the-fixes-changed-for-users.md).

@@ -26,11 +26,11 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 
 | Bug | After these attempts |
 |---|---|
-| [Hosts whose file system shares no locks can still meet in one draft](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race. One, a lock on the folder, **may be worth finishing**. 9P mounts that pass for local are mended in part, and none was tried |
-| [A server that may not look at its folder's path misses some changes of it](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
-| [A folder that is renamed in the instant of a commit can still get the new file](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
+| [Hosts whose file system shares no locks can still meet in one draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md) | Mended in part, by a draft for each attempt. A machine that is cloned with a draft open still shares it. For two races of three, five fixes were built and undone: they broke or slowed local transfers, left files behind, or only moved the race. One, a lock on the folder, **may be worth finishing**. 9P mounts that pass for local are mended in part, and none was tried |
+| [A server that may not look at its folder's path misses some changes of it](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. A signal from `inotify`, tried apart, spared a stopped process but not a held call. The rest needs a lookup that the kernel forbids it |
+| [A folder that is renamed in the instant of a commit can still get the new file](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise, by a copy and by a link. Trying Landlock in a child got the process killed by other filters, and was undone. A plain `rename` checks only names, and a network file system's server sees no path |
 | [grpcio's asyncio server takes a cut upload for a whole one](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. With no standby, a last write cuts uploads at a runtime's shutdown, but not within a message. When no process lives to write a cut, only grpcio can mend it |
-| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
+| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
 | [Engines share KV across a change of weights that leaves no trace](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](../bugs/open/bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
@@ -138,17 +138,17 @@ Elsewhere, from a few runs each, in a test build or on a busy machine:
 - Small gRPC calls through the proxies are about 15% fewer, and uploads of long messages to grpcio take 9 to 31% longer.
 - A Tokio handler on a runtime that is full of other tasks serves about a quarter fewer calls. A slow one serves [up to two thirds fewer](../bugs/open/bug-calls-end-late-when-a-partition-heals.md#cost) while a task of that runtime waits for a call.
 - An asyncio server's loop spends [about a third more](../bugs/fixed/bug-a-coroutine-began-late-or-was-said-to-have-run.md#cost) on a call to a plain function, and a seventh more on one to a coroutine.
-- In a folder on a network file system or FUSE, each transfer [lists the folder](../bugs/open/bug-hosts-that-share-no-locks-share-a-draft.md#cost), so filling it takes quadratic time: a commit took 98 ms among 100,000 files, for 4.7 among none. Each resume there copies its draft.
+- In a folder on a network file system or FUSE, each transfer [lists the folder](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md#cost), so filling it takes quadratic time: a commit took 98 ms among 100,000 files, for 4.7 among none. Each resume there copies its draft.
 - A push from tmpfs takes half as long again. Committing 2,000 small files there takes 0.2 to 0.4 s, for 0.1. On ext4 that takes no longer.
 - An engine with a connector hashes its weights as it starts, twice if they are local and once if they are a hub's. At the measured 1.5 GB/s, twice 140 GB is about 180 s of a core, in each rank that loads them. Any vLLM or SGLang beside the package imports its plugin, in about 30 ms.
 
-Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-its-descriptors.md#cost) for each system call, and [a second rename](../bugs/open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#cost) in each commit, which on a mounted object store is a second copy.
+Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-its-descriptors.md#cost) for each system call, and [a second rename](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#cost) in each commit, which on a mounted object store is a second copy.
 
 ### Availability
 
 | What got worse | Entry |
 |---|---|
-| A server must be restarted after its folder is renamed or mounted over. One that may not look at its path needs `/proc`, and after `chroot` an `inotify` instance | [entry](../bugs/open/bug-a-server-that-cannot-look-misses-a-mount.md) |
+| A server must be restarted after its folder is renamed or mounted over. One that may not look at its path needs `/proc`, and after `chroot` an `inotify` instance | [entry](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md) |
 | A push whose order among its rivals cannot be known fails | [entry](../bugs/fixed/bug-an-earlier-push-inherited-a-later-ones-object.md) |
 | A transfer that gets nothing through ends after ten minutes or an hour, even if load is the cause | [entry](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) |
 | `proxy out` refuses uploads to gRPC's C core in a sandbox that forbids its standby, and cuts one before a message of over 16 MiB that finds no room. One of over 1,040 MiB always fails. `--no-standby` lets both pass | [entry](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
@@ -164,7 +164,7 @@ Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-
 | Letting fast senders in can fail the calls of slow ones | [entry](../bugs/open/bug-slow-senders-keep-a-fast-one-out.md) |
 | Behind a lasting backlog a message gets a packet every 150 to 360 ms, for 50 | [entry](../bugs/open/bug-turns-are-rare-behind-a-lasting-backlog.md) |
 | A crowd of transfers uses less of a slow link | [entry](../bugs/open/bug-a-crowd-of-transfers-wastes-a-slow-link.md) |
-| On a network file system, a file's second reading fetches it again | [entry](../bugs/open/bug-bytes-changed-back-through-a-map-go-unnoticed.md) |
+| On a network file system, a file's second reading fetches it again | [entry](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md) |
 | A child of `fork` cannot write to a draft that its parent opened | [entry](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md) |
 | Behind source NAT a new session waits 100 to 300 ms | [entry](../bugs/fixed/bug-a-rewritten-address-failed-calls-with-short-timeouts.md) |
 | A push whose last sync outlasts its server's drain or close has to go on at the next server | [entry](../bugs/fixed/bug-a-draining-server-committed-a-cancelled-push.md) |
@@ -174,7 +174,7 @@ Not measured: [two atomic operations](../bugs/fixed/bug-a-closed-endpoint-keeps-
 ### Formats
 
 The wire is version 2, and does not talk to version 1. The calls of streams and transfers have changed, as have the connectors' keys, so their caches start cold once. A goodbye is four packets, for one. A draft has a second name for the instant of its commit. In a folder that hosts share, drafts have other names, and all those hosts need this version.
-Two settings were added as ways round the refusals above: `weights_tag` and `proxy out --no-standby`. [The changelog](../../CHANGELOG.md#mended-after-independent-reviews) has each change.
+Two settings were added as ways round the refusals above: `weights_tag` and `proxy out --no-standby`. [The changelog](what-the-fixes-changed-for-users.md) has each change.
 
 ## The original reproductions
 

@@ -5,7 +5,7 @@ Found as: an independent review
 ## How it showed
 
 A server's `rename` was held back with `strace`, and its folder was renamed meanwhile. The push then replaced the file under the folder's new name, as if it had committed first.
-It is what remained of [the server that followed its renamed folder](../fixed/bug-a-server-followed-its-renamed-folder.md). The gap was some microseconds, unless the process was paused in it.
+It is what remained of [the server that followed its renamed folder](bug-a-server-followed-its-renamed-folder.md). The gap was some microseconds, unless the process was paused in it.
 
 ## Cause
 
@@ -39,7 +39,7 @@ Whoever may switch a link on the path could plant such a copy on purpose.
 A plain `rename` checks names alone, and a copy has the same names. Giving its destination by path too would let a switched link send the file to any folder.
 
 On a network file system, a folder that another host renames in that instant has its file replaced too, and the transfer is confirmed. The client finds the folder by the names that it remembers, and gives its server only the folder's handle.
-[Looking the path up again](../fixed/bug-a-shared-folder-was-found-by-remembered-names.md) narrowed that from a minute to the time since the last look. `a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file`
+[Looking the path up again](bug-a-shared-folder-was-found-by-remembered-names.md) narrowed that from a minute to the time since the last look. `a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file`
 in `crates/transfer/tests/transfers/rivals.rs` is expected to fail.
 
 ## Tried: putting the old file back

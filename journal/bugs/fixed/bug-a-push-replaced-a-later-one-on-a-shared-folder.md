@@ -38,4 +38,4 @@ On other file systems a push has a name looked up again about eight times, each 
 ## Review
 
 An independent review found that it left [the folders on a path, and a pull's source](bug-a-shared-folder-was-found-by-remembered-names.md), as the client remembered them.
-With processes on several `bindfs` mounts that pass locks on, no commit was lost or mixed. [Where locks are not passed on](../open/bug-hosts-that-share-no-locks-share-a-draft.md) some were. The first is mended, and the second in part.
+With processes on several `bindfs` mounts that pass locks on, no commit was lost or mixed. [Where locks are not passed on](bug-hosts-that-share-no-locks-share-a-draft.md) some were. The first is mended, and the second in part.

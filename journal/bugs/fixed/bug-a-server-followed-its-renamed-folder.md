@@ -35,9 +35,9 @@ An independent review saw the test fail without the fix. It served folders by li
 - So did one whose path had become a loop of links.
 - One that called `chroot` after it had opened its folder refused everything.
 
-What such a server [still cannot see](../open/bug-a-server-that-cannot-look-misses-a-mount.md) is an open bug.
+What such a server [still cannot see](bug-a-server-that-cannot-look-misses-a-mount.md) is an open bug.
 
-A folder that was renamed in the instant between the last check and the commit's own rename still got the file, which has [an entry of its own](../open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md).
+A folder that was renamed in the instant between the last check and the commit's own rename still got the file, which has [an entry of its own](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md).
 
 A second review tried chains of links, `..` after a link, a renamed parent, and a folder that was exchanged or made anew. A server that could not look judged each as one that could.
 But it also refuses once a link is made anew with the same target, which is now part of that open bug.

@@ -4,7 +4,7 @@ Found as: an independent review
 
 ## How it showed
 
-A server runs as a user who may not enter a folder above the one that it serves, or has called `chroot` since it opened its folder. Where any other [would refuse](../fixed/bug-a-server-followed-its-renamed-folder.md),
+A server runs as a user who may not enter a folder above the one that it serves, or has called `chroot` since it opened its folder. Where any other [would refuse](bug-a-server-followed-its-renamed-folder.md),
 it went on after a mount over that folder. Without `/proc`, or after `chroot`, it missed a rename too. A push then replaced a file in the old folder. And it refused once a link on its path was made anew with the same target.
 
 ## Cause

@@ -16,7 +16,7 @@ And after the other host had renamed `step` to `archive`, a commit to `step/a` r
 `refresh_path` in `name_cache.rs` has each name on a path looked up again, with those of its links and of the served folder's own path. That is done for a source, for the fence's look, as a draft is opened, and for a commit's last look.
 It is skipped if the path leads to a file system that is known to be local. **It has run only on FUSE.**
 
-A folder that another host renames after that last look still gets the file, which is a case of [an open bug](../open/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md).
+A folder that another host renames after that last look still gets the file, which is a case of [an open bug](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md).
 
 ## Test
 

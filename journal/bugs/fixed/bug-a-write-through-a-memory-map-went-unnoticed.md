@@ -31,4 +31,4 @@ or gets `EWOULDBLOCK` if it asked not to wait, and the sender gets a `SIGURG`.
 ## Review
 
 An independent review saw the test fail without the fix. It made 9,946 pulls of a file that another process opened to write 1.9 million times, half of them without waiting.
-No signal ended the server, no open took over 0.4 ms, and 1,736 got `EWOULDBLOCK`. Bytes that are changed back are [an open bug](../open/bug-bytes-changed-back-through-a-map-go-unnoticed.md).
+No signal ended the server, no open took over 0.4 ms, and 1,736 got `EWOULDBLOCK`. Bytes that are changed back are [an open bug](bug-bytes-changed-back-through-a-map-go-unnoticed.md).

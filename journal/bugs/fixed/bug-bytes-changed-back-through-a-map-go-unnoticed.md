@@ -8,7 +8,7 @@ A mapped file had one version whenever its start was read, and another whenever 
 
 ## Cause
 
-It is what remains of [an earlier bug](../fixed/bug-a-write-through-a-memory-map-went-unnoticed.md). Such writes move no time, so the file is read twice, and both readings agreed.
+It is what remains of [an earlier bug](bug-a-write-through-a-memory-map-went-unnoticed.md). Such writes move no time, so the file is read twice, and both readings agreed.
 
 ## What was tried
 

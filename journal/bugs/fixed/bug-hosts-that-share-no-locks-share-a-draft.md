@@ -74,7 +74,7 @@ With that, four threads that counted through two `bindfs` mounts made 600 commit
 ## Third review
 
 A third examined the second removal and the random half of the name. Each one's test fails when it is undone, and both are kept. By reading, neither loses an object, and a local transfer differs only if it finds an empty draft and replaces it: it then lists the folder once more.
-The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copies-its-draft.md), and let drafts pile up in two ways. Each is mended, and has a test that fails without that.
+The random name makes [every resume a copy](../open/bug-a-resume-in-a-shared-folder-copies-its-draft.md), and let drafts pile up in two ways. Each is mended, and has a test that fails without that.
 
 | Fault | Test |
 |---|---|
@@ -84,7 +84,7 @@ The random name makes [every resume a copy](bug-a-resume-in-a-shared-folder-copi
 By reading, two copies of a machine that receive one name at once remove each other's drafts, so either may have to start again.
 
 A fourth review saw the tests of those two mends, and of the rule for 9P below, fail without them, though that rule's tests do not notice if `kind_of` skips it.
-Four processes that counted through two `bindfs` mounts, with and without shared locks, were killed 557 times, and none of 1,364 commits was lost or mixed, but a kill can leave an empty file for good, or [a part that hides a longer draft](bug-a-resume-in-a-shared-folder-copies-its-draft.md).
+Four processes that counted through two `bindfs` mounts, with and without shared locks, were killed 557 times, and none of 1,364 commits was lost or mixed, but a kill can leave an empty file for good, or [a part that hides a longer draft](../open/bug-a-resume-in-a-shared-folder-copies-its-draft.md).
 ext2, ext4, XFS and btrfs on loop devices, a bind mount, three overlays, tmpfs and ramfs were taken for local, and a tmpfs that `strace` made claim to be ext4 was not.
 
 ## What remains
@@ -120,7 +120,7 @@ Such a mount is then a network file system to a sender too. Only that rule is te
 ## Cost
 
 On those file systems, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. The listings grow with the folder, so filling one takes quadratic time: by `bindfs`, a draft of one byte and its commit took 4.7 ms in an empty folder, and 98 ms among 100,000 files.
-**Every resume there copies the draft**, even on the same host, which is [an open bug](bug-a-resume-in-a-shared-folder-copies-its-draft.md). Until the object arrives, each host that has tried may leave a draft.
+**Every resume there copies the draft**, even on the same host, which is [an open bug](../open/bug-a-resume-in-a-shared-folder-copies-its-draft.md). Until the object arrives, each host that has tried may leave a draft.
 A host that has the folder on its own disk does not resume from the others' drafts, and lists the folder when it finds an empty draft.
 
 ## Closed
