@@ -1,6 +1,6 @@
 # Callers open every flow, and a session finds its own terms
 
-Issue 47. The rules are V and T of [the protocol](../../docs/protocol.md).
+The rules are V and T of [the protocol](../../docs/protocol.md).
 
 ## Addresses
 
