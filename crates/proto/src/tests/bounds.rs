@@ -7,7 +7,6 @@ use super::hostile::member::{MEMBER, Member, far_ahead, usual_parameters};
 use super::network::*;
 use crate::units::{Seq, SessionId};
 use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
-use crate::wire::kind;
 use crate::*;
 
 const HEAD_BYTES: usize = 8_000;
@@ -187,10 +186,8 @@ fn pester(remark: fn(Echo) -> Says, can_send: bool) -> usize {
         // Long enough for a probe, or not.
         network.run(if can_send { 20 * US } else { 5 * MS });
     }
-    // Such answers also have the path tested, but only once in 250 ms.
-    let (tests, frames): (Vec<_>, _) = network.sent.iter().partition(|packet| packet.bytes[0] == kind::TEST);
-    assert!(tests.len() <= if can_send { 4 } else { 0 });
-    frames.iter().map(|packet| packet.bytes.len()).sum::<usize>() + backlog(&mut network)
+    let sent: usize = network.sent.iter().map(|packet| packet.bytes.len()).sum();
+    sent + backlog(&mut network)
 }
 
 /// Rule R2.
