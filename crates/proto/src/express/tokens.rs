@@ -9,7 +9,8 @@ use crate::wire::challenge::Token;
 
 /// A timeout draws a path, and is mostly due to congestion, which a challenge for each would add to. So a caller asks for one only
 /// after so many packets in a row have had no answer, or after so many answers show that it is staying on that path.
-const ASK_AFTER_UNANSWERED: u64 = 3;
+/// It waits longer if the server has seen its own address, since there is then no router whose mapping could have changed.
+const ASK_AFTER_UNANSWERED: [u64; 2] = [3, 6];
 const ASK_AFTER_ANSWERS: u8 = 16;
 
 pub(super) struct Tokens {
@@ -43,7 +44,7 @@ impl Tokens {
     /// The token for the packet with this `number`. On a path that has none, that is another path's, and answers keep to
     /// their old address. To show none asks for a challenge, which waits until there is a need or a calm.
     pub fn to_show(&self, path: Path, number: u64) -> Token {
-        let asks = number - self.unanswered_from >= ASK_AFTER_UNANSWERED
+        let asks = number - self.unanswered_from >= ASK_AFTER_UNANSWERED[usize::from(self.keeps_ports)]
             || self.borrowed_answers >= ASK_AFTER_ANSWERS;
         match self.by_path[path.index()] {
             Token::NONE if !asks => {

@@ -83,7 +83,7 @@ static RELAPSE_ERRORS: LazyLock<Vec<usize>> = LazyLock::new(|| {
 /// It does not fit, so steps may be shed. Most of all it must not collapse, as it does if every call needs a handshake.
 #[test]
 fn a_shrunk_relapse_keeps_the_other_promises_and_sheds_little_on_any_seed() {
-    assert!(RELAPSE_ERRORS.iter().sum::<usize>() <= 6_000, "{:?}", *RELAPSE_ERRORS);
+    assert!(RELAPSE_ERRORS.iter().sum::<usize>() <= 3_000, "{:?}", *RELAPSE_ERRORS);
 }
 
 /// The limits are what 416700f has on those seeds.

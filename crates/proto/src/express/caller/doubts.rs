@@ -41,6 +41,11 @@ impl Doubts {
         true
     }
 
+    /// Whether no server has been heard from while a hello has `waited`, nor lately if that is long.
+    pub fn are_all_silent(&self, now: Time, waited: Duration) -> bool {
+        now >= self.heard_at + if waited < MAX_EXPLAINED { waited } else { MAX_GAP / 4 }
+    }
+
     pub fn on_finding(&mut self, now: Time) {
         self.free_until = now + MEMORY;
     }
