@@ -41,6 +41,11 @@ Each rule mends the generated load. **Each also harms receivers that share a slo
 The last passes every other test of the protocol and the simulator, and leaves the table of scenarios as it is. So those tests do not guard against this harm. It does not mend the plainer load. None of the four was kept.
 A cure has to tell a queue that will yield from one that will not.
 
+## With an idle core
+
+The plainer load was thought to need a busy core, because its control passed on its one seed. With wire version 3 that seed fails 106 calls. But of 240 seeds, 62 fail with an idle core at 694d3396 (5,393 calls),
+and 54 with version 3 (5,252). So the control had passed by luck, and is now an expected failure, with its limit of no failed call.
+
 ## Test
 
 Two expected failures in `lab/sim/tests/sim/long_messages.rs`.

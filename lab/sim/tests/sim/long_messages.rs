@@ -253,13 +253,14 @@ fn long_messages_get_through_at_a_busy_host_beside_a_neighbour_whose_queue_grows
         let failed = errors(&run(&workload, seed));
         (failed > 0).then(|| format!("{failed} calls failed"))
     };
-    let idle_failures = (1..=8).filter_map(|seed| failed(false, seed)).count();
-    assert!(idle_failures <= 3, "CONTROL: they fail with an idle core too, on {idle_failures} seeds of 8");
-    lanebreak_test_support::expect_failure(
-        "bug-a-pressed-host-yields-to-a-neighbours-queue",
-        "calls failed",
-        || judge(&[1, 2, 3], |&seed| failed(true, seed)),
-    );
+    // With an idle core, about one seed in four shows it.
+    for (is_busy, seeds) in [(false, 1..9), (true, 1..4)] {
+        lanebreak_test_support::expect_failure(
+            "bug-a-pressed-host-yields-to-a-neighbours-queue",
+            "calls failed",
+            || judge(&Vec::from_iter(seeds), |&seed| failed(is_busy, seed)),
+        );
+    }
 }
 
 /// Rule B1. The neighbour's queue lies around the threshold for marks, and one sender of eleven has 17 ms of jitter.
