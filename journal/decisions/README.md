@@ -2,6 +2,19 @@
 
 An entry that was *overtaken* describes a mechanism that has since been replaced.
 
+## The third version
+
+- [A scoreboard in place of one test at a time](a-scoreboard.md)
+- [Callers open every flow, and a session finds its own terms](callers-open-every-flow.md)
+- [Callers speak both IP versions](callers-speak-both-ip-versions.md)
+- [Checks in minutes](checks-in-minutes.md)
+- [grpcio's cut uploads are cured in its server](grpcio-is-cured-in-its-server.md)
+- [A sender holds a read lease](leases-on-sources.md)
+- [One commit protocol on every file system](one-commit-protocol.md)
+- [Weights are known by their tensors](weights-as-loaded.md)
+- [Two faults that no transfer can prevent](what-no-transfer-can-see.md)
+- [Why the simulator flattered a controller](why-the-simulator-flattered-a-controller.md)
+
 ## Long messages: grants and congestion
 
 | Entry | About | Overtaken by |

@@ -1,5 +1,16 @@
 # Runs
 
+## The third version
+
+- [Tests that changed when `may_fail` was retired](tests-changed-checks.md)
+- [Tests that changed with the commit protocol and the leases](tests-changed-files.md)
+- [Tests that changed when the proxy's standby went](tests-changed-grpc.md)
+- [Tests that changed with wire version 3](tests-changed-networks.md)
+- [Tests that changed when weights came to be known by their tensors](tests-changed-weights.md)
+- [The first release on the scoreboard](the-first-releases-scoreboard.md)
+- [The main job on wire version 3](the-main-job-on-wire-version-3.md)
+- [The open bugs' loads, on kernel TCP](the-open-bugs-loads-on-tcp.md)
+
 ## Testing
 
 | Entry | About | Overtaken by |
@@ -64,3 +75,4 @@
 | [The first version at scale](the-first-version-at-scale.md) | 10,000 simulated hosts, 2,400 processes and 51 VMs | in part, [the second version on separate machines](the-second-version-on-separate-machines.md) |
 | [Scale before the release](scale-before-the-release.md) | Older runs of the same | [the first version at scale](the-first-version-at-scale.md) |
 | [The baseline](baseline.md) | The first commit that did the main job | [the second baseline](second-baseline.md) |
+| [What the fixes before the first release changed for users](what-the-fixes-changed-for-users.md) | Each change of behaviour since 416700f, with its cost | |
