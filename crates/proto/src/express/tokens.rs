@@ -9,7 +9,7 @@ use crate::wire::challenge::Token;
 
 /// A timeout draws a path, and is mostly due to congestion, which a challenge for each would add to. So a caller asks for one only
 /// after so many packets in a row have had no answer, or after so many answers show that it is staying on that path.
-/// It waits longer if the server has seen its own address, since there is then no router whose mapping could have changed.
+/// It waits longer under congestion, unless there is a NAT whose mapping could have changed.
 const ASK_AFTER_UNANSWERED: [u64; 2] = [3, 6];
 const ASK_AFTER_ANSWERS: u8 = 16;
 
@@ -24,6 +24,8 @@ pub(super) struct Tokens {
     pub heard_at: Time,
     /// The number of the first packet that left after the server's latest came.
     pub unanswered_from: u64,
+    /// The caller's window showed congestion at the session's latest timeout.
+    pub is_congested: bool,
     /// The answers in a row to packets on paths that have no token.
     borrowed_answers: u8,
 }
@@ -37,6 +39,7 @@ impl Tokens {
             keeps_ports: false,
             heard_at: now,
             unanswered_from: 0,
+            is_congested: false,
             borrowed_answers: 0,
         }
     }
@@ -44,7 +47,8 @@ impl Tokens {
     /// The token for the packet with this `number`. On a path that has none, that is another path's, and answers keep to
     /// their old address. To show none asks for a challenge, which waits until there is a need or a calm.
     pub fn to_show(&self, path: Path, number: u64) -> Token {
-        let asks = number - self.unanswered_from >= ASK_AFTER_UNANSWERED[usize::from(self.keeps_ports)]
+        let asks = number - self.unanswered_from
+            >= ASK_AFTER_UNANSWERED[usize::from(self.keeps_ports && self.is_congested)]
             || self.borrowed_answers >= ASK_AFTER_ANSWERS;
         match self.by_path[path.index()] {
             Token::NONE if !asks => {

@@ -179,7 +179,8 @@ fn calls_that_can_outlast_their_callers_outage_are_not_shed() {
     let shed = |muted_ms| (1..21).map(|seed| shed_after_congestion(seed, muted_ms)).sum::<usize>();
     assert_eq!(shed(0), 0, "CONTROL: they are shed with no outage too");
     expect_failure("bug-an-outage-after-congestion-passes-for-an-overload", "were shed", || {
-        let shed = shed(1_500);
+        let shed =
+            (1..201).map(|seed| shed_after_congestion(seed, 1_500)).find(|&shed| shed > 0).unwrap_or(0);
         assert!(shed == 0, "{shed} calls were shed");
     });
 }

@@ -66,15 +66,8 @@ fn a_thousand_seeds_with_goodbyes_and_checked_deadlines_break_no_promise() {
 #[test]
 fn a_thousand_seeds_whose_links_begin_to_drop_large_or_marked_packets_break_no_promise_and_repeat_no_nonce() {
     let tally = swarm::run(swarm::MIDDLEBOX_SEEDS.start..swarm::MIDDLEBOX_SEEDS.start + 1_000, || ());
-    assert!(tally.failures.keys().all(|&seed| seed == SLOW_FALL_BACK), "{:#?}", tally.failures);
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     assert!(ONLY_WITH_MIDDLEBOXES.iter().all(|&counter| tally.reached[counter] > 20), "{:#?}", tally.reached);
-}
-
-const SLOW_FALL_BACK: u64 = 50_000_000_929;
-
-#[test]
-fn a_link_that_begins_to_drop_packets_is_found_out_in_time() {
-    expect_failure("bug-a-fall-back-can-come-too-late", "may not be", || assert_pass(&[SLOW_FALL_BACK]));
 }
 
 fn assert_pass(seeds: &[u64]) {

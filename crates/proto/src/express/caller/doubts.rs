@@ -31,7 +31,7 @@ pub(super) struct Doubts {
 impl Doubts {
     /// Whether a doubt about what has `waited` so long may be acted on now. If so, that is counted.
     pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
-        let is_explained = waited < MAX_EXPLAINED && self.congested_at.is_some_and(|at| now < at + MAX_GAP);
+        let is_explained = waited < MAX_EXPLAINED && self.is_congested(now);
         if now < self.free_until || now < self.next_at || is_explained {
             return now < self.free_until;
         }
@@ -44,6 +44,10 @@ impl Doubts {
     /// Whether no server has been heard from while a hello has `waited`, nor lately if that is long.
     pub fn are_all_silent(&self, now: Time, waited: Duration) -> bool {
         now >= self.heard_at + if waited < MAX_EXPLAINED { waited } else { MAX_GAP / 4 }
+    }
+
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.congested_at.is_some_and(|at| now < at + MAX_GAP)
     }
 
     pub fn on_finding(&mut self, now: Time) {

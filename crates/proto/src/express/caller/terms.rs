@@ -10,6 +10,7 @@ use super::prober::Probe;
 use super::session::Session;
 use super::{CallHandle, Caller, Stage};
 use crate::express::Shared;
+use crate::express::channel::Addressing;
 use crate::units::{Priority, SessionId, Time};
 use crate::wire::terms::{Terms, Test};
 use crate::wire::{Dropped, kind};
@@ -146,6 +147,12 @@ impl Session {
 impl<T> Caller<T> {
     /// Takes the timeout of a call. If that has long had no answer, what is small and unmarked may still get through.
     pub(super) fn knock(&mut self, now: Time, call: CallHandle, shared: &mut Shared<T>) {
+        if let Stage::Sent(flight) = &self.calls[call].stage
+            && let Some(session) = self.sessions.get_mut(&flight.session)
+            && let Addressing::Caller(tokens) = &mut session.channel.addressing
+        {
+            tokens.is_congested = self.doubts.is_congested(now);
+        }
         if let Stage::Sent(flight) = &self.calls[call].stage
             && flight.is_unanswered(now)
             && let Some(session) = self.sessions.get_mut(&flight.session)
