@@ -229,8 +229,8 @@ fn long_messages_get_through_beside_a_neighbour_at_a_busy_host() {
         "bug-a-pressed-host-yields-to-a-neighbours-queue",
         "calls failed",
         || {
-            // About half of the seeds show it.
-            judge(&Vec::from_iter(10_009_310..10_009_318), |&seed| {
+            // About one seed in four shows it.
+            judge(&Vec::from_iter(10_009_310..10_009_342), |&seed| {
                 let options = Options { seed, ..crate::loads::COLD };
                 let failed = errors(&simulate(&scenarios::generate(10_009_310), options, |_| ()).unwrap());
                 (failed > 0).then(|| format!("{failed} calls failed"))
