@@ -1,6 +1,7 @@
 //! File descriptors are shared with the whole process, so running out of them is load, and no error.
 //!
 //! A request that finds none is told "busy". A draft, which keeps its descriptor, is opened only while some are to spare.
+//! A commit takes at once all that it will keep, and begins only if that leaves some for the steps of those that have begun.
 //! So a write or a commit that finds none need only wait for requests that are under way. If that is in vain, something
 //! else has taken the spare ones. The draft is then closed to free its own, and its transfer begins again from what it holds.
 
@@ -15,14 +16,20 @@ use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
 /// For commits, and for the sockets that an endpoint opens when it first needs them.
 const SPARE: usize = 48;
-/// What a commit needs. Drafts then go one at a time.
-const SPARE_FOR_ONE: usize = 6;
+/// What a commit needs: the three that it keeps, and those of a step. Drafts then go one at a time.
+const SPARE_FOR_ONE: usize = 3 + SPARE_FOR_A_STEP;
+/// What commits leave for their steps, each of which closes all that it has opened.
+const SPARE_FOR_STEPS: usize = SPARE / 2;
+/// The most that one step opens. Commits then go one at a time.
+const SPARE_FOR_A_STEP: usize = 4;
 /// Sooner than refused requests come back.
 const TRY_EVERY: Duration = Duration::from_millis(2);
 const TRY_FOR: Duration = Duration::from_secs(2);
 
 /// How many this process has open, or is opening.
 static DRAFTS: PerProcess<AtomicUsize> = PerProcess::new();
+/// How many this process has begun, or is beginning.
+static COMMITS: PerProcess<AtomicUsize> = PerProcess::new();
 
 pub(crate) fn is_shortage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
@@ -41,18 +48,30 @@ pub(crate) fn busy_if_short(error: io::Error) -> io::Error {
     if is_shortage(&error) { io::Error::new(io::ErrorKind::WouldBlock, error) } else { error }
 }
 
-/// A draft's leave to keep a descriptor.
+/// The leave of a draft or a commit to keep descriptors.
 pub(crate) struct Allowance(&'static AtomicUsize);
 
 impl Allowance {
-    /// Fails with a shortage unless there are some to spare. It counts them by copying `any` to one after another.
+    /// For a draft. It fails with a shortage unless there are some to spare.
     pub fn take(any: impl AsFd) -> io::Result<Self> {
-        let drafts = DRAFTS.get();
-        let (others, allowance) = (drafts.fetch_add(1, Relaxed), Self(drafts));
+        Self::among(DRAFTS.get(), any, SPARE_FOR_ONE, SPARE)
+    }
+
+    /// The same for a commit. It has already opened those that it keeps, so that two cannot count on the same ones.
+    pub fn take_for_a_commit(any: impl AsFd) -> io::Result<Self> {
+        Self::among(COMMITS.get(), any, SPARE_FOR_A_STEP, SPARE_FOR_STEPS)
+    }
+
+    /// Counts the spare ones by copying `any` to one after another.
+    fn among(
+        holders: &'static AtomicUsize,
+        any: impl AsFd,
+        if_alone: usize,
+        spare: usize,
+    ) -> io::Result<Self> {
+        let (others, allowance) = (holders.fetch_add(1, Relaxed), Self(holders));
         let next_free = |from, _| fcntl_dupfd_cloexec(&any, from).map(|copy| copy.as_raw_fd() + 1);
-        (0..if others == 0 { SPARE_FOR_ONE } else { SPARE })
-            .try_fold(0, next_free)
-            .map_err(|_| Errno::MFILE)?;
+        (0..if others == 0 { if_alone } else { spare }).try_fold(0, next_free).map_err(|_| Errno::MFILE)?;
         Ok(allowance)
     }
 }

@@ -57,9 +57,10 @@ pub(crate) struct Commit<'a> {
 
 impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
-    pub fn run(&self, draft: Locked) -> io::Result<()> {
+    /// `reserve` is any descriptor. It is closed once the turn is open, so that the commit keeps no more than it began with.
+    pub fn run(&self, draft: Locked, reserve: Dir) -> io::Result<()> {
         let (is_local, mut draft, mut is_stranded) = (is_local(&*draft), Some(draft), false);
-        let result = again_if_gone(self.rename(&mut draft, &mut is_stranded));
+        let result = again_if_gone(self.rename(&mut draft, reserve, &mut is_stranded));
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
@@ -91,7 +92,12 @@ impl Commit<'_> {
 
     /// Does all up to the rename. Returns the names that other commits had left by then.
     /// It sets `is_stranded` if the rename has failed, and may have removed a file that cannot be put back now.
-    fn rename(&self, draft: &mut Option<Locked>, is_stranded: &mut bool) -> io::Result<Vec<String>> {
+    fn rename(
+        &self,
+        draft: &mut Option<Locked>,
+        reserve: Dir,
+        is_stranded: &mut bool,
+    ) -> io::Result<Vec<String>> {
         let Drafts { folder, place } = self.drafts;
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
         let has_old = patiently(|| self.look())?;
@@ -131,6 +137,7 @@ impl Commit<'_> {
                 Err(start_again())
             }
         })?;
+        drop(reserve);
         publish(|| {
             // Without links, a copy is worth its cost only if another's rename may still come.
             if !unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?
