@@ -28,7 +28,7 @@ The upper folder in `mountinfo` would be exact, but a container cannot look it u
 ## A hidden folder that stays when descriptors run out
 
 `more_pulls_to_relative_paths…` failed by chance, since the clean-up took a shortage of descriptors for a refusal, and left a hidden folder. It now waits for a descriptor.
-With six copies of the test at once on two cores, it failed in 5 runs of 19 before, and **still in 1 of 20**. That cause was not found; the clean-up gives up after 2 s. No pull failed.
+With six copies of the test at once on two cores, it failed in 5 runs of 19 before, and **still in 1 of 20**. No pull failed. [The cause](../bugs/fixed/bug-commits-held-all-the-spare-descriptors.md) was found later, and is mended.
 
 ## What held
 
@@ -69,3 +69,11 @@ Each in [the list](tests-changed-files.md) was compared with its old form. All a
 This review changed two more. The test that asserted a mix on an overlay over tmpfs asserts the refusal. `…is_resumed_in_place` expects that on ext4, XFS and tmpfs, and no longer on any block device.
 
 The tests of a failed rename, of a link in place of the hidden folder, of pulls at once and of `cp --wait` had not been run without their fixes. Each fails without it. The other switched-off runs in that list were not repeated.
+
+## A second check of this review's tests
+
+Another reader compared each test that this review changed with its earlier form.
+
+- **As strict:** the test of users who share a folder has the same assertions, under real users. The overlay's refusal is demanded of a push and a pull, even with no writer.
+  `…is_resumed_in_place` is still an equality, of the narrower rule. The model only gained a start with no object and a step of the code's, and must still fault each rule that is left out.
+- **Weaker, and put right:** when `…nothing_can_be_put_back_frees_no_file` gained its third case, the first two also got its refusal to open and its removal of the name, which could hide a fault. Only the third has them now.

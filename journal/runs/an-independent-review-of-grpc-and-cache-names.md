@@ -10,7 +10,7 @@ Debian's gRPC 1.51.1 for C++, behind test builds of the proxies, on overloaded c
 | **An earlier asyncio interceptor defeated ours in silence** | With one that runs the handler under `asyncio.wait_for`, a handler that reads in a task of its own took 5 of 33 cuts for whole. The probe was still answered | Such an upload fails with "put it first", as on the threaded server |
 | **The advice for C++ was wrong** | A handler that asks `IsCancelled` after its last `Read` took 25 of 150 uploads for whole when a message was over the limit, and 63 of 150 without Lanebreak. A second `Read` did not cure it: 16 and 39. None of 600 cancellations or 60 deadlines looked whole | The guide and the flag's help ask for a check by the messages |
 | **One cache client could use two servers** | Each stream looked the name up for itself. After one store the name moved, or gained an address, while its server lived on. With four streams, 8 of 12 stores then failed. The tests had one stream | Values go to the address that answered the short call: 0 of 12 |
-| **Every cancellation of a unary request was late** | By 103 to 110 ms at the median, also with the interceptor, and however old the call. That includes streamed responses | The wait runs in the background once a call has lasted 0.1 s. LAG |
+| **Every cancellation of a unary request was late** | By 103 to 110 ms at the median, also with the interceptor, and however old the call. That includes streamed responses | The wait runs in the background once a call has lasted 0.1 s. A call that is older than about 0.2 s is cancelled in 3 to 5 ms |
 
 Dropping that wait would save about 35 lines, but it keeps two earlier fixes for servers without the interceptor. Starting it at once would send three `SETTINGS` with every unary call.
 
@@ -63,3 +63,10 @@ Each of these was then removed alone, and a test failed: in the interceptor, the
 the reset of a request that ends within a message, the probe's exact answer, the second probe of a busy server, the wait before a reset, that wait's early start, the probe itself, and a unary call's limit on waiting for it; in the cache, the check of names and the calls by address.
 The last two of the proxy's made their tests hang, since its `SETTINGS` renewed their timeout. They now fail.
 Queueing `END_STREAM` just before the reset failed none, probably because h2 drops a stream's queue at a reset.
+
+## A second check of this review's tests
+
+Another reader compared each test that this review changed with its earlier form. **Each is at least as strict**, by reading alone.
+The server reports fewer exceptions as cuts and fewer byte strings as messages, the tests of names keep their assertions on four streams, the stand-in for the C core only gained a limit, and nothing refers to `confine.py`.
+
+The server is shared by more tests than that of 694d3396, so it takes six lengths for a message where that took two. It also takes `RpcError` for a cut, which is what a sync handler gets.

@@ -63,3 +63,13 @@ An earlier start failed in the review's own new check of media, which built a mo
 
 The scene `unknown` was then run apart, and **failed**: it found no warning of a recomputed request in the decoder's log. That run had `VLLM_LOGGING_LEVEL=ERROR` by mistake, which hides those warnings.
 So it shows nothing either way, and it was not repeated.
+
+## A second check of this review's tests
+
+Another reader compared each test that this review changed with its earlier form.
+
+- **As strict:** the test of a model's own code now demands a difference even under one tag. The stand-ins' new module names and the adapters' ids change no assertion. The Transformers case of `check_models.py` only moved to the end.
+- **Weaker, and put right:** the old test of a tag demanded that tagged engines agree though each holds other experts. Its successor demanded that only with no tag, and only of whole experts.
+  It now also runs with a tag, and with slices. Elastic engines, which still need the tag, have the old assertion in a test of their own.
+- **A promise that narrowed:** the old test's experts were known by their name. They are now known by a layer's `_expert_map`. On stand-ins with none, ranks that hold other experts do not agree, even under a tag,
+  so only engines of the same rank share. That is a miss, and no wrong answer. Whether a real model has such layers was not checked.

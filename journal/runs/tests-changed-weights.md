@@ -27,6 +27,6 @@ Most of them asked one thing: that an engine which may have loaded other bytes d
 | `test_requests_share_only_with_the_same_adapter_and_salt_...` | It no longer demands that a plain request keeps its salt unchanged | Every salt holds the weights. It still demands that all differ |
 | `test_engines_with_other_weights_at_one_path_...`, `test_engines_whose_weights_are_unknown_share_only_by_a_tag` | They load tensors instead of writing files. A hub's branch is no longer a case of unknown weights | It is read like any other source |
 | `test_vllm_parts.py` | Speculation is given by its method, and there are cases for vLLM 0.35's groups | vLLM removed `uses_draft_kv_cache` |
-| `test_tagged_data_parallel_engines_agree_though_each_holds_other_experts` | Replaced by `test_data_parallel_engines_agree_with_no_tag_however_they_spread_their_experts` | It demanded that a tag hide other experts. The case of unknown experts is now that of elastic engines |
+| `test_tagged_data_parallel_engines_agree_though_each_holds_other_experts` | Replaced by `test_data_parallel_engines_agree_however_they_spread_their_experts` | It demanded that a tag hide other experts. The case of unknown experts is now that of elastic engines |
 | `test_a_models_own_code_counts_by_the_copy_that_runs`; the stand-ins for models, also in `check_sglang.py` | That test gives a tag, and the stand-ins claim to be the engine's classes | Other code is unknown without a tag. The test still demands that other code differs |
 | `engines/spoiler.py` | Its class has "Lanebreak" in its name | The guide has always asked that of a subclass. It used to pass because `vllm/_start.py` put the word into the settings |

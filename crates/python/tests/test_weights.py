@@ -249,8 +249,12 @@ def expert_parallel(experts, ranks, shared=1):
     return [partial(make, rank * each) for rank in range(ranks)]
 
 
-def test_data_parallel_engines_agree_with_no_tag_however_they_spread_their_experts(spread):
-    assert len({*spread(*expert_parallel([1, 2, 3, 4], 2)), *spread(*expert_parallel([1, 2, 3, 4], 4))}) == 1
+@pytest.mark.parametrize("tag", [None, "a"])
+def test_data_parallel_engines_agree_however_they_spread_their_experts(spread, tag):
+    two, four = (spread(*expert_parallel([1, 2, 3, 4], ranks), tag=tag) for ranks in [2, 4])
+    assert len({*two, *four}) == 1
+    # Each rank has a slice of every expert.
+    assert len(set(spread(partial(with_experts, [1]), partial(with_experts, [2, 3]), tag=tag))) == 1
 
 
 @pytest.mark.parametrize("tag", [None, "a"])
@@ -263,6 +267,13 @@ def test_an_expert_of_another_data_parallel_engine_counts_whatever_a_tag_says(sp
         cases += [[partial(make, [each]) for each in ranks] for ranks in [(1, 2, 3), (1, 2, 4), (1, 3, 2)]]
     found = [spread(*case, tag=tag)[0] for case in cases]
     assert len(set(found)) == len(found) and found == [spread(*case, tag=tag)[0] for case in cases]
+
+
+def test_tagged_elastic_engines_agree_though_each_holds_other_experts(identity):
+    def start(rows, shared=1):
+        return identity(with_experts(rows, shared=shared), tag="a", **UNKNOWN["experts in elastic engines"])
+
+    assert start([1]) == start([2, 3]) != start([1], shared=2)
 
 
 def test_an_expert_that_another_engine_cannot_read_makes_the_weights_unknown(spread):

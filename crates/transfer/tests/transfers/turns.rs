@@ -282,14 +282,14 @@ fn a_rename_that_removes_its_target_where_nothing_can_be_put_back_frees_no_file(
                         Some(errno)
                     }
                     Request::Link => is_removed.then_some(errno),
-                    Request::Open => is_removed.then_some(libc::ENOENT),
+                    Request::Open => (is_removed && still_shows).then_some(libc::ENOENT),
                     _ => None,
                 })
             else {
                 return;
             };
             let error = written(&Folder::open(mounted.path()).unwrap(), "a", b"new").commit().unwrap_err();
-            let _ = fs::remove_file(there.path().join("a"));
+            assert_eq!(fs::remove_file(there.path().join("a")).is_ok(), still_shows);
             let hidden = fs::read_dir(&there).unwrap().next().unwrap().unwrap().path();
             let mut kept = fs::read_dir(hidden).unwrap().flat_map(|entry| fs::read(entry?.path()));
             assert!(kept.any(|file| file == b"old"), "the old file is lost");
