@@ -33,3 +33,15 @@ A full port drops large packets and passes small ones, and an overloaded priorit
 
 In `latecomers`, a few hundred small tests below the top priority lay in the switch for good and filled its buffer of 25 KB, which hid the overload from every caller.
 So nothing that has just got through is doubted, a control is unmarked only if marks are in doubt, congestion explains a wait of under 0.8 s, and falling back takes eight rounds.
+
+The shrunk `relapse` then still failed 4,844 calls on its twenty seeds, for 861 in version 2. Its switches are limited in packets, and it is chaotic, so small differences below are noise.
+
+| Change | Failed calls | Kept? |
+|---|---|---|
+| No tests and no unmarked hellos, with a challenge asked for after 1, 3 or 6 unanswered packets | 5,040, 2,166, 1,547 | Only to find the cause |
+| No test or unmarked hello for a silent peer in the first 0.8 s | 2,065 | No: 13 of 1,000 seeds that drop marks then stall or fail a call |
+| The unmarked hello follows a marked one, so an outage leaves few sessions unmarked (333 for 4,752); a challenge after 5 | 2,678 | The twin |
+| The same, with no probes after a challenge | 3,226 | No |
+| The twin, and a challenge after 6 | 2,189 | No: answers stay on a dead path for too long |
+| The twin, and a challenge after 6 only under congestion and without a NAT | 2,311 | No: twins cost one call of 4,000 behind a slow link, after a pause |
+| The same, with no twin for a peer that has a session | 2,848 | Yes. That is near the limit of 3,000, and within the noise of it |

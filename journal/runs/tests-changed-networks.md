@@ -25,7 +25,9 @@ Packets grew by 2 to 6 bytes. The simulator is chaotic, so that alone moved the 
 | `doctor`: a firewall that opens two ports | All eight paths now work | Expects that. **No test shows "Only 1 of 8 work" any more** |
 | `a_drain_outlasts_an_answer_that_is_lost_for_a_while` | The answer got through in smaller packets | The relay drops those too |
 | The swarm | New seeds whose links begin to drop large or marked packets | The old seeds are exempt only from reaching the new counters |
-| The shrunk `relapse` | It sheds 4,844 calls, for 861 | **The strict test is an expected failure, and the loose limit is 6,000, for 3,000** |
+| The shrunk `relapse` | It sheds 2,848 calls, for 861 | **The strict test is an expected failure.** Both keep their limits and seeds |
+| `calls_that_can_outlast_their_callers_outage_are_not_shed` | An expected failure that stopped showing on its 20 seeds | 200 seeds, which include those |
 | `long_messages_get_through_at_a_busy_host_beside_a_neighbour_whose_queue_grows` | Its control began to fail on its one seed. It does on 54 of 240, and on 62 at 694d3396 | **The control is an expected failure**, with its limit, on 8 seeds that include the old one |
 | `waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck` | An expected failure that stopped showing on its one seed | 16 seeds |
 | `thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter` | Likewise, on its six seeds. It shows on 12 of 48 others | Four of those too |
+| `jitter_does_not_hide_a_port_that_responses_overflow` | Likewise, on its two seeds | 16 seeds, which include those |

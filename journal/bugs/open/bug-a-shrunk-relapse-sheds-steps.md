@@ -10,8 +10,8 @@ Users see: After an outage, switches near their limit shed some steps, and hold 
 
 At a twentieth of its size the scenario passed only on some seeds, its own among them. The fixes to the express lane ended that luck.
 Of 26,508 calls on each of seeds 1 to 20, 1,566 failed in all at 416700f, and at most 342 on one seed. That rose to 2,621, and at most 419.
-That rise was mended, to 861 and at most 218. **With wire version 3 it rose again, to 4,844 and at most 774.**
-Without path tests and unmarked hellos 2,166 fail, so [those](../../decisions/callers-open-every-flow.md#congestion-looks-like-a-broken-path) explain two thirds of it. The rest has not been traced.
+That rise was mended, to 861 and at most 218. **With wire version 3 it rose again, to 2,848 and at most 620.**
+These switches are limited in packets, and [challenges, path tests and unmarked hellos](../../decisions/callers-open-every-flow.md#congestion-looks-like-a-broken-path) add some at the worst moment.
 
 ## Cause
 

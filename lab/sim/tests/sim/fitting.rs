@@ -509,7 +509,7 @@ fn jitter_does_not_hide_a_port_that_responses_overflow() {
         let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
         let mut load = Load::new("hidden-incast", topology, Steps::new(0..1_000, 1_000, 0..1, 1..10));
         load.steps.push(Steps { response_bytes: 4_000, ..Steps::new(1_000..5_000, 4_096, 0..1, 1..10) });
-        assert_few_end_unknown(1..3, load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0));
+        assert_few_end_unknown(1..17, load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0));
     });
 }
 

@@ -16,4 +16,8 @@ Not traced. It came with the limits that keep [congestion from passing for a bro
 
 ## Test
 
-`a_link_that_begins_to_drop_packets_is_found_out_in_time` in `lab/sim/tests/sim/swarm.rs` is an expected failure.
+The seed, 50000000929, is among the thousand that `lab/sim/tests/sim/swarm.rs` runs with such links.
+
+## Fix
+
+It has passed since an unmarked hello became the twin of a marked one. That may be chance, since the cause was never traced.
