@@ -25,6 +25,7 @@ macro_rules! named {
 fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
     let cases = named![
         it_ends_if_the_bulk_port_is_blocked,
+        it_names_a_bulk_port_that_is_blocked,
         it_ends_if_a_hop_drops_full_packets,
         it_gets_through_a_hop_with_a_small_mtu,
         it_ends_if_the_servers_disk_hangs,
@@ -125,6 +126,17 @@ fn stall_behind(rule: impl Fn(SocketAddr) -> Vec<String>) {
 
 fn it_ends_if_the_bulk_port_is_blocked() {
     stall_behind(|server| vec![format!("ip daddr {} udp dport {}", server.ip(), server.port() + 1)]);
+}
+
+fn it_names_a_bulk_port_that_is_blocked() {
+    let (server, client) = (builder().serve(full_store()).bind(own_address()).unwrap(), bind(builder()));
+    let (peer, port) = (server.address(), server.address().port() + 1);
+    sh(&format!("nft add rule ip faults input ip daddr {} udp dport {port} drop", peer.ip()));
+    let mut push = client.push(peer, "new", object(MB, 2));
+    let error = result_by(&mut push, Instant::now() + ENDS_WITHIN).unwrap_err().to_string();
+    expect_failure("bug-a-transfer-does-not-name-a-blocked-port", "names no port", || {
+        assert!(error.contains(&port.to_string()), "it names no port: {error}");
+    });
 }
 
 fn it_gets_through_a_hop_with_a_small_mtu() {
