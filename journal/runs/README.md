@@ -30,6 +30,7 @@
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [An audit of wire version 3](audit-of-wire-version-3.md) | All three parts, with scenes for NAT, packet sizes, marks, sources and uploads | |
 | [An independent review of commits and leases](an-independent-review-of-commits-and-leases.md) | Ten faults, all mended; two were on SMB | |
 | [An independent review of grpcio's uploads and the cache's names](an-independent-review-of-grpc-and-cache-names.md) | Four faults, all mended, and why an upload of one message needs the interceptor | |
 | [An independent review of weights](an-independent-review-of-weights.md) | Seven ways to share wrong KV, all mended, and which equal engines still miss | |

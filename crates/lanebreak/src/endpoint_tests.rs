@@ -1,6 +1,12 @@
+use std::collections::BTreeSet;
 use std::net::UdpSocket;
-use std::thread::sleep;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, sleep};
 use std::time::Instant;
+
+use lanebreak_test_support::expect_failure;
 
 use super::*;
 
@@ -27,4 +33,60 @@ fn a_calling_partition_that_comes_into_use_learns_the_suspects_without_calling_t
         lanes.use_callers(2);
         wait("the second partition knows");
     }
+}
+
+/// Forwards one client's short calls from `outside` to `server`, by whichever of the `ips` is current.
+fn translate(outside: UdpSocket, server: SocketAddr, ips: [&str; 2]) -> &'static AtomicUsize {
+    let sockets = ips.map(|ip| UdpSocket::bind((ip, 0)).unwrap());
+    let (outside, sockets, client, current) =
+        &*Box::leak(Box::new((outside, sockets, OnceLock::new(), AtomicUsize::new(0))));
+    thread::spawn(move || {
+        let mut packet = [0; 2_048];
+        while let Ok((length, from)) = outside.recv_from(&mut packet) {
+            client.get_or_init(|| from);
+            _ = sockets[current.load(SeqCst)].send_to(&packet[..length], server);
+        }
+    });
+    for socket in sockets {
+        thread::spawn(move || {
+            let mut packet = [0; 2_048];
+            while let Ok(length) = socket.recv(&mut packet) {
+                _ = outside.send_to(&packet[..length], client.wait());
+            }
+        });
+    }
+    current
+}
+
+/// What a server takes one caller's address for, after its router has moved from the first of the `ips` to the second and a
+/// second calling partition has come into use. With one core there is none.
+fn addresses_after_a_move(ips: [&str; 2]) -> Option<BTreeSet<crate::Bytes>> {
+    let outside = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let peer = outside.local_addr().unwrap();
+    let tell = crate::Handler::inline(|request| Ok(request.peer().to_string().into()));
+    let server =
+        Endpoint::builder().without_keys().alias(peer).handle("who", tell).bind("127.0.0.1:0").unwrap();
+    let caller = Endpoint::builder().without_keys().bind("127.0.0.1:0").unwrap();
+    caller.inner.lanes.callers().nth(1)?;
+    let current = translate(outside, server.address(), ips);
+    let ask = || caller.call(peer, "who", "").wait().unwrap();
+    ask();
+    current.store(1, SeqCst);
+    // New threads take the partitions in turn.
+    let ask_from_a_new_thread = |_| {
+        caller.inner.lanes.use_callers(2);
+        thread::scope(|scope| scope.spawn(ask).join().unwrap())
+    };
+    Some((0..40).map(ask_from_a_new_thread).skip(20).collect())
+}
+
+/// A stream is known by its caller's address, and its calls may take any partition.
+#[test]
+fn a_caller_has_one_address_after_its_router_has_moved() {
+    let Some(unmoved) = addresses_after_a_move(["127.0.0.2", "127.0.0.2"]) else { return };
+    assert_eq!(unmoved.len(), 1, "{unmoved:?}");
+    let moved = addresses_after_a_move(["127.0.0.2", "127.0.0.3"]).unwrap();
+    expect_failure("bug-streams-fail-after-a-router-changes-its-address", "has several addresses", || {
+        assert_eq!(moved.len(), 1, "one caller has several addresses: {moved:?}");
+    });
 }

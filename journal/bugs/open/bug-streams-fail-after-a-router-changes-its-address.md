@@ -1,0 +1,21 @@
+# Streams fail after a router changes its address
+
+Found as: an independent audit
+
+Kind: Restarts, failover and the rest
+
+Users see: After a caller's NAT has changed its IP address, that caller's streams and gRPC calls, new ones too, can end *unknown* with "the peer restarted or forgot the session" while it is busy. Plain calls go on, and a change of ports alone does no harm.
+
+## How it showed
+
+In `lab/audit/run --seed 4817 nat`, a caller was paused for 2 s, and its NAT changed its address meanwhile. From when it woke until 5 s later, its streams and gRPC calls failed so, at all three servers and many within a millisecond of opening.
+The rules count the 19 that began over a second after the pause (P49, P81, P132). Their outcomes were true, and nothing was lost. Seeds 1 and 2 did not show it.
+
+## The cause
+
+A server finds a stream by `Request::peer` and an id (`crates/stream/src/server/mod.rs`). A session keeps its first validated IP address as that name (V1). A caller has a session for each calling partition, and further partitions come into use under load.
+One that joins after the change has the new address. A stream's calls may take either session, and those by the other find no stream.
+
+The test shows those two names, and not a stream: `a_caller_has_one_address_after_its_router_has_moved`, in `crates/lanebreak/src/endpoint_tests.rs`. That this is what the audit met follows from reading the code. The run was not traced.
+
+No fix has been tried. If the name followed the return address, the streams that are open at the change would end. So streams probably need a name for their caller that is no address.
