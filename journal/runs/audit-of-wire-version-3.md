@@ -60,7 +60,15 @@ On seed 4817 the short calls' P99 was 7.7 and 9.0 times their unloaded median. B
 
 - These 41 promises: P7, P25 to P27, P33, P34, P37, P76, P95, P102, P106 to P112, P114 to P117, P119, P123, P125 to P127, P129, P130, P135, P138 to P143, P145, P149 to P151, P154 and P155. The list names the project's own tests of them, which this audit did not run.
 - So no network file system, real engine or weights, jumbo frame, moved virtual address or attack on the validation of addresses.
-- Whatever was merged after 8d3ac074.
+
+## After the last fixes
+
+Only some scenes ran again, each once and with a new seed. They replace no verdict above.
+
+| Commit | Its fixes | Scenes | Verdict |
+|---|---|---|---|
+| b3b4fbfd | Drafts, when descriptors run out | Seed 4820: `transfers`, `copies`, `folder`, `sources`, `tampering`, `syncs`, `forks`, `movers` | Held |
+| 1bd232d2 | Tests of paths, and the validation of addresses | Seed 4821: `calls`, `mtu`, `nat`, and the layers `paths` and `tuned`. The layer `rust` was stopped for lack of time, and not judged | Held, but for 7 streams and gRPC calls of one caller in `nat`, with the same error as above |
 
 ## What changed in the audit
 

@@ -9,7 +9,7 @@ Users see: After a caller's NAT has changed its IP address, that caller's stream
 ## How it showed
 
 In `lab/audit/run --seed 4817 nat`, a caller was paused for 2 s, and its NAT changed its address meanwhile. From when it woke until 5 s later, its streams and gRPC calls failed so, at all three servers and many within a millisecond of opening.
-The rules count the 19 that began over a second after the pause (P49, P81, P132). Their outcomes were true, and nothing was lost. Seeds 1 and 2 did not show it.
+The rules count the 19 that began over a second after the pause (P49, P81, P132). Their outcomes were true, and nothing was lost. Seeds 1 and 2 did not show it. Seed 4821 had 7 failures with the same error, on 1bd232d2.
 
 ## The cause
 
