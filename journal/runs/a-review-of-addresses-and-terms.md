@@ -44,6 +44,6 @@ These are [the tests that changed with version 3](tests-changed-networks.md).
 | The fourth case of `a_scout_does_not_cost_...` | Its limit and seed are kept, as an expected failure. Of 32 seeds, 10 fail at 694d3396 and 10 now. One ordinary case is lost |
 | `both_lanes_find_the_one_path_...` | Weaker than it need be. It checks every packet again, but for a request's chunks and their challenges when only the server's side is cut |
 | `a_dead_host_draws_no_more_packets_...`, which now knows its link | Justified. Without that, its two runs differ before the host dies (5,962 packets for 5,953). It still demands equal counts |
-| The shrunk `relapse`, whose limit was doubled | Not justified. [Its bug](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) has the figures |
+| The shrunk `relapse`, whose limit was doubled | Not justified. The limit is back, but the stricter test is now an expected failure. [Its bug](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) has the figures |
 | Expected failures that got more seeds | They keep their old seeds and limits. But they cannot show that a bug has got worse |
 | Those of borrowed ports, tied welcomes, replayed hellos, `restarts.rs`, `patience.rs` and the doctor | Justified: the mechanism is gone, or the old fault now succeeds |
