@@ -51,8 +51,12 @@ fn follow_caller<T>(
         channel.path = path;
     }
     let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
-    let was_validated = back.is_validated();
+    let (was_validated, before) = (back.is_validated(), back.address);
     let token = back.on_packet(channel.id, from, (path, number, header.token), bytes);
+    // Behind a virtual address, a new flow may lead to another of our addresses. A copy on the old flow moves nothing.
+    if back.is_validated() && back.address != before {
+        channel.local = Some(to.ip());
+    }
     // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
     if !was_validated && channel.flows.get().is_none() {
         let port = std::mem::replace(&mut channel.peer, back.address).port();
