@@ -70,7 +70,8 @@ fn addresses_after_a_move(ips: [&str; 2]) -> Option<BTreeSet<crate::Bytes>> {
     caller.inner.lanes.callers().nth(1)?;
     let current = translate(outside, server.address(), ips);
     let ask = || caller.call(peer, "who", "").wait().unwrap();
-    ask();
+    // An answer of several packets needs a validated address, and only that fixes a session's name (rule V1).
+    caller.ping(peer, vec![0; 4_000]).wait().unwrap();
     current.store(1, SeqCst);
     // New threads take the partitions in turn.
     let ask_from_a_new_thread = |_| {

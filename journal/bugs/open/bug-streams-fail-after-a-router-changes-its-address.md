@@ -19,3 +19,5 @@ One that joins after the change has the new address. A stream's calls may take e
 The test shows those two names, and not a stream: `a_caller_has_one_address_after_its_router_has_moved`, in `crates/lanebreak/src/endpoint_tests.rs`. That this is what the audit met follows from reading the code. The run was not traced.
 
 No fix has been tried. If the name followed the return address, the streams that are open at the change would end. So streams probably need a name for their caller that is no address.
+
+The test stopped showing the bug once a session that is not validated took its name from each packet's source. It now validates its first session by a ping of several packets, and shows the bug in 20 runs of 20.
