@@ -69,6 +69,9 @@ Only some scenes ran again, each once and with a new seed. They replace no verdi
 |---|---|---|---|
 | b3b4fbfd | Drafts, when descriptors run out | Seed 4820: `transfers`, `copies`, `folder`, `sources`, `tampering`, `syncs`, `forks`, `movers` | Held |
 | 1bd232d2 | Tests of paths, and the validation of addresses | Seed 4821: `calls`, `mtu`, `nat`, and the layers `paths` and `tuned`. The layer `rust` was stopped for lack of time, and not judged | Held, but for 7 streams and gRPC calls of one caller in `nat`, with the same error as above |
+| cafcbfb2 | The same | Seed 4822: `calls`, `busy`, `streams`, `transfers`, `cache`, `nat`, `mtu` and `marks` (916,216 calls), all 18 scenes of whole programs, and the layers `rust` and `tuned-rolling` | No data lost, and no wrong answer. As above: 28 streams and gRPC calls of all three callers in `nat`, `cp`'s error in `blocked`, and 3 calls in `tuned-rolling` (P31). **New:** a stall in `marks` |
+
+In that stall one response of 64 KB, of 3,334 that were judged in all, went 624 ms without a byte, and then arrived (P5, P21, P136). It was from host 2 to host 5, at 23.4 s. It has not been traced, and has no test or entry yet.
 
 ## What changed in the audit
 
