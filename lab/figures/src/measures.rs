@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use lanebreak_workload::figures::Latency;
+use lanebreak_workload::figures::{Latency, long_goodput_gbps};
 use lanebreak_workload::{CallRecord, History, MS, Outcome, Report, Row, SECOND, Workload};
 
 /// After an outage, service is back when so many slots in a row have a P99 within so many times that of the second
@@ -31,6 +31,10 @@ pub(crate) enum Measure {
     LongP50,
     LongMax,
     BackIn,
+    /// The share of an overloaded link that went to steps which succeeded.
+    WholeSteps,
+    /// The packets that ports dropped, as a share of those and of the full packets that the messages fill.
+    Dropped,
     PacketsACall,
     Failed,
     /// The share of all cores' time that the hypervisor took.
@@ -59,6 +63,8 @@ impl Measure {
             Self::LongP50 => ("median call", "ms"),
             Self::LongMax => ("slowest call", "ms"),
             Self::BackIn => ("back in", "s"),
+            Self::WholeSteps => ("to whole steps", "%"),
+            Self::Dropped => ("dropped", "%"),
             Self::PacketsACall => ("packets a call", ""),
             Self::Failed => ("failed", ""),
             Self::Steal => ("steal", "%"),
@@ -86,7 +92,14 @@ impl Measures {
             quantile(long_calls().filter_map(|(_, call)| latency_ns(call)), share).map(|ns| ns / MS as f64)
         };
         let count = history.calls.len() as f64;
+        let bytes: u64 =
+            workload.trace.iter().map(|row| u64::from(row.request_bytes + row.response_bytes)).sum();
+        let drops = counters.switch_drops as f64;
         let all = [
+            (
+                Measure::Dropped,
+                Some(100.0 * drops / (drops + (bytes / workload.topology.mtu) as f64).max(1.0)),
+            ),
             (Measure::LoneP50, p50(&short.lone)),
             (Measure::QuietP50, p50(&short.quiet)),
             (Measure::QuietP99, p99(&short.quiet)),
@@ -94,7 +107,7 @@ impl Measures {
             (Measure::FloodP99, p99(&short.flood)),
             (Measure::LateP99, p99(&figures.issue_delay)),
             (Measure::StepCpu, steps.and_then(|steps| steps.cpu_a_quiet_step_us).map(|time| time.0)),
-            (Measure::Gbps, figures.goodput_gbps.or_else(|| goodput_gbps(long_calls()))),
+            (Measure::Gbps, figures.goodput_gbps.or_else(|| long_goodput_gbps(workload, history))),
             (Measure::NeighbourGbps, counters.neighbour_gbps),
             (Measure::LongP50, long_ms(0.5)),
             (Measure::LongMax, long_ms(1.0)),
@@ -114,6 +127,10 @@ impl Measures {
             (Measure::LinkGbps, Some(workload.topology.link_gbps)),
         ];
         all.into_iter().filter_map(|(measure, value)| Some((measure, value?))).collect()
+    }
+
+    pub fn set(&mut self, measure: Measure, value: f64) {
+        self.0.insert(format!("{measure:?}"), value);
     }
 
     pub fn get(&self, measure: Measure) -> Option<f64> {
@@ -158,18 +175,6 @@ fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values.get(((share * values.len() as f64).ceil() as usize).saturating_sub(1)).copied()
-}
-
-/// For long calls that form no wave: the bytes of those that succeeded, over the time in which any was under way.
-fn goodput_gbps<'a>(calls: impl Iterator<Item = (&'a Row, &'a CallRecord)>) -> Option<f64> {
-    let (mut bytes, mut under_way_ns, mut counted_to_ns) = (0, 0, 0);
-    for (row, call) in calls {
-        let Some((issued_ns, ended_ns)) = call.issued_ns.zip(call.ended_ns) else { continue };
-        under_way_ns += ended_ns.saturating_sub(issued_ns.max(counted_to_ns));
-        counted_to_ns = counted_to_ns.max(ended_ns);
-        bytes += if call.outcome == Outcome::Ok { u64::from(row.size()) } else { 0 };
-    }
-    (under_way_ns > 0).then(|| 8.0 * bytes as f64 / under_way_ns as f64)
 }
 
 /// How long after the first outage's end service was back, if there was an outage and service before it.

@@ -27,6 +27,7 @@ pub(super) struct Mean {
     spell: Duration,
     spell_rounds: f64,
     resume: f64,
+    first: Duration,
     loss: f64,
     cut_at: Time,
     full_at: Time,
@@ -132,7 +133,7 @@ impl Mean {
         let (target, before) = (self.target(), self.window);
         let is_queued = delay > target;
         if self.spell.is_zero() {
-            self.resume = self.window;
+            (self.resume, self.first) = (self.window, delay);
         }
         let time = length.min(2 * (whole + wait));
         (self.spell, self.spell_rounds) = if is_queued {
@@ -143,6 +144,8 @@ impl Mean {
                 (self.spell_rounds - knob!(DIP, 3)).max(0.0),
             )
         };
+        self.first = self.first.max(delay);
+        if round.lost as f64 > all * knob!(SPELL_LOSS, 0.2) && round.lost > 4 * self.packet_bytes { (self.spell, self.spell_rounds) = (Duration::ZERO, 0.0); }
         let idle = least_wait.saturating_sub(us(knob!(WAIT_OK, 100)))
             + in_hosts
                 .saturating_sub(us(knob!(HOSTS_OK, 1000)) + self.lateness.mul_f64(knob!(HOSTS_LATE, 1)));
@@ -156,9 +159,10 @@ impl Mean {
                     self.base + peak + (self.unqueued - self.base).mul_f64(knob!(CUT_HOSTS, 0)),
                 ) + idle.div_duration_f64(whole + wait)))
         .max(0.5);
-        if is_queued && self.spell_rounds >= knob!(DEEP_AFTER, 3) {
+        if is_queued && self.spell_rounds >= knob!(DEEP_AFTER, 2) {
             kept = kept.min(knob!(DEEP, 0.7));
         }
+        self.first = self.first.mul_f64(if self.window < 2.0 * self.packet_bytes as f64 { 0.9 } else { 1.0 });
         if overflowed {
             (kept, self.cut_at) = (kept.min(knob!(LOSS_KEPT, 0.7)), now);
         }
@@ -172,7 +176,7 @@ impl Mean {
         } else {
             self.calm
         };
-        if is_queued && self.spell >= us(knob!(PROOF_US, 8000)) && self.spell_rounds >= knob!(PROOF, 5) {
+        if is_queued && self.spell >= us(knob!(PROOF_US, 8000)) && self.spell_rounds >= knob!(PROOF, 4) && delay > self.first.mul_f64(knob!(UNFALLEN, 0.5)) && self.window <= (self.resume / knob!(FALL, 8)).max(2.0 * self.packet_bytes as f64) {
             self.tolerated = self.queue.max(delay).mul_f64(knob!(SHARE, 2));
             self.expires = now + self.spell.mul_f64(knob!(LIFE, 16));
             (self.window, self.calm, self.spell, self.spell_rounds) =
