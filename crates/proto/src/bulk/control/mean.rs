@@ -7,6 +7,7 @@ use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
 
+macro_rules! trace { ($($all:tt)*) => { eprint!("{}", format!($($all)*) + "\n") } }
 const QUANTUM: Duration = Duration::from_micros(55);
 const INITIAL_BYTES: usize = 64 << 10;
 
@@ -116,7 +117,7 @@ impl Mean {
         self.queue = (7 * self.queue + delay) / 8;
         let delivered = Rate::of(round.bytes, length.max(whole));
         let rate = self.rate.map_or(delivered, |rate| {
-            if round.was_full || delivered > rate { rate.toward(delivered, 0.25) } else { rate }
+            if round.was_full || delivered > rate { rate.toward(delivered, if delivered > rate { knob!(RATE_UP, 0.5) } else { 0.25 }) } else { rate }
         });
         (self.rate, self.best) = (Some(rate), Some(self.best.map_or(rate, |best| best.max(rate))));
 
@@ -137,7 +138,7 @@ impl Mean {
         }
         let time = length.min(2 * (whole + wait));
         (self.spell, self.spell_rounds) = if is_queued {
-            (self.spell + time, self.spell_rounds + 1.0)
+            (self.spell + time.mul_f64(((delay - target).div_duration_f64(target) * knob!(EXCESS, 1)).min(1.0)), self.spell_rounds + 1.0)
         } else {
             (
                 self.spell.saturating_sub(time.mul_f64(knob!(DIP, 3))),
@@ -154,13 +155,13 @@ impl Mean {
             self.lateness > us(knob!(LATE_MEAN, 500)) && (self.is_time_short || knob!(LATE_ALWAYS, 0) > 0.0);
         let peak = if is_late || knob!(PEAK, 1) == 0.0 { delay } else { round.peak };
         let mut kept = (1.0
-            - knob!(BETA, 0.5)
+            - knob!(BETA, 0.8)
                 * (peak.saturating_sub(target).div_duration_f64(
                     self.base + peak + (self.unqueued - self.base).mul_f64(knob!(CUT_HOSTS, 0)),
                 ) + idle.div_duration_f64(whole + wait)))
         .max(0.5);
         if is_queued && self.spell_rounds >= knob!(DEEP_AFTER, 2) {
-            kept = kept.min(knob!(DEEP, 0.7));
+            kept = kept.min(knob!(DEEP, 1));
         }
         self.first = self.first.mul_f64(if self.window < 2.0 * self.packet_bytes as f64 { 0.9 } else { 1.0 });
         if overflowed {
@@ -186,7 +187,7 @@ impl Mean {
         self.round.window = self.window;
         if knob!(TRACE, 0) > 0.0 {
             let u = |time: Duration| time.as_micros();
-            eprintln!(
+            trace!(
                 "T {:x} {:.2} n={} W={:.0} D={:.3} m={} peak={} rtt={} wait={}/{} host={} target={} spell={} lost={} loss={:.3} late={} calm={} {}{}{}{}",
                 (self as *const Self as usize >> 4) & 0xffff,
                 now.0 as f64 / 1e6,
@@ -303,9 +304,11 @@ impl Controller for Mean {
             && at - self.full_at <= 2 * self.round_trip.unwrap_or(us(1e6))
         {
             let added = (knob!(ADD, 8) * self.packet_bytes as f64).min(
-                self.window * knob!(ADD_PART, 0.125) + knob!(ADD_LEAST, 0.25) * self.packet_bytes as f64,
+                self.window * knob!(ADD_PART, 1) + knob!(ADD_LEAST, 0) * self.packet_bytes as f64,
             );
-            let step = (self.calm / knob!(CALM, 12)).powf(knob!(CALM_POWER, 2)).min(1.0);
+            let in_hosts = if self.is_time_short || knob!(HOSTS_ALWAYS, 0) > 0.0 { self.lateness.mul_f64(knob!(NEED_LATE, 1)) } else { Duration::ZERO };
+let need = self.rate.map_or(0, |rate| rate.bytes_in(self.base + self.target() + in_hosts)) as f64 * knob!(NEED, 3) + 2.0 * INITIAL_BYTES as f64;
+let step = if self.window < need { (self.calm / knob!(CALM, 12)).powf(knob!(CALM_POWER, 2)).min(1.0) } else { 0.0 };
             self.window += (bytes as f64).min(self.window) * (step + added / self.window);
         }
     }
