@@ -1,5 +1,7 @@
 //! No client of `proxy out` stalls or ends another's call.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -7,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use lanebreak::Endpoint;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use lanebreak_grpc_testbed::{Note, Witness, eventually};
-use lanebreak_test_support::{in_own_process, may_fail};
+use lanebreak_test_support::{expect_failure, in_own_process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -20,14 +22,23 @@ async fn assert_answers_another_client(proxy: &Endpoint) {
     soon(TalkClient::new(channel_to(proxy)).say(Note::default())).await.unwrap();
 }
 
+/// Returns once they have filled every window on their way.
 async fn start_uploads_that_nobody_reads(proxy: &Endpoint) {
+    let taken = Arc::new(AtomicUsize::new(0));
     for _ in 0..2 {
+        let taken = taken.clone();
         let rest = stream::iter(1..).map(|number| Note::new(0, number, 50_000));
+        let rest = rest.inspect(move |_| _ = taken.fetch_add(1, SeqCst));
         let upload = stream::iter([Note::new(0, 0, 1).delayed(1_000_000)]).chain(rest);
         let mut client = TalkClient::new(channel_to(proxy));
         tokio::spawn(async move { client.gather(upload).await });
     }
-    sleep(Duration::from_millis(500)).await;
+    eventually("the uploads stand still", async || {
+        let before = taken.load(SeqCst);
+        sleep(Duration::from_millis(500)).await;
+        before > 0 && taken.load(SeqCst) == before
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -40,7 +51,7 @@ async fn handlers_that_stop_reading_hold_up_no_other_call() {
 
 #[test]
 fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
-    may_fail("bug-calls-that-share-a-connection-stall-each-other", || {
+    in_own_process(|| {
         let limit = |files| Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
         block_on(async {
             let process = Process::start();
@@ -53,7 +64,9 @@ fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
             start_uploads_that_nobody_reads(&proxy).await;
             let mut client = TalkClient::new(channel_to(&proxy));
             let answer = timeout(Duration::from_secs(1), client.say(Note::new(0, 0, 50_000))).await;
-            answer.expect("another client's call was held up").unwrap();
+            expect_failure("bug-calls-that-share-a-connection-stall-each-other", "held up", || {
+                answer.expect("another client's call was held up").unwrap();
+            });
         });
     });
 }
