@@ -11,8 +11,9 @@ macro_rules! trace { ($($all:tt)*) => { eprint!("{}", format!($($all)*) + "\n") 
 const QUANTUM: Duration = Duration::from_micros(55);
 const INITIAL_BYTES: usize = 64 << 10;
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct Mean {
+    link: Option<super::link::Link>,
     packet_bytes: usize,
     fixed_cap_bytes: Option<usize>,
     known: Option<Rate>,
@@ -117,9 +118,18 @@ impl Mean {
         self.queue = (7 * self.queue + delay) / 8;
         let delivered = Rate::of(round.bytes, length.max(whole));
         let rate = self.rate.map_or(delivered, |rate| {
-            if round.was_full || delivered > rate { rate.toward(delivered, if delivered > rate { knob!(RATE_UP, 0.5) } else { 0.25 }) } else { rate }
+            if round.was_full || delivered > rate {
+                rate.toward(delivered, if delivered > rate { knob!(RATE_UP, 0.5) } else { 0.25 })
+            } else {
+                rate
+            }
         });
-        (self.rate, self.best) = (Some(rate), Some(self.best.map_or(rate, |best| best.max(rate))));
+        (self.rate, self.best) = (
+            Some(rate),
+            Some(self.best.unwrap_or(rate).max(
+                self.link.as_ref().map_or(rate, |link| rate.plus(link.others().times(knob!(OTHERS, 1)))),
+            )),
+        );
 
         let all = (round.bytes + round.lost) as f64;
         self.loss += (round.lost as f64 / all - self.loss)
@@ -138,7 +148,11 @@ impl Mean {
         }
         let time = length.min(2 * (whole + wait));
         (self.spell, self.spell_rounds) = if is_queued {
-            (self.spell + time.mul_f64(((delay - target).div_duration_f64(target) * knob!(EXCESS, 1)).min(1.0)), self.spell_rounds + 1.0)
+            (
+                self.spell
+                    + time.mul_f64(((delay - target).div_duration_f64(target) * knob!(EXCESS, 1)).min(1.0)),
+                self.spell_rounds + 1.0,
+            )
         } else {
             (
                 self.spell.saturating_sub(time.mul_f64(knob!(DIP, 3))),
@@ -146,7 +160,9 @@ impl Mean {
             )
         };
         self.first = self.first.max(delay);
-        if round.lost as f64 > all * knob!(SPELL_LOSS, 0.2) && round.lost > 4 * self.packet_bytes { (self.spell, self.spell_rounds) = (Duration::ZERO, 0.0); }
+        if round.lost as f64 > all * knob!(SPELL_LOSS, 0.2) && round.lost > 4 * self.packet_bytes {
+            (self.spell, self.spell_rounds) = (Duration::ZERO, 0.0);
+        }
         let idle = least_wait.saturating_sub(us(knob!(WAIT_OK, 100)))
             + in_hosts
                 .saturating_sub(us(knob!(HOSTS_OK, 1000)) + self.lateness.mul_f64(knob!(HOSTS_LATE, 1)));
@@ -177,7 +193,12 @@ impl Mean {
         } else {
             self.calm
         };
-        if is_queued && self.spell >= us(knob!(PROOF_US, 8000)) && self.spell_rounds >= knob!(PROOF, 4) && delay > self.first.mul_f64(knob!(UNFALLEN, 0.5)) && self.window <= (self.resume / knob!(FALL, 8)).max(2.0 * self.packet_bytes as f64) {
+        if is_queued
+            && self.spell >= us(knob!(PROOF_US, 8000))
+            && self.spell_rounds >= knob!(PROOF, 4)
+            && delay > self.first.mul_f64(knob!(UNFALLEN, 0.5))
+            && self.window <= (self.resume / knob!(FALL, 8)).max(2.0 * self.packet_bytes as f64)
+        {
             self.tolerated = self.queue.max(delay).mul_f64(knob!(SHARE, 2));
             self.expires = now + self.spell.mul_f64(knob!(LIFE, 16));
             (self.window, self.calm, self.spell, self.spell_rounds) =
@@ -254,6 +275,18 @@ impl Controller for Mean {
         (slot - (now + QUANTUM)).min(us(16000.0))
     }
 
+    fn on_link(&mut self, now: Time, counter: Option<std::sync::Arc<dyn super::LinkCounter>>) {
+        self.link =
+            counter.filter(|_| knob!(LINK, 1) > 0.0).map(|counter| super::link::Link::new(now, counter));
+    }
+
+    fn book_link(&mut self, now: Time, bytes: usize, wait: Duration) -> Duration {
+        let (own, known) = (self.pace().unwrap_or(Rate::from_gbps(1e3)), self.known);
+        let Some(link) = &mut self.link else { return wait };
+        let start = if wait.is_zero() { now - QUANTUM } else { now + wait + QUANTUM };
+        wait.max(link.book(now, start, bytes, own, known) - (now + QUANTUM))
+    }
+
     fn on_full(&mut self, now: Time) {
         (self.round.was_full, self.full_at) = (true, now);
     }
@@ -303,12 +336,21 @@ impl Controller for Mean {
             && self.latest <= self.target()
             && at - self.full_at <= 2 * self.round_trip.unwrap_or(us(1e6))
         {
-            let added = (knob!(ADD, 8) * self.packet_bytes as f64).min(
-                self.window * knob!(ADD_PART, 1) + knob!(ADD_LEAST, 0) * self.packet_bytes as f64,
-            );
-            let in_hosts = if self.is_time_short || knob!(HOSTS_ALWAYS, 0) > 0.0 { self.lateness.mul_f64(knob!(NEED_LATE, 1)) } else { Duration::ZERO };
-let need = self.rate.map_or(0, |rate| rate.bytes_in(self.base + self.target() + in_hosts)) as f64 * knob!(NEED, 3) + 2.0 * INITIAL_BYTES as f64;
-let step = if self.window < need { (self.calm / knob!(CALM, 12)).powf(knob!(CALM_POWER, 2)).min(1.0) } else { 0.0 };
+            let added = (knob!(ADD, 8) * self.packet_bytes as f64)
+                .min(self.window * knob!(ADD_PART, 1) + knob!(ADD_LEAST, 0) * self.packet_bytes as f64);
+            let in_hosts = if self.is_time_short || knob!(HOSTS_ALWAYS, 0) > 0.0 {
+                self.lateness.mul_f64(knob!(NEED_LATE, 1))
+            } else {
+                Duration::ZERO
+            };
+            let need = self.rate.map_or(0, |rate| rate.bytes_in(self.base + self.target() + in_hosts)) as f64
+                * knob!(NEED, 3)
+                + 2.0 * INITIAL_BYTES as f64;
+            let step = if self.window < need {
+                (self.calm / knob!(CALM, 12)).powf(knob!(CALM_POWER, 2)).min(1.0)
+            } else {
+                0.0
+            };
             self.window += (bytes as f64).min(self.window) * (step + added / self.window);
         }
     }

@@ -1,5 +1,6 @@
 //! The bulk lane's congestion control (section B), with its rivals. `LAW` in the environment picks one.
 
+mod link;
 mod mean;
 mod paced;
 mod prototype;
@@ -8,6 +9,7 @@ mod windowed;
 
 use std::time::Duration;
 
+pub use self::link::{LinkCounter, LinkOf};
 use crate::config::Config;
 use crate::units::{Rate, Time};
 
@@ -57,6 +59,10 @@ pub(super) trait Controller: Send {
         now + Duration::from_micros(55) >= self.due()
     }
     fn book(&mut self, now: Time, bytes: usize, most: Duration) -> Duration;
+    fn on_link(&mut self, _now: Time, _counter: Option<std::sync::Arc<dyn LinkCounter>>) {}
+    fn book_link(&mut self, _now: Time, _bytes: usize, wait: Duration) -> Duration {
+        wait
+    }
     fn on_idle(&mut self) {}
     fn on_full(&mut self, _now: Time) {}
     fn on_pause(&mut self) {}
