@@ -93,7 +93,8 @@ impl Mean {
     }
 
     fn target(&self) -> Duration {
-        self.own_target() + self.tolerated
+        self.own_target().mul_f64(1.0 + knob!(SCALING, 1.5) / (self.window / self.packet_bytes as f64).sqrt())
+            + self.tolerated
     }
 
     fn pace(&self) -> Option<Rate> {
@@ -163,7 +164,8 @@ impl Mean {
         if round.lost as f64 > all * knob!(SPELL_LOSS, 0.2) && round.lost > 4 * self.packet_bytes {
             (self.spell, self.spell_rounds) = (Duration::ZERO, 0.0);
         }
-        let idle = least_wait.saturating_sub(us(knob!(WAIT_OK, 100)))
+        let idle = least_wait
+            .saturating_sub(us(knob!(WAIT_OK, 100)) + self.lateness.mul_f64(knob!(WAIT_LATE, 1)))
             + in_hosts
                 .saturating_sub(us(knob!(HOSTS_OK, 1000)) + self.lateness.mul_f64(knob!(HOSTS_LATE, 1)));
         self.may_grow = idle.is_zero() && !is_queued;
@@ -194,7 +196,19 @@ impl Mean {
             self.calm
         };
         if is_queued
-            && self.spell >= us(knob!(PROOF_US, 8000))
+            && self.spell
+                >= us(
+                    if self
+                        .link
+                        .as_ref()
+                        .zip(self.known.or(self.best))
+                        .is_some_and(|(link, best)| link.others() > best.times(knob!(VETO, 0.4)))
+                    {
+                        100_000.0
+                    } else {
+                        knob!(PROOF_US, 8000)
+                    },
+                )
             && self.spell_rounds >= knob!(PROOF, 4)
             && delay > self.first.mul_f64(knob!(UNFALLEN, 0.5))
             && self.window <= (self.resume / knob!(FALL, 8)).max(2.0 * self.packet_bytes as f64)
@@ -282,8 +296,9 @@ impl Controller for Mean {
 
     fn book_link(&mut self, now: Time, bytes: usize, wait: Duration) -> Duration {
         let (own, known) = (self.pace().unwrap_or(Rate::from_gbps(1e3)), self.known);
+        let own = own.max(self.best.map_or(own, |best| best.times(knob!(LINK_BEST, 1))));
         let Some(link) = &mut self.link else { return wait };
-        let start = if wait.is_zero() { now - QUANTUM } else { now + wait + QUANTUM };
+        let start = if wait.is_zero() { now - us(knob!(LINK_CATCH_UP, 100)) } else { now + wait + QUANTUM };
         wait.max(link.book(now, start, bytes, own, known) - (now + QUANTUM))
     }
 
