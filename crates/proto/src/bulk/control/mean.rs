@@ -29,7 +29,6 @@ pub(super) struct Mean {
     spell: Duration,
     spell_rounds: f64,
     resume: f64,
-    first: Duration,
     loss: f64,
     cut_at: Time,
     full_at: Time,
@@ -139,31 +138,20 @@ impl Mean {
         let overflowed = round.fresh_lost > 0
             && self.loss > if is_lax { knob!(LAX_LOSS, 0.15) } else { knob!(STRICT_LOSS, 0.01) };
 
-        if now >= self.expires {
-            self.tolerated = Duration::ZERO;
-        }
         let (target, before) = (self.target(), self.window);
         let is_queued = delay > target;
-        if self.spell.is_zero() {
-            (self.resume, self.first) = (self.window, delay);
-        }
         let time = length.min(2 * (whole + wait));
-        (self.spell, self.spell_rounds) = if is_queued {
-            (
-                self.spell
-                    + time.mul_f64(((delay - target).div_duration_f64(target) * knob!(EXCESS, 1)).min(1.0)),
-                self.spell_rounds + 1.0,
-            )
+        let starved_under = if self.is_time_short { knob!(STARVED_SHORT, 32) } else { knob!(STARVED, 4) };
+        let is_starved = self.window < starved_under * self.packet_bytes as f64
+            && delay > self.own_target() + self.tolerated;
+        (self.spell, self.spell_rounds) = if is_starved {
+            (self.spell + time, self.spell_rounds + 1.0)
         } else {
             (
-                self.spell.saturating_sub(time.mul_f64(knob!(DIP, 3))),
-                (self.spell_rounds - knob!(DIP, 3)).max(0.0),
+                self.spell.saturating_sub(time.mul_f64(knob!(DIP, 1))),
+                (self.spell_rounds - knob!(DIP, 1)).max(0.0),
             )
         };
-        self.first = self.first.max(delay);
-        if round.lost as f64 > all * knob!(SPELL_LOSS, 0.2) && round.lost > 4 * self.packet_bytes {
-            (self.spell, self.spell_rounds) = (Duration::ZERO, 0.0);
-        }
         let idle = least_wait
             .saturating_sub(us(knob!(WAIT_OK, 100)) + self.lateness.mul_f64(knob!(WAIT_LATE, 1)))
             + in_hosts
@@ -178,10 +166,6 @@ impl Mean {
                     self.base + peak + (self.unqueued - self.base).mul_f64(knob!(CUT_HOSTS, 0)),
                 ) + idle.div_duration_f64(whole + wait)))
         .max(0.5);
-        if is_queued && self.spell_rounds >= knob!(DEEP_AFTER, 2) {
-            kept = kept.min(knob!(DEEP, 1));
-        }
-        self.first = self.first.mul_f64(if self.window < 2.0 * self.packet_bytes as f64 { 0.9 } else { 1.0 });
         if overflowed {
             (kept, self.cut_at) = (kept.min(knob!(LOSS_KEPT, 0.7)), now);
         }
@@ -195,28 +179,23 @@ impl Mean {
         } else {
             self.calm
         };
-        if is_queued
-            && self.spell
-                >= us(
-                    if self
-                        .link
-                        .as_ref()
-                        .zip(self.known.or(self.best))
-                        .is_some_and(|(link, best)| link.others() > best.times(knob!(VETO, 0.4)))
-                    {
-                        100_000.0
-                    } else {
-                        knob!(PROOF_US, 8000)
-                    },
-                )
-            && self.spell_rounds >= knob!(PROOF, 4)
-            && delay > self.first.mul_f64(knob!(UNFALLEN, 0.5))
-            && self.window <= (self.resume / knob!(FALL, 8)).max(2.0 * self.packet_bytes as f64)
+        let is_hosts = self
+            .link
+            .as_ref()
+            .zip(self.known.or(self.best))
+            .is_some_and(|(link, best)| link.others() > best.times(knob!(VETO, 0.4)));
+        if is_starved
+            && self.spell >= us(if is_hosts { 100_000.0 } else { knob!(PROOF_US, 10000) })
+            && self.spell_rounds >= knob!(PROOF, 2)
         {
             self.tolerated = self.queue.max(delay).mul_f64(knob!(SHARE, 2));
-            self.expires = now + self.spell.mul_f64(knob!(LIFE, 16));
+            self.expires = now + us(knob!(PROOF_US, 10000)).max(2 * whole).mul_f64(knob!(LIFE, 20));
             (self.window, self.calm, self.spell, self.spell_rounds) =
-                (self.window.max(self.resume), knob!(RESUME_CALM, 100), Duration::ZERO, 0.0);
+                (self.resume.max(INITIAL_BYTES as f64), knob!(RESUME_CALM, 100), Duration::ZERO, 0.0);
+            self.resume = 0.0;
+        } else if now >= self.expires && !self.tolerated.is_zero() {
+            (self.resume, self.window, self.tolerated, self.calm) =
+                (self.window, self.packet_bytes as f64 * knob!(PROBE_PACKETS, 1), Duration::ZERO, 100.0);
         }
         self.window = self.window.max(self.packet_bytes as f64 * knob!(LEAST_PACKETS, 0.25));
         self.round.window = self.window;
