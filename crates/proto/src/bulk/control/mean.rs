@@ -24,11 +24,7 @@ pub(super) struct Mean {
     unqueued: Duration,
     round_trip: Option<Duration>,
     calm: f64,
-    tolerated: Duration,
-    expires: Time,
-    spell: Duration,
-    spell_rounds: f64,
-    resume: f64,
+    ambient: super::ambient::Ambient,
     loss: f64,
     cut_at: Time,
     full_at: Time,
@@ -93,11 +89,21 @@ impl Mean {
 
     fn target(&self) -> Duration {
         self.own_target().mul_f64(1.0 + knob!(SCALING, 1.5) / (self.window / self.packet_bytes as f64).sqrt())
-            + self.tolerated
+            + self.ambient.tolerated
     }
 
     fn pace(&self) -> Option<Rate> {
-        let own = self.round_trip.map(|time| Rate::of(self.window as usize, time).times(knob!(PACE, 1.25)));
+        let own = self.round_trip.map(|time| {
+            Rate::of(
+                self.window.max(if self.ambient.is_draining() {
+                    knob!(DRAIN_LEAST, 4) * self.packet_bytes as f64
+                } else {
+                    0.0
+                }) as usize,
+                time,
+            )
+            .times(knob!(PACE, 1.25))
+        });
         own.into_iter().chain(self.known).reduce(Rate::min)
     }
 
@@ -141,17 +147,6 @@ impl Mean {
         let (target, before) = (self.target(), self.window);
         let is_queued = delay > target;
         let time = length.min(2 * (whole + wait));
-        let starved_under = if self.is_time_short { knob!(STARVED_SHORT, 32) } else { knob!(STARVED, 4) };
-        let is_starved = self.window < starved_under * self.packet_bytes as f64
-            && delay > self.own_target() + self.tolerated;
-        (self.spell, self.spell_rounds) = if is_starved {
-            (self.spell + time, self.spell_rounds + 1.0)
-        } else {
-            (
-                self.spell.saturating_sub(time.mul_f64(knob!(DIP, 1))),
-                (self.spell_rounds - knob!(DIP, 1)).max(0.0),
-            )
-        };
         let idle = least_wait
             .saturating_sub(us(knob!(WAIT_OK, 100)) + self.lateness.mul_f64(knob!(WAIT_LATE, 1)))
             + in_hosts
@@ -179,23 +174,9 @@ impl Mean {
         } else {
             self.calm
         };
-        let is_hosts = self
-            .link
-            .as_ref()
-            .zip(self.known.or(self.best))
-            .is_some_and(|(link, best)| link.others() > best.times(knob!(VETO, 0.4)));
-        if is_starved
-            && self.spell >= us(if is_hosts { 100_000.0 } else { knob!(PROOF_US, 10000) })
-            && self.spell_rounds >= knob!(PROOF, 2)
-        {
-            self.tolerated = self.queue.max(delay).mul_f64(knob!(SHARE, 2));
-            self.expires = now + us(knob!(PROOF_US, 10000)).max(2 * whole).mul_f64(knob!(LIFE, 20));
-            (self.window, self.calm, self.spell, self.spell_rounds) =
-                (self.resume.max(INITIAL_BYTES as f64), knob!(RESUME_CALM, 100), Duration::ZERO, 0.0);
-            self.resume = 0.0;
-        } else if now >= self.expires && !self.tolerated.is_zero() {
-            (self.resume, self.window, self.tolerated, self.calm) =
-                (self.window, self.packet_bytes as f64 * knob!(PROBE_PACKETS, 1), Duration::ZERO, 100.0);
+        let is_starved = self.is_time_short || self.window < knob!(STARVED, 8) * self.packet_bytes as f64;
+        if self.ambient.on_round(now, time, delay, self.own_target(), peak > target, is_starved) {
+            self.link.iter_mut().for_each(|link| link.announce_drain());
         }
         self.window = self.window.max(self.packet_bytes as f64 * knob!(LEAST_PACKETS, 0.25));
         self.round.window = self.window;
@@ -215,7 +196,7 @@ impl Mean {
                 u(wait),
                 u(in_hosts),
                 u(target),
-                u(self.spell),
+                0,
                 round.lost / 1400,
                 self.loss,
                 u(self.lateness),
@@ -233,7 +214,7 @@ impl Controller for Mean {
     fn estimate(&self) -> Estimate {
         Estimate {
             rate: self.rate.or(self.known),
-            path: self.base + self.tolerated / 2,
+            path: self.base + self.ambient.tolerated / 2,
             horizon: self.lateness.mul_f64(1.25),
             loss: self.loss,
         }
@@ -248,11 +229,26 @@ impl Controller for Mean {
     }
 
     fn quantum_bytes(&self) -> usize {
-        ((self.window * knob!(QUANTA, 0.25)) as usize).min(MAX_BATCH_BYTES)
+        if self.ambient.is_draining() {
+            0
+        } else {
+            ((self.window * knob!(QUANTA, 0.25)) as usize).min(MAX_BATCH_BYTES)
+        }
     }
 
     fn cap_bytes(&self) -> usize {
-        self.fixed_cap_bytes.unwrap_or(self.window as usize)
+        self.fixed_cap_bytes.unwrap_or(
+            if self.ambient.is_draining() {
+                knob!(DRAIN_PACKETS, 8) as usize * self.packet_bytes
+            } else {
+                usize::MAX
+            }
+            .min(self.window.max(if self.ambient.is_draining() {
+                knob!(DRAIN_LEAST, 4) * self.packet_bytes as f64
+            } else {
+                0.0
+            }) as usize),
+        )
     }
 
     fn due(&self) -> Time {
@@ -301,13 +297,39 @@ impl Controller for Mean {
     }
 
     fn on_round_trip(&mut self, now: Time, trip: RoundTrip) {
+        if self.link.as_mut().is_some_and(|link| link.take_drain()) && self.ambient.may_join(now) {
+            self.ambient
+                .begin(now, self.is_time_short || self.window < knob!(STARVED, 8) * self.packet_bytes as f64);
+        }
+        if self.ambient.is_draining() {
+            let before = self.ambient.tolerated;
+            if self.ambient.on_delay(now, trip.issued + trip.wait, trip.queued, self.own_target()) {
+                if self.ambient.tolerated > before + self.own_target() {
+                    (self.window, self.calm) =
+                        (self.window.max(INITIAL_BYTES as f64), knob!(RESUME_CALM, 100));
+                }
+                self.round = Round { began: Some(now), window: self.window, ..Round::default() };
+                self.may_grow = true;
+                if knob!(TRACE, 0) > 0.0 {
+                    trace!(
+                        "T {:x} {:.2} DRAINED {:?}",
+                        (self as *const Self as usize >> 4) & 0xffff,
+                        now.0 as f64 / 1e6,
+                        self.ambient.tolerated
+                    );
+                }
+            }
+            return;
+        }
         if trip.queued > self.own_target().mul_f64(knob!(NO_QUEUE, 0.5)) {
             self.queued_at = now;
         }
         let round = &mut self.round;
         let (began, whole) = (
             *round.began.get_or_insert(trip.issued),
-            (now - trip.issued).saturating_sub(trip.wait).max(trip.base + trip.queued),
+            (now - trip.issued)
+                .saturating_sub(trip.wait)
+                .clamp(trip.base + trip.queued, trip.base + trip.queued + us(knob!(MAX_HOSTS, 8000))),
         );
         (round.trips, round.base, round.delay) =
             (round.trips + 1, round.base + trip.base, round.delay + trip.queued.min(self.latest));
@@ -327,6 +349,7 @@ impl Controller for Mean {
         self.round.absence = self.round.absence.max(absence);
         self.round.bytes += bytes;
         if self.may_grow
+            && !self.ambient.is_draining()
             && self.latest <= self.target()
             && at - self.full_at <= 2 * self.round_trip.unwrap_or(us(1e6))
         {

@@ -1,5 +1,6 @@
 //! The bulk lane's congestion control (section B), with its rivals. `LAW` in the environment picks one.
 
+mod ambient;
 mod link;
 mod mean;
 mod paced;
