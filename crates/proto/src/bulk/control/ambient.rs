@@ -1,95 +1,78 @@
-//! The delay that is there however little this endpoint grants (rule B3).
+//! Ambient delay: what is there however little this endpoint grants, such as jitter or TCP's queue (rule B3).
+//!
+//! A receiver cannot tell that from the queue of receivers like itself, except that those yield too. So it holds its
+//! credit at a few packets for a while, as in BBR's ProbeRTT. Only a delay that outlasts such a *drain* is tolerated.
 
 use std::time::Duration;
 
-use super::{knob, us};
+use super::k;
 use crate::units::Time;
+
+/// A drain judges the mean of so many delays at a time.
+const SAMPLES: u32 = 8;
+/// It lasts this long unless the delay falls, which is more than late threads hold their credit back.
+const DRAIN_TIME: Duration = Duration::from_millis(10);
+/// So many times the ambient delay is tolerated. Our own queue may then be as long as TCP's.
+const TOLERANCE: f64 = 2.0;
+/// That holds for so many times the drain's length, so that drains cost a twentieth of the time.
+const LIFETIME: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Ambient {
-    pub tolerated: Duration,
-    /// How long the delay has kept the window down.
-    spell: Duration,
+    tolerated: Duration,
+    /// When the latest drain ended, and until when its result holds.
     drained_at: Time,
-    expires: Time,
+    holds_until: Time,
     drain: Option<Drain>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Drain {
     began: Time,
-    may_be_large: bool,
     samples: u32,
     sum: Duration,
     most: Duration,
 }
 
 impl Ambient {
+    /// What is added to the target delay.
+    pub fn tolerated(&self) -> Duration {
+        self.tolerated
+    }
+
     pub fn is_draining(&self) -> bool {
         self.drain.is_some()
     }
 
-    /// Returns whether a drain begins.
-    pub fn on_round(
-        &mut self,
-        now: Time,
-        length: Duration,
-        delay: Duration,
-        target: Duration,
-        was_cut: bool,
-        is_starved: bool,
-    ) -> bool {
-        let has_dipped = delay < self.tolerated / 2 + target.mul_f64(knob!(DIP_PART, 0.33));
-        self.spell = if has_dipped {
-            self.spell.saturating_sub(length.mul_f64(knob!(DIP, 2)))
-        } else {
-            (self.spell + length).min(us(2.0 * knob!(PROOF_US, 8000)))
-        };
-        let is_due = now >= self.expires;
-        let begins = was_cut && self.spell >= us(knob!(PROOF_US, 8000)) && (is_due || is_starved)
-            || is_due && !self.tolerated.is_zero() && !has_dipped;
-        if is_due && has_dipped {
-            self.tolerated = self.tolerated.min(delay.mul_f64(knob!(DUE_DIP, 2)));
-        }
-        if begins {
-            self.begin(now, is_starved);
-        }
-        begins
+    /// Whether the latest drain is too old to go by. Our own queue may have taken the place of what it found.
+    pub fn is_stale(&self, now: Time) -> bool {
+        now >= self.holds_until
     }
 
-    pub fn begin(&mut self, now: Time, is_starved: bool) {
-        let may_be_large = is_starved || self.tolerated > us(knob!(MILD, 300));
-        self.drain =
-            Some(Drain { began: now, may_be_large, samples: 0, sum: Duration::ZERO, most: Duration::ZERO });
-    }
-
+    /// Whether to join another endpoint's drain. One that asks for drains without end must not stop this one.
     pub fn may_join(&self, now: Time) -> bool {
-        self.drain.is_none() && now >= self.drained_at + us(knob!(JOIN_GAP, 30000))
+        now >= self.drained_at + DRAIN_TIME / 2
     }
 
-    /// Returns whether the drain ends.
-    pub fn on_delay(&mut self, now: Time, issued: Time, delay: Duration, target: Duration) -> bool {
-        let Some(drain) = &mut self.drain else { return false };
-        if issued < drain.began + us(knob!(SETTLE, 1000)).max(self.tolerated.mul_f64(knob!(SETTLE_PART, 0.5)))
-        {
-            return false;
+    pub fn begin_drain(&mut self, now: Time) {
+        self.drain.get_or_insert(Drain { began: now, ..Drain::default() });
+    }
+
+    /// Takes the `delay` of a grant whose slot began at `slot`. A mean of under `low` ends the drain at once.
+    pub fn on_delay(&mut self, now: Time, slot: Time, delay: Duration, low: Duration) {
+        let Some(drain) = self.drain.as_mut().filter(|drain| slot >= drain.began) else { return };
+        (drain.samples, drain.sum, drain.most) = (drain.samples + 1, drain.sum + delay, drain.most.max(delay));
+        if drain.samples < k!(SAMPLES) {
+            return;
         }
-        (drain.samples, drain.sum, drain.most) =
-            (drain.samples + 1, drain.sum + delay, drain.most.max(delay));
-        if drain.samples < knob!(SAMPLES, 8) as u32 {
-            return false;
+        let (mean, length) = (drain.sum / drain.samples, now - drain.began);
+        if mean > low && length < k!(DRAIN_TIME).max(2 * mean) {
+            *drain = Drain { began: drain.began, ..Drain::default() };
+            return;
         }
-        let (mean, mild) = (drain.sum / drain.samples, us(knob!(MILD, 300)));
-        let is_large = mean
-            > (mild + target).mul_f64(if drain.may_be_large { knob!(LARGE, 0.8) } else { knob!(SURE, 20) });
-        self.tolerated = if is_large {
-            mean.mul_f64(knob!(SHARE, 2)).max(drain.most.mul_f64(knob!(SHARE_MOST, 2)))
-        } else {
-            mean.mul_f64(knob!(SHARE_MILD, 2)).min(mild)
-        };
-        (self.drained_at, self.spell) = (now, Duration::ZERO);
-        self.expires = now + (now - drain.began).mul_f64(knob!(LIFE, 40)).max(us(knob!(LIFE_US, 150000)));
-        self.drain = None;
-        true
+        self.tolerated = if mean > low { drain.most.mul_f64(k!(TOLERANCE)) } else { Duration::ZERO };
+        // A drain needs about four round trips. Any more of its length was time with nothing to grant.
+        let cost = length.min(4 * (now - slot)).max(k!(DRAIN_TIME));
+        (self.drained_at, self.holds_until, self.drain) = (now, now + k!(LIFETIME) * cost, None);
     }
 }

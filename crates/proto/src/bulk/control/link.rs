@@ -61,6 +61,11 @@ impl Link {
         self.others
     }
 
+    /// Adds `bytes` that need no slot. They then count as another's.
+    pub fn count(&self, bytes: usize) {
+        self.counter.add(bytes as u64);
+    }
+
     /// Asks the others to drain the link's queue together with this endpoint (rule B3).
     pub fn announce_drain(&mut self) {
         self.counter.add(DRAIN);
