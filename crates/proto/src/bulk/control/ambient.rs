@@ -8,9 +8,9 @@ use std::time::Duration;
 use super::k;
 use crate::units::Time;
 
-/// A drain judges the mean of so many delays at a time.
-const SAMPLES: u32 = 8;
-/// It lasts this long unless the delay falls, which is more than late threads hold their credit back.
+/// A drain leaves so many packets of credit. It ends at once if as many delays in a row are low.
+pub(super) const DRAIN_PACKETS: usize = 4;
+/// Otherwise it lasts this long, which is more than late threads hold their credit back.
 const DRAIN_TIME: Duration = Duration::from_millis(10);
 /// So many times the ambient delay is tolerated. Our own queue may then be as long as TCP's.
 const TOLERANCE: f64 = 2.0;
@@ -29,9 +29,13 @@ pub(super) struct Ambient {
 #[derive(Debug, Default)]
 struct Drain {
     began: Time,
-    samples: u32,
-    sum: Duration,
-    most: Duration,
+    /// Whether the link's other endpoints know of it.
+    is_announced: bool,
+    /// The latest delays in a row that were low.
+    low_samples: usize,
+    /// The delays since its first half, in which our own queue may still have stood, and the longest of them.
+    late_samples: usize,
+    longest: Duration,
 }
 
 impl Ambient {
@@ -54,23 +58,32 @@ impl Ambient {
         now >= self.drained_at + DRAIN_TIME / 2
     }
 
-    pub fn begin_drain(&mut self, now: Time) {
-        self.drain.get_or_insert(Drain { began: now, ..Drain::default() });
+    /// Begins a drain, which `is_announced` if it joins another endpoint's.
+    pub fn begin_drain(&mut self, now: Time, is_announced: bool) {
+        self.drain.get_or_insert(Drain { began: now, is_announced, ..Drain::default() });
     }
 
-    /// Takes the `delay` of a grant whose slot began at `slot`. A mean of under `low` ends the drain at once.
+    /// Returns `true` once for each drain that is not over soon, since the queue may be of the link's other endpoints.
+    pub fn take_announcement(&mut self, now: Time) -> bool {
+        let drain = self.drain.as_mut().filter(|drain| now >= drain.began + k!(ANNOUNCE, DRAIN_TIME / 4));
+        drain.is_some_and(|drain| !std::mem::replace(&mut drain.is_announced, true))
+    }
+
+    /// Takes the `delay` of a grant whose slot began at `slot`. One of under `low` shows no queue.
     pub fn on_delay(&mut self, now: Time, slot: Time, delay: Duration, low: Duration) {
         let Some(drain) = self.drain.as_mut().filter(|drain| slot >= drain.began) else { return };
-        (drain.samples, drain.sum, drain.most) = (drain.samples + 1, drain.sum + delay, drain.most.max(delay));
-        if drain.samples < k!(SAMPLES) {
+        drain.low_samples = if delay < low { drain.low_samples + 1 } else { 0 };
+        if slot >= drain.began + k!(DRAIN_TIME) / 2 {
+            (drain.late_samples, drain.longest) = (drain.late_samples + 1, drain.longest.max(delay));
+        }
+        let length = now - drain.began;
+        if drain.low_samples == k!(LOW_RUN, DRAIN_PACKETS) {
+            self.tolerated = Duration::ZERO;
+        } else if length >= k!(DRAIN_TIME) && drain.late_samples >= k!(LATE_SAMPLES, DRAIN_PACKETS) {
+            self.tolerated = drain.longest.mul_f64(k!(TOLERANCE));
+        } else {
             return;
         }
-        let (mean, length) = (drain.sum / drain.samples, now - drain.began);
-        if mean > low && length < k!(DRAIN_TIME).max(2 * mean) {
-            *drain = Drain { began: drain.began, ..Drain::default() };
-            return;
-        }
-        self.tolerated = if mean > low { drain.most.mul_f64(k!(TOLERANCE)) } else { Duration::ZERO };
         // A drain needs about four round trips. Any more of its length was time with nothing to grant.
         let cost = length.min(4 * (now - slot)).max(k!(DRAIN_TIME));
         (self.drained_at, self.holds_until, self.drain) = (now, now + k!(LIFETIME) * cost, None);

@@ -12,7 +12,7 @@ mod round;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::ambient::Ambient;
+use self::ambient::{Ambient, DRAIN_PACKETS};
 pub(crate) use self::knob::k;
 use self::link::Link;
 pub use self::link::{LinkCounter, LinkOf};
@@ -49,8 +49,8 @@ const LOSS_FACTOR: f64 = 0.7;
 const LOSS_PACKETS: usize = 512;
 const MAX_LOSS: f64 = 0.01;
 const MAX_RANDOM_LOSS: f64 = 0.15;
-/// A drain leaves so many packets of credit, and a smaller window is starved.
-const DRAIN_PACKETS: usize = 4;
+/// A drain paces its grants at this rate, so that sixty receivers together leave a link of 2 Gbit/s empty.
+const DRAIN_GBPS: f64 = 0.02;
 /// Grants are paced at this many times the window for each round trip, about as in Linux's TCP.
 const PACING_GAIN: f64 = 1.25;
 /// A sender may be this early for its slot, which spares it a timer. It is a batch's time at 10 Gbit/s.
@@ -83,8 +83,6 @@ pub(super) struct Controller {
     round_trip: Option<Duration>,
     base: Duration,
     latest_delay: Duration,
-    /// The mean difference between two delays in a row, as in RFC 3550.
-    jitter: Duration,
     /// When the window was last the limit, a chunk last met a queue, and loss last cut the window.
     limited_at: Time,
     queued_at: Time,
@@ -127,7 +125,6 @@ impl Controller {
             round_trip: None,
             base: Duration::ZERO,
             latest_delay: Duration::ZERO,
-            jitter: Duration::ZERO,
             limited_at: Time(0),
             queued_at: Time(0),
             cut_at: Time(0),
@@ -141,8 +138,7 @@ impl Controller {
 
     /// The most that may be granted and not have arrived.
     pub fn window_bytes(&self) -> usize {
-        let (window, drained) = (self.window_bytes as usize, k!(DRAIN_PACKETS) * self.packet_bytes);
-        let learned = if self.ambient.is_draining() { window.clamp(drained / 2, drained) } else { window };
+        let learned = if self.ambient.is_draining() { DRAIN_PACKETS * self.packet_bytes } else { self.window_bytes as usize };
         self.fixed_window_bytes.unwrap_or(learned)
     }
 
@@ -206,7 +202,8 @@ impl Controller {
         // A window grows only while it is the limit (RFC 7661).
         let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip);
         if is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
-            let added = (k!(INCREASE_PACKETS) * self.packet_bytes as f64 / self.window_bytes).min(1.0);
+            let packets = if self.ambient.tolerated().is_zero() { k!(INCREASE_PACKETS) } else { k!(INCREASE_TOL, 8.0) };
+let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
             self.window_bytes += self.window_bytes.min(bytes as f64) * (added + self.slow_start());
         }
     }
@@ -216,7 +213,7 @@ impl Controller {
         // A mark stands for a queue that is over the target, however fast the link is.
         let delay = if sample.is_marked { sample.delay.max(self.own_target().mul_f64(k!(MARK, 1.5))) } else { sample.delay };
         if self.ambient.may_join(now) && self.link.as_mut().is_some_and(Link::take_drain) {
-            self.ambient.begin_drain(now);
+            self.ambient.begin_drain(now, true);
         }
         if self.ambient.is_draining() {
             return self.on_drained_delay(now, issued + wait, delay);
@@ -226,7 +223,6 @@ impl Controller {
         }
         // Of two delays in a row the lesser counts, since a thread may lose its core between its stamp and its send.
         let earlier = std::mem::replace(&mut self.latest_delay, delay);
-        self.jitter = (31 * self.jitter + delay.abs_diff(earlier).min(k!(MOST_JITTER, MAX_TARGET))) / 32;
         let in_hosts = sample.in_hosts.min(k!(MOST_HOSTS, HORIZON)) + sample.delay.saturating_sub(earlier);
         self.round.add(Times { wait, base, delay: delay.min(earlier), in_hosts });
         let began = *self.round.began.get_or_insert(issued);
@@ -242,11 +238,15 @@ impl Controller {
         let before = self.ambient.tolerated();
         // Receivers like this one keep about the target queued. A smaller delay is believed only where it costs calls.
         let is_believed = self.is_time_short || !before.is_zero();
-        let low = self.own_target().mul_f64(if is_believed { k!(LOW_SHORT, 0.5) } else { k!(LOW, 1.25) });
+        let low = self.own_target().mul_f64(if is_believed { k!(LOW_SHORT, 0.5) } else { k!(LOW, 2.0) });
         self.ambient.on_delay(now, slot, delay, low);
-        (self.round, self.has_room) = (Round::default(), true);
+        if self.ambient.take_announcement(now) && let Some(link) = &mut self.link {
+link.announce_drain();
+}
+if self.ambient.is_draining() { return; }
+        (self.round, self.has_room, self.timetable) = (Round::default(), true, Shaper::default());
         if self.ambient.tolerated() > 2 * before {
-            (self.window_bytes, self.calm_rounds) = (self.window_bytes.max(INITIAL_BYTES as f64), k!(RESUME_CALM, CALM_ROUNDS));
+            (self.window_bytes, self.calm_rounds) = (self.window_bytes.max(INITIAL_BYTES as f64), k!(RESUME_CALM, 100.0));
         }
         if k!(TRACE, 0_u32) > 0 && !self.ambient.is_draining() { eprint!("{}", format!("T {:x} {:.2} DRAINED {:?}\n", (self as *const Self as usize >> 4) & 0xffff, now.0 as f64 / 1e6, self.ambient.tolerated())); } // TRACE
     }
@@ -281,6 +281,7 @@ impl Controller {
         // Credit that always waits, for its slot or in a host, is of no use.
         let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness)
             + least.in_hosts.saturating_sub(k!(MAX_IN_HOSTS) + lateness);
+        let surplus = if self.window_bytes > k!(LEAST_NEED, INITIAL_BYTES / 2) as f64 { surplus } else { Duration::ZERO };
         let over_need = surplus.div_duration_f64(surplus + mean.round_trip().max(EARLY));
         let may_be_random = self.is_time_short || now > self.queued_at + 4 * mean.round_trip();
         let has_overflowed =
@@ -302,8 +303,7 @@ impl Controller {
         let is_starved = self.window_bytes < k!(STARVED, 3.0) * self.packet_bytes as f64;
         let is_worth_a_drain = delay > target && self.is_time_short || !self.ambient.tolerated().is_zero();
         if delay > target && is_starved || is_worth_a_drain && self.ambient.is_stale(now) {
-            self.ambient.begin_drain(now);
-            if let Some(link) = &mut self.link { link.announce_drain(); }
+            self.ambient.begin_drain(now, false);
         }
     }
 
@@ -317,7 +317,7 @@ impl Controller {
         let in_hosts = if self.is_hurried() { self.estimate.lateness } else { Duration::ZERO };
         let held = self.estimate.rate.map_or(0, |rate| rate.bytes_in(self.base + self.target() + in_hosts));
         let is_small = self.window_bytes < k!(STARTUP_GAIN) * held as f64 + TARGET_BYTES as f64;
-        if is_small { (self.calm_rounds / k!(CALM_ROUNDS)).powi(2).min(1.0) } else { 0.0 }
+        if is_small { (self.calm_rounds / if self.ambient.tolerated().is_zero() { k!(CALM_ROUNDS) } else { k!(CALM_TOL, CALM_ROUNDS) }).powi(2).min(1.0) } else { 0.0 }
     }
 
     /// The queue that the receivers behind one port keep between them.
@@ -329,11 +329,12 @@ impl Controller {
     /// A smaller window has a longer target, which makes receivers share a port evenly.
     fn target(&self) -> Duration {
         let scaling = 1.0 + k!(FLOW_SCALING) / (self.window_bytes / self.packet_bytes as f64).sqrt();
-        self.own_target().mul_f64(scaling) + self.ambient.tolerated() + self.jitter.mul_f64(k!(NOISE, 0.0))
+        self.own_target().mul_f64(scaling) + self.ambient.tolerated()
     }
 
     fn pace(&self) -> Option<Rate> {
         let own = self.round_trip.map(|time| Rate::of(self.window_bytes(), time).times(k!(PACING_GAIN)));
-        own.into_iter().chain(self.known_rate).reduce(Rate::min).filter(|_| self.fixed_window_bytes.is_none())
+        let drained = self.ambient.is_draining().then(|| Rate::from_gbps(k!(DRAIN_GBPS)));
+        own.into_iter().chain(self.known_rate).chain(drained).reduce(Rate::min).filter(|_| self.fixed_window_bytes.is_none())
     }
 }
