@@ -6,7 +6,6 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
-mod borrowers;
 mod ecn;
 mod fallback;
 mod group;
@@ -40,4 +39,6 @@ pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use shared_word::SharedWord;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
+#[cfg(feature = "tokio")]
+pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

@@ -1,11 +1,19 @@
 use super::*;
+use crate::crypto::TokenKey;
 use crate::{Config, Key, Keys};
 
 fn channel(side: Side) -> Channel {
     let (peer, keys) = (SocketAddr::from(([10, 0, 0, 1], 7_400)), Keys::from(Key::from([1; 32])));
     let keyed = (keys.first().id, keys.first().secret(peer.into(), &[1; 16], &[2; 16], 3));
     let parameters = Config::default().parameters_for(peer);
-    Channel::new(side, SessionId(3), (None, peer), keyed, parameters, parameters)
+    let addressing = match side {
+        Side::Caller => Addressing::Caller(Tokens::new(Time(0), Arc::default())),
+        Side::Server => {
+            let back = ReturnAddress::new(TokenKey::new(&[1; 32]), peer);
+            Addressing::Server { back, bulk_port: 0, keeps_ports: false }
+        }
+    };
+    Channel::new(addressing, SessionId(3), (None, peer), keyed, parameters, parameters)
 }
 
 /// Rules W5 and K3.
@@ -14,14 +22,14 @@ fn only_an_authentic_packet_of_a_later_epoch_replaces_the_cipher() {
     let (mut caller, mut server) = (channel(Side::Caller), channel(Side::Server));
     caller.next_number = (1 << EPOCH_BITS) - 1;
     let [last, next] = [(); 2].map(|()| {
-        let mut packet = [0; 40];
+        let mut packet = [0; 64];
         caller.seal(&mut packet);
         packet
     });
     let mut forged = next;
-    forged[39] ^= 1;
+    forged[63] ^= 1;
     for (packet, is_authentic, epoch) in [(forged, false, 0), (next, true, 1), (last, true, 1)] {
-        assert_eq!(server.open(&Sealed::parse(&packet).unwrap(), &mut [0; 40]).is_ok(), is_authentic);
+        assert_eq!(server.open(&Sealed::parse(&packet).unwrap(), &mut [0; 64]).is_ok(), is_authentic);
         assert_eq!(server.opener.0, epoch);
     }
 }

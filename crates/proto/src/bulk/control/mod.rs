@@ -156,7 +156,8 @@ impl Controller {
     pub fn book(&mut self, now: Time, bytes: usize, is_on_link: bool) -> Duration {
         let Some(pace) = self.pace() else { return Duration::ZERO };
         let mut slot = self.timetable.empty_at().max(now - k!(CATCH_UP, EARLY));
-        self.timetable.charge(now, pace.time_for(bytes), k!(CATCH_UP, EARLY));
+        // One round trip that took a second, as in an outage, must not put the next slot off for as long.
+self.timetable.charge(now, pace.time_for(bytes).min(k!(MOST_COST, 2 * HORIZON)), k!(CATCH_UP, EARLY));
         if let Some(link) = self.link.as_mut().filter(|_| is_on_link) {
             let own = self.best_rate.map_or(pace, |best| best.times(k!(LINK_BEST, 1.0)).max(pace));
             slot = link.book(now, slot, bytes, own, self.known_rate);
@@ -195,13 +196,14 @@ impl Controller {
         self.round.has_new_loss |= issued >= self.cut_at;
     }
 
-    /// Takes `bytes` that reached this host `at` some time, and then waited for an `absence` of their thread.
-    pub fn on_arrival(&mut self, at: Time, absence: Duration, bytes: usize) {
+    /// Takes `bytes` that reached this host `at` some time, and then waited for an `absence` of their thread. Only
+    /// scheduled ones have passed through the queue that the window controls.
+    pub fn on_arrival(&mut self, at: Time, absence: Duration, bytes: usize, is_scheduled: bool) {
         self.round.absence = self.round.absence.max(absence);
         self.round.arrived_bytes += bytes;
         // A window grows only while it is the limit (RFC 7661).
         let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip);
-        if is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
+        if is_scheduled && is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
             let packets = if self.ambient.tolerated().is_zero() { k!(INCREASE_PACKETS) } else { k!(INCREASE_TOL, 8.0) };
 let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
             self.window_bytes += self.window_bytes.min(bytes as f64) * (added + self.slow_start());
@@ -333,8 +335,10 @@ if self.ambient.is_draining() { return; }
     }
 
     fn pace(&self) -> Option<Rate> {
-        let own = self.round_trip.map(|time| Rate::of(self.window_bytes(), time).times(k!(PACING_GAIN)));
-        let drained = self.ambient.is_draining().then(|| Rate::from_gbps(k!(DRAIN_GBPS)));
-        own.into_iter().chain(self.known_rate).chain(drained).reduce(Rate::min).filter(|_| self.fixed_window_bytes.is_none())
+        let own = match self.ambient.is_draining() {
+            true => Some(Rate::from_gbps(k!(DRAIN_GBPS))),
+            false => self.round_trip.map(|time| Rate::of(self.window_bytes(), time).times(k!(PACING_GAIN))),
+        };
+        own.into_iter().chain(self.known_rate).reduce(Rate::min).filter(|_| self.fixed_window_bytes.is_none())
     }
 }
