@@ -41,7 +41,7 @@ const INCREASE_PACKETS: f64 = 8.0;
 /// The increase also grows with the square of the rounds since the last cut, as in H-TCP. After so many it doubles the window.
 const CALM_ROUNDS: f64 = 12.0;
 /// That slow start ends at so many times what the network holds, which is about BBR's gain in startup.
-const STARTUP_GAIN: f64 = 3.0;
+const STARTUP_GAIN: f64 = 2.0;
 /// What a loss leaves of the window, as in CUBIC.
 const LOSS_FACTOR: f64 = 0.7;
 /// The rate of loss is a mean over so many packets. It cuts the window above the first of these. Loss with no queue may
@@ -204,7 +204,8 @@ self.timetable.charge(now, pace.time_for(bytes).min(k!(MOST_COST, 2 * HORIZON)),
         // A window grows only while it is the limit (RFC 7661).
         let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip);
         if is_scheduled && is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
-            let packets = if self.ambient.tolerated().is_zero() { k!(INCREASE_PACKETS) } else { k!(INCREASE_TOL, 8.0) };
+            let most = if self.ambient.tolerated().is_zero() { 1.0 } else { k!(MOST_TOL, 0.03) };
+let packets = (most * self.window_bytes / self.packet_bytes as f64).clamp(1.0, k!(INCREASE_PACKETS));
 let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
             self.window_bytes += self.window_bytes.min(bytes as f64) * (added + self.slow_start());
         }
@@ -281,7 +282,7 @@ if self.ambient.is_draining() { return; }
         let delay = if self.is_hurried() { mean.delay } else { round.peak_delay };
         let over_target = delay.saturating_sub(target).div_duration_f64(mean.base + delay.max(target));
         // Credit that always waits, for its slot or in a host, is of no use.
-        let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness)
+        let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness + self.estimate.path / k!(WAIT_PATH, 4))
             + least.in_hosts.saturating_sub(k!(MAX_IN_HOSTS) + lateness);
         let surplus = if self.window_bytes > k!(LEAST_NEED, INITIAL_BYTES / 2) as f64 { surplus } else { Duration::ZERO };
         let over_need = surplus.div_duration_f64(surplus + mean.round_trip().max(EARLY));
@@ -317,7 +318,7 @@ if self.ambient.is_draining() { return; }
     /// The part by which the window grows in a round trip, beyond its additive increase.
     fn slow_start(&self) -> f64 {
         let in_hosts = if self.is_hurried() { self.estimate.lateness } else { Duration::ZERO };
-        let held = self.estimate.rate.map_or(0, |rate| rate.bytes_in(self.base + self.target() + in_hosts));
+        let held = self.estimate.rate.map_or(0, |rate| rate.bytes_in(self.estimate.path + self.own_target() + in_hosts));
         let is_small = self.window_bytes < k!(STARTUP_GAIN) * held as f64 + TARGET_BYTES as f64;
         if is_small { (self.calm_rounds / if self.ambient.tolerated().is_zero() { k!(CALM_ROUNDS) } else { k!(CALM_TOL, CALM_ROUNDS) }).powi(2).min(1.0) } else { 0.0 }
     }
