@@ -13,7 +13,7 @@ pub(super) const DRAIN_PACKETS: usize = 4;
 /// Otherwise it lasts this long, which is more than late threads hold their credit back.
 const DRAIN_TIME: Duration = Duration::from_millis(10);
 /// So many times the ambient delay is tolerated. Our own queue may then be as long as TCP's.
-const TOLERANCE: f64 = 2.0;
+const TOLERANCE: f64 = 1.5;
 /// That holds for so many times the drain's length, so that drains cost a twentieth of the time.
 const LIFETIME: u32 = 20;
 

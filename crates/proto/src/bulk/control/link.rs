@@ -81,8 +81,10 @@ impl Link {
     pub fn book(&mut self, now: Time, start: Time, bytes: usize, own: Rate, known: Option<Rate>) -> Time {
         let before = self.counter.add(bytes as u64);
         let added = before.wrapping_sub(self.seen);
-        self.is_draining |= added >= DRAIN;
-        let others_bytes = (added % DRAIN) as usize;
+        // A drain that was announced while this endpoint was idle is over.
+self.is_draining |= added >= DRAIN && now < self.booked_until + PERIOD;
+// A counter that has jumped was overwritten.
+        let others_bytes = u32::try_from(added % DRAIN).unwrap_or(0) as usize;
         self.seen = before.wrapping_add(bytes as u64);
         self.period.1 += others_bytes;
         if now >= self.period.0 + PERIOD {

@@ -204,7 +204,7 @@ self.timetable.charge(now, pace.time_for(bytes).min(k!(MOST_COST, 2 * HORIZON)),
         // A window grows only while it is the limit (RFC 7661).
         let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip);
         if is_scheduled && is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
-            let most = if self.ambient.tolerated().is_zero() { 1.0 } else { k!(MOST_TOL, 0.03) };
+            let most = if self.ambient.tolerated().is_zero() { k!(MOST_ADD, 0.25) } else { k!(MOST_TOL, 0.03) };
 let packets = (most * self.window_bytes / self.packet_bytes as f64).clamp(1.0, k!(INCREASE_PACKETS));
 let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
             self.window_bytes += self.window_bytes.min(bytes as f64) * (added + self.slow_start());
@@ -271,8 +271,9 @@ if self.ambient.is_draining() { return; }
         };
         let of_all = self.link.as_ref().map_or(rate, |link| rate.plus(link.others()));
         (estimate.rate, self.best_rate) = (Some(rate), Some(self.best_rate.unwrap_or(of_all).max(of_all)));
-        let risen = self.round_trip.map_or(Duration::MAX, |before| (3 * before + mean.round_trip()) / 4);
-        (self.round_trip, self.base) = (Some(risen.min(mean.round_trip())), mean.base);
+        let latest = mean.round_trip() - round.least().in_hosts.saturating_sub(k!(PACE_HOSTS, MAX_IN_HOSTS / 4));
+        let risen = self.round_trip.map_or(latest, |before| (3 * before + latest) / 4);
+        (self.round_trip, self.base) = (Some(risen.min(latest)), mean.base);
         (self.estimate.path, self.estimate.target) = (mean.base + self.ambient.tolerated() / 2, self.target());
     }
 
@@ -285,7 +286,7 @@ if self.ambient.is_draining() { return; }
         let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness + self.estimate.path / k!(WAIT_PATH, 4))
             + least.in_hosts.saturating_sub(k!(MAX_IN_HOSTS) + lateness);
         let surplus = if self.window_bytes > k!(LEAST_NEED, INITIAL_BYTES / 2) as f64 { surplus } else { Duration::ZERO };
-        let over_need = surplus.div_duration_f64(surplus + mean.round_trip().max(EARLY));
+        let over_need = surplus.div_duration_f64(mean.wait + mean.round_trip().max(EARLY));
         let may_be_random = self.is_time_short || now > self.queued_at + 4 * mean.round_trip();
         let has_overflowed =
             round.has_new_loss && self.estimate.loss > if may_be_random { k!(MAX_RANDOM_LOSS) } else { k!(MAX_LOSS) };
@@ -297,7 +298,7 @@ if self.ambient.is_draining() { return; }
         if has_overflowed {
             self.cut_at = now;
         }
-        if delay > target || has_overflowed {
+        if delay > target || has_overflowed || k!(SURPLUS_RESETS, 0_u32) > 0 && !surplus.is_zero() {
             self.calm_rounds = 0.0;
         } else if round.was_limited && self.has_room {
             self.calm_rounds += 1.0;
@@ -305,7 +306,7 @@ if self.ambient.is_draining() { return; }
 
         let is_starved = self.window_bytes < k!(STARVED, 3.0) * self.packet_bytes as f64;
         let is_worth_a_drain = delay > target && self.is_time_short || !self.ambient.tolerated().is_zero();
-        if delay > target && is_starved || is_worth_a_drain && self.ambient.is_stale(now) {
+        if is_starved && mean.delay > self.own_target().mul_f64(k!(LOW, 2.0)) + self.ambient.tolerated() || is_worth_a_drain && self.ambient.is_stale(now) {
             self.ambient.begin_drain(now, false);
         }
     }
@@ -326,7 +327,8 @@ if self.ambient.is_draining() { return; }
     /// The queue that the receivers behind one port keep between them.
     fn own_target(&self) -> Duration {
         let queue = self.known_rate.or(self.best_rate).map_or(MAX_TARGET, |rate| rate.time_for(k!(TARGET_BYTES)));
-        queue.clamp(k!(MIN_TARGET), k!(MAX_TARGET)) + (self.base + self.estimate.lateness) / k!(TARGET_PARTS)
+        let packets = self.best_rate.map_or(Duration::ZERO, |rate| rate.time_for(k!(TARGET_PACKETS, 8) * self.packet_bytes));
+        queue.clamp(k!(MIN_TARGET), k!(MAX_TARGET)).max(packets) + (self.base + self.estimate.lateness) / k!(TARGET_PARTS)
     }
 
     /// A smaller window has a longer target, which makes receivers share a port evenly.
