@@ -48,6 +48,11 @@ impl Ambient {
         self.drain.is_some()
     }
 
+    /// Whether the drain has gone on for so long, here or at another endpoint, that the queue may be of many receivers.
+    pub fn is_draining_deeply(&self) -> bool {
+        self.drain.as_ref().is_some_and(|drain| drain.is_announced)
+    }
+
     /// Whether the latest drain is too old to go by. Our own queue may have taken the place of what it found.
     pub fn is_stale(&self, now: Time) -> bool {
         now >= self.holds_until

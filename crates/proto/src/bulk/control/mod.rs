@@ -202,7 +202,7 @@ self.timetable.charge(now, pace.time_for(bytes).min(k!(MOST_COST, 2 * HORIZON)),
         self.round.absence = self.round.absence.max(absence);
         self.round.arrived_bytes += bytes;
         // A window grows only while it is the limit (RFC 7661).
-        let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip);
+        let is_limited = self.round_trip.is_none_or(|round_trip| at <= self.limited_at + 2 * round_trip) || k!(ANY_LIMITED, 0_u32) > 0 && self.round.was_limited;
         if is_scheduled && is_limited && self.has_room && !self.ambient.is_draining() && self.latest_delay <= self.target() {
             let most = if self.ambient.tolerated().is_zero() { k!(MOST_ADD, 0.25) } else { k!(MOST_TOL, 0.03) };
 let packets = (most * self.window_bytes / self.packet_bytes as f64).clamp(1.0, k!(INCREASE_PACKETS));
@@ -271,7 +271,7 @@ if self.ambient.is_draining() { return; }
         };
         let of_all = self.link.as_ref().map_or(rate, |link| rate.plus(link.others()));
         (estimate.rate, self.best_rate) = (Some(rate), Some(self.best_rate.unwrap_or(of_all).max(of_all)));
-        let latest = mean.round_trip() - round.least().in_hosts.saturating_sub(k!(PACE_HOSTS, MAX_IN_HOSTS / 4));
+        let latest = mean.base + mean.delay + mean.in_hosts.min(k!(PACE_HOSTS, MAX_IN_HOSTS / 4) + 2 * estimate.lateness);
         let risen = self.round_trip.map_or(latest, |before| (3 * before + latest) / 4);
         (self.round_trip, self.base) = (Some(risen.min(latest)), mean.base);
         (self.estimate.path, self.estimate.target) = (mean.base + self.ambient.tolerated() / 2, self.target());
@@ -298,7 +298,7 @@ if self.ambient.is_draining() { return; }
         if has_overflowed {
             self.cut_at = now;
         }
-        if delay > target || has_overflowed || k!(SURPLUS_RESETS, 0_u32) > 0 && !surplus.is_zero() {
+        if delay > target || has_overflowed {
             self.calm_rounds = 0.0;
         } else if round.was_limited && self.has_room {
             self.calm_rounds += 1.0;
@@ -338,7 +338,7 @@ if self.ambient.is_draining() { return; }
     }
 
     fn pace(&self) -> Option<Rate> {
-        let own = match self.ambient.is_draining() {
+        let own = match self.ambient.is_draining_deeply() {
             true => Some(Rate::from_gbps(k!(DRAIN_GBPS))),
             false => self.round_trip.map(|time| Rate::of(self.window_bytes(), time).times(k!(PACING_GAIN))),
         };
