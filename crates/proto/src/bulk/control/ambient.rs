@@ -74,8 +74,9 @@ impl Ambient {
         drain.is_some_and(|drain| !std::mem::replace(&mut drain.is_announced, true))
     }
 
-    /// Takes the `delay` of a grant whose slot began at `slot`. One of under `low` shows no queue.
-    pub fn on_delay(&mut self, now: Time, slot: Time, delay: Duration, low: Duration) {
+    /// Takes the `delay` of a grant whose slot began at `slot`. One of under `low` shows no queue. A drain goes on
+    /// longer unless it `is_alone` on the link, or the link's other endpoints drain too.
+    pub fn on_delay(&mut self, now: Time, slot: Time, delay: Duration, low: Duration, is_alone: bool) {
         let Some(drain) = self.drain.as_mut().filter(|drain| slot >= drain.began) else { return };
         drain.low_samples = if delay < low { drain.low_samples + 1 } else { 0 };
         if slot >= drain.began + k!(DRAIN_TIME) / 2 {
@@ -84,7 +85,7 @@ impl Ambient {
         let length = now - drain.began;
         if drain.low_samples == k!(LOW_RUN, DRAIN_PACKETS) {
             self.tolerated = Duration::ZERO;
-        } else if length >= k!(DRAIN_TIME) && drain.late_samples >= k!(LATE_SAMPLES, DRAIN_PACKETS) {
+        } else if length >= k!(DRAIN_TIME) * if is_alone { 1 } else { k!(CROWDED, LIFETIME / 2) } && drain.late_samples >= k!(LATE_SAMPLES, DRAIN_PACKETS) {
             self.tolerated = drain.longest.mul_f64(k!(TOLERANCE));
         } else {
             return;

@@ -242,7 +242,8 @@ let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
         // Receivers like this one keep about the target queued. A smaller delay is believed only where it costs calls.
         let is_believed = self.is_time_short || !before.is_zero();
         let low = self.own_target().mul_f64(if is_believed { k!(LOW_SHORT, 0.5) } else { k!(LOW, 2.0) });
-        self.ambient.on_delay(now, slot, delay, low);
+        let others = self.link.as_ref().map(Link::others).zip(self.known_rate.or(self.best_rate));
+        self.ambient.on_delay(now, slot, delay, low, others.is_none_or(|(others, link)| others < link.times(k!(VETO, 0.25))));
         if self.ambient.take_announcement(now) && let Some(link) = &mut self.link {
 link.announce_drain();
 }
