@@ -305,7 +305,7 @@ if self.ambient.is_draining() { return; }
             self.calm_rounds += 1.0;
         }
 
-        let is_starved = self.window_bytes < k!(STARVED, 3.0) * self.packet_bytes as f64;
+        let is_starved = self.window_bytes < k!(STARVED, 2.0) * self.packet_bytes as f64;
         let is_worth_a_drain = delay > target && self.is_time_short || !self.ambient.tolerated().is_zero();
         if is_starved && mean.delay > self.own_target().mul_f64(k!(LOW, 2.0)) + self.ambient.tolerated() || is_worth_a_drain && self.ambient.is_stale(now) {
             self.ambient.begin_drain(now, false);
