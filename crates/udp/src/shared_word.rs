@@ -90,3 +90,7 @@ extern "C" fn handle_bus_error(signal: c_int, info: *mut libc::siginfo_t, contex
         }
     }
 }
+
+#[cfg(test)]
+#[path = "shared_word_tests.rs"]
+mod tests;

@@ -110,3 +110,7 @@ fn options() -> std::fs::OpenOptions {
     let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
     File::options().read(true).write(true).mode(0o600).custom_flags(flags).clone()
 }
+
+#[cfg(test)]
+#[path = "links_tests.rs"]
+mod tests;

@@ -95,3 +95,7 @@ impl Ambient {
         (self.drained_at, self.holds_until, self.drain) = (now, now + k!(LIFETIME) * cost, None);
     }
 }
+
+#[cfg(test)]
+#[path = "ambient_tests.rs"]
+mod tests;

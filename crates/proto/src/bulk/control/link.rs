@@ -101,3 +101,7 @@ self.is_draining |= added >= DRAIN && now < self.booked_until + PERIOD;
         slot
     }
 }
+
+#[cfg(test)]
+#[path = "link_tests.rs"]
+mod tests;
