@@ -239,9 +239,7 @@ let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
 
     fn on_drained_delay(&mut self, now: Time, slot: Time, delay: Duration) {
         let before = self.ambient.tolerated();
-        // Receivers like this one keep about the target queued. A smaller delay is believed only where it costs calls.
-        let is_believed = self.is_time_short || !before.is_zero();
-        let low = self.own_target().mul_f64(if is_believed { k!(LOW_SHORT, 0.5) } else { k!(LOW, 2.0) });
+        let low = self.own_target().mul_f64(k!(LOW, 2.5));
         let others = self.link.as_ref().map(Link::others).zip(self.known_rate.or(self.best_rate));
         self.ambient.on_delay(now, slot, delay, low, others.is_none_or(|(others, link)| others < link.times(k!(VETO, 0.25))));
         if self.ambient.take_announcement(now) && let Some(link) = &mut self.link {
@@ -281,7 +279,7 @@ if self.ambient.is_draining() { return; }
     /// Cuts the window for what a round has met (rules B1 and B2), and begins a drain if one is called for (rule B3).
     fn adjust(&mut self, now: Time, round: &Round) {
         let (mean, least, target, lateness) = (round.mean(), round.least(), self.target(), self.estimate.lateness);
-        let delay = if self.is_hurried() { mean.delay } else { round.peak_delay };
+        let delay = if self.is_time_short || lateness > k!(MEAN_LATENESS, BUSY_LATENESS) { mean.delay } else { mean.delay + (round.peak_delay - mean.delay).mul_f64(k!(PEAK, 1.0)) };
         let over_target = delay.saturating_sub(target).div_duration_f64(mean.base + delay.max(target));
         // Credit that always waits, for its slot or in a host, is of no use.
         let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness + self.estimate.path / k!(WAIT_PATH, 4))
@@ -307,7 +305,7 @@ if self.ambient.is_draining() { return; }
 
         let is_starved = self.window_bytes < k!(STARVED, 2.0) * self.packet_bytes as f64;
         let is_worth_a_drain = delay > target && self.is_time_short || !self.ambient.tolerated().is_zero();
-        if is_starved && mean.delay > self.own_target().mul_f64(k!(LOW, 2.0)) + self.ambient.tolerated() || is_worth_a_drain && self.ambient.is_stale(now) {
+        if is_starved && mean.delay > self.own_target().mul_f64(k!(LOW, 2.5)) + self.ambient.tolerated() || is_worth_a_drain && self.ambient.is_stale(now) {
             self.ambient.begin_drain(now, false);
         }
     }
@@ -335,6 +333,7 @@ if self.ambient.is_draining() { return; }
     /// A smaller window has a longer target, which makes receivers share a port evenly.
     fn target(&self) -> Duration {
         let scaling = 1.0 + k!(FLOW_SCALING) / (self.window_bytes / self.packet_bytes as f64).sqrt();
+        let scaling = if self.is_time_short { scaling.max(k!(SHORT_TARGET, 2.0)) } else { scaling };
         self.own_target().mul_f64(scaling) + self.ambient.tolerated()
     }
 
