@@ -59,8 +59,6 @@ const EARLY: Duration = Duration::from_micros(55);
 const HORIZON: Duration = Duration::from_millis(8);
 /// Credit that always waits longer than this in hosts, beyond their lateness, only lengthens a queue there.
 const MAX_IN_HOSTS: Duration = Duration::from_millis(1);
-/// A host that is later than this has cores that others want.
-const BUSY_LATENESS: Duration = Duration::from_millis(2);
 
 /// Says how much an endpoint may have granted, and when each grant is to be served.
 pub(super) struct Controller {
@@ -279,7 +277,7 @@ if self.ambient.is_draining() { return; }
     /// Cuts the window for what a round has met (rules B1 and B2), and begins a drain if one is called for (rule B3).
     fn adjust(&mut self, now: Time, round: &Round) {
         let (mean, least, target, lateness) = (round.mean(), round.least(), self.target(), self.estimate.lateness);
-        let delay = if self.is_time_short || lateness > k!(MEAN_LATENESS, BUSY_LATENESS) { mean.delay } else { mean.delay + (round.peak_delay - mean.delay).mul_f64(k!(PEAK, 1.0)) };
+        let delay = mean.delay;
         let over_target = delay.saturating_sub(target).div_duration_f64(mean.base + delay.max(target));
         // Credit that always waits, for its slot or in a host, is of no use.
         let surplus = least.wait.saturating_sub(k!(WAIT_OK, 2 * EARLY) + lateness + self.estimate.path / k!(WAIT_PATH, 4))
@@ -291,7 +289,7 @@ if self.ambient.is_draining() { return; }
             round.has_new_loss && self.estimate.loss > if may_be_random { k!(MAX_RANDOM_LOSS) } else { k!(MAX_LOSS) };
 
         let kept = (1.0 - k!(BETA) * (over_target + over_need)).clamp(1.0 - MAX_DECREASE, if has_overflowed { k!(LOSS_FACTOR) } else { 1.0 });
-        if k!(TRACE, 0_u32) > 0 { let u = |time: Duration| time.as_micros(); eprint!("{}", format!("T {:x} {:.2} W={:.0} D={:.3} m={} peak={} rtt={} wait={}/{} host={} target={} lost={} loss={:.3} late={} calm={} kept={kept:.2} {}{}{}\n", (self as *const Self as usize >> 4) & 0xffff, now.0 as f64 / 1e6, self.window_bytes / 1e3, self.estimate.rate.unwrap().gbps(), u(mean.delay), u(round.peak_delay), u(mean.round_trip()), u(least.wait), u(mean.wait), u(least.in_hosts), u(target), round.lost_bytes / 1400, self.estimate.loss, u(lateness), self.calm_rounds, if self.is_time_short { "short " } else { "" }, if round.was_limited { "" } else { "idle " }, if has_overflowed { "LOSS " } else { "" })); } // TRACE
+        if k!(TRACE, 0_u32) > 0 { let u = |time: Duration| time.as_micros(); eprint!("{}", format!("T {:x} {:.2} W={:.0} D={:.3} m={} peak={} rtt={} wait={}/{} host={} target={} lost={} loss={:.3} late={} calm={} kept={kept:.2} {}{}{}\n", (self as *const Self as usize >> 4) & 0xffff, now.0 as f64 / 1e6, self.window_bytes / 1e3, self.estimate.rate.unwrap().gbps(), u(mean.delay), 0, u(mean.round_trip()), u(least.wait), u(mean.wait), u(least.in_hosts), u(target), round.lost_bytes / 1400, self.estimate.loss, u(lateness), self.calm_rounds, if self.is_time_short { "short " } else { "" }, if round.was_limited { "" } else { "idle " }, if has_overflowed { "LOSS " } else { "" })); } // TRACE
         self.window_bytes = (self.window_bytes * kept).max(k!(MIN_PACKETS) * self.packet_bytes as f64);
         self.has_room = surplus.is_zero() && mean.delay <= target;
         if has_overflowed {
@@ -310,14 +308,9 @@ if self.ambient.is_draining() { return; }
         }
     }
 
-    /// Whether a full link matters more than a short queue.
-    fn is_hurried(&self) -> bool {
-        self.is_time_short && self.estimate.lateness > k!(SHORT_LATENESS, Duration::ZERO) || self.estimate.lateness > k!(BUSY_LATENESS)
-    }
-
     /// The part by which the window grows in a round trip, beyond its additive increase.
     fn slow_start(&self) -> f64 {
-        let in_hosts = if self.is_hurried() { self.estimate.lateness } else { Duration::ZERO };
+        let in_hosts = self.estimate.lateness;
         let held = self.estimate.rate.map_or(0, |rate| rate.bytes_in(self.estimate.path + self.own_target() + in_hosts));
         let is_small = self.window_bytes < k!(STARTUP_GAIN) * held as f64 + TARGET_BYTES as f64;
         if is_small { (self.calm_rounds / if self.ambient.tolerated().is_zero() { k!(CALM_ROUNDS) } else { k!(CALM_TOL, CALM_ROUNDS) }).powi(2).min(1.0) } else { 0.0 }

@@ -31,7 +31,6 @@ pub(super) struct Round {
     pub was_limited: bool,
     /// The longest that chunks waited while their thread read nothing.
     pub absence: Duration,
-    pub peak_delay: Duration,
     samples: u32,
     sum: Times,
     least: Option<Times>,
@@ -67,7 +66,6 @@ impl Round {
         self.samples += 1;
         self.sum = self.sum.zip(times, Duration::saturating_add);
         self.least = Some(self.least.unwrap_or(times).zip(times, Duration::min));
-        self.peak_delay = self.peak_delay.max(times.delay);
     }
 
     pub fn mean(&self) -> Times {
