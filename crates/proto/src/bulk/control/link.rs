@@ -91,10 +91,12 @@ self.is_draining |= added >= DRAIN && now < self.booked_until + PERIOD;
             self.others = Rate::of(self.period.1, now - self.period.0);
             self.period = (now, 0);
         }
+        // They may have begun to book faster since that was measured.
+        let others = self.others.max(Rate::of(self.period.1, PERIOD));
         // If the others book more than the known rate, then that is not the link's.
-        let pace = match known.filter(|&known| known > self.others) {
-            Some(known) => known.max(self.others.plus(known.times(LEAST_SHARE))),
-            None => self.others.plus(own),
+        let pace = match known.filter(|&known| known > others) {
+            Some(known) => known.max(others.plus(known.times(LEAST_SHARE))),
+            None => others.plus(own),
         };
         let slot = (self.booked_until + pace.time_for(others_bytes)).clamp(start, start.max(now + MAX_WAIT));
         self.booked_until = slot + pace.time_for(bytes);

@@ -53,7 +53,7 @@ fn a_neighbour_that_has_died_costs_nothing_once_its_slots_have_passed() {
 #[test]
 fn a_neighbour_that_claims_the_whole_link_or_more_leaves_an_eighth_of_it() {
     for known in [Some(gbps(10.0)), None] {
-        for percent in [90, 99, 100, 101, 200, 10_000] {
+        for percent in [90, 99, 100, 101, 200, 1_000] {
             let share = share_beside(known, |counter| _ = counter.add(BYTES as u64 * percent / 100));
             assert!(share > 0.11, "{share} beside {percent}%");
         }

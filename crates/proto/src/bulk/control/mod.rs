@@ -237,7 +237,7 @@ let added = (packets * self.packet_bytes as f64 / self.window_bytes).min(1.0);
 
     fn on_drained_delay(&mut self, now: Time, slot: Time, delay: Duration) {
         let before = self.ambient.tolerated();
-        let low = self.own_target().mul_f64(k!(LOW, 2.5));
+        let low = self.own_target().mul_f64(if self.is_time_short { k!(LOW_SHORT, 0.75) } else { k!(LOW, 2.5) });
         let others = self.link.as_ref().map(Link::others).zip(self.known_rate.or(self.best_rate));
         self.ambient.on_delay(now, slot, delay, low, others.is_none_or(|(others, link)| others < link.times(k!(VETO, 0.25))));
         if self.ambient.take_announcement(now) && let Some(link) = &mut self.link {
@@ -326,7 +326,7 @@ if self.ambient.is_draining() { return; }
     /// A smaller window has a longer target, which makes receivers share a port evenly.
     fn target(&self) -> Duration {
         let scaling = 1.0 + k!(FLOW_SCALING) / (self.window_bytes / self.packet_bytes as f64).sqrt();
-        let scaling = if self.is_time_short { scaling.max(k!(SHORT_TARGET, 2.0)) } else { scaling };
+        let scaling = if self.is_time_short { scaling.max(k!(SHORT_TARGET, 1.0)) } else { scaling };
         self.own_target().mul_f64(scaling) + self.ambient.tolerated()
     }
 
