@@ -1,8 +1,8 @@
 //! A word of a file, mapped into every process that opens it.
 //!
-//! Touching a mapping whose file has been truncated, or whose file system is full, raises `SIGBUS`. So the first
-//! mapping installs a handler, which answers such a fault by putting a private page in the mapping's place. It passes
-//! any other `SIGBUS` on to whatever handled it before.
+//! Touching a mapping whose file has been truncated raises `SIGBUS`. So the first mapping installs a handler, which
+//! answers such a fault by putting a private page in the mapping's place. It passes any other `SIGBUS` on to whatever
+//! handled it before.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -14,6 +14,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, compiler_fence};
 
+use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, raise, sigaction};
 
@@ -25,6 +26,8 @@ static EARLIER_HANDLER: OnceLock<nix::Result<SigAction>> = OnceLock::new();
 thread_local! {
     /// The address of the word that this thread is touching, or else zero.
     static TOUCHING: Cell<usize> = const { Cell::new(0) };
+    /// A fault kills the process if its thread blocks the signal, as all do in a program that uses `sigwait`.
+    static HAS_UNBLOCKED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The first eight bytes of a file. If the file is truncated, they become this mapping's own, and start from zero.
@@ -37,21 +40,23 @@ unsafe impl Send for SharedWord {}
 unsafe impl Sync for SharedWord {}
 
 impl SharedWord {
-    /// Maps `file`, which must be open for reading and writing, and lengthens it if need be.
+    /// Maps `file`, which must be open for reading and writing, and lengthens it if need be. That fails if its file
+    /// system is full.
     pub fn map(file: &File) -> io::Result<Self> {
+        fallocate(file, FallocateFlags::empty(), 0, LENGTH.get() as libc::off_t)?;
         let handler = SigHandler::SigAction(handle_bus_error);
         let action = SigAction::new(handler, SaFlags::SA_ONSTACK, SigSet::empty());
         // SAFETY: the handler makes only system calls, and reads only what is set before a fault of ours can come.
         (*EARLIER_HANDLER.get_or_init(|| unsafe { sigaction(Signal::SIGBUS, &action) }))?;
-        if file.metadata()?.len() < LENGTH.get() as u64 {
-            file.set_len(LENGTH.get() as u64)?;
-        }
         // SAFETY: the kernel chooses the address, so the mapping overlaps nothing.
         Ok(Self(unsafe { mmap(None, LENGTH, READ_WRITE, MapFlags::MAP_SHARED, file, 0) }?))
     }
 
     /// Adds `amount`, wrapping around, and returns what the word held before.
     pub fn fetch_add(&self, amount: u64) -> u64 {
+        if !HAS_UNBLOCKED.replace(true) {
+            _ = SigSet::from(Signal::SIGBUS).thread_unblock();
+        }
         TOUCHING.set(self.0.addr().get());
         compiler_fence(SeqCst);
         // SAFETY: a mapping is aligned to a page, and this one lasts as long as `self`. Any bits are a valid value.
