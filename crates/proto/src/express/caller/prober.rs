@@ -1,6 +1,6 @@
 //! Policy: finds the terms that a session's path allows, by packetization-layer probes as in RFC 8899 (rules T3 and T4).
 //!
-//! A *round* is a few tests and then a *control*, which is small and unmarked. A test has failed only if the control's answer
+//! A *round* is a few tests and then a *control*, which is small, and unmarked if marks are in doubt. A test has failed only if the control's answer
 //! comes without its own, so an outage or a dead server proves nothing. There is no timer: each control's answer starts the
 //! next round, and whatever gave the reason for a round that was lost gives it again.
 
@@ -10,8 +10,8 @@ use crate::units::Time;
 use crate::wire::terms::Terms;
 use crate::wire::{BASE_PACKET_BYTES, MIN_PACKET_BYTES};
 
-/// Terms that are in use are given up after so many failed rounds. With 5% loss each way, chance does that once in 10,000 checks.
-const ROUNDS_TO_FALL_BACK: u8 = 4;
+/// Terms that are in use are given up after so many failed rounds. With 20% loss each way, chance does that once in 3,000 checks.
+const ROUNDS_TO_FALL_BACK: u8 = 8;
 /// Better terms are given up sooner, since that costs little.
 const ROUNDS_TO_STAY: u8 = 2;
 /// The least time between two checks, and the wait for a control that may be lost.
@@ -66,6 +66,9 @@ pub(super) struct Prober {
     check_at: Time,
     raise_at: Time,
     raise_after: Duration,
+    /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
+    /// A full port drops large packets more than small ones, but a path that cannot carry them drops them all.
+    pub trusted_until: [Time; 2],
     /// What the caller has yet to send.
     pub outbox: Vec<Probe>,
 }
@@ -74,7 +77,19 @@ impl Default for Prober {
     fn default() -> Self {
         let (round, first_round, unanswered, ceiling, check_at, raise_at, outbox) = Default::default();
         let (phase, raise_after) = (Phase::Idle, FIRST_RAISE_AFTER);
-        Self { phase, round, first_round, unanswered, ceiling, check_at, raise_at, raise_after, outbox }
+        let trusted_until = Default::default();
+        Self {
+            phase,
+            round,
+            first_round,
+            unanswered,
+            ceiling,
+            check_at,
+            raise_at,
+            raise_after,
+            trusted_until,
+            outbox,
+        }
     }
 }
 
@@ -115,6 +130,13 @@ impl Prober {
         self.phase == Phase::Remarking
     }
 
+    /// Whether the control must go unmarked. Otherwise it does not: behind priorities that are overloaded it would lie in
+    /// the switch for ever, and take the buffer that shows callers the overload.
+    pub fn doubts_marks(&self) -> bool {
+        matches!(self.phase, Phase::Knocking { .. })
+            || self.unanswered.iter().any(|test| MARKS.contains(test))
+    }
+
     /// The calls have been answered after all.
     pub fn stop_knocking(&mut self) {
         if let Phase::Knocking { .. } = self.phase {
@@ -123,9 +145,9 @@ impl Prober {
     }
 
     /// The server answers, but a call's bytes do not get through.
-    pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16) {
+    pub fn check(&mut self, now: Time, terms: Terms, ceiling: u16, doubts_marks: bool) {
         self.ceiling = ceiling;
-        let marks = MARKS.into_iter().filter(|_| terms.is_marked);
+        let marks = MARKS.into_iter().filter(|_| terms.is_marked && doubts_marks);
         self.begin(now, CHECKING, marks.chain([Probe::Size(terms.packet_bytes)]));
     }
 
@@ -166,7 +188,7 @@ impl Prober {
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Knocking { .. } => self.check(now, *terms, self.ceiling),
+            Phase::Knocking { .. } => self.check(now, *terms, self.ceiling, true),
             Phase::Remarking => {
                 terms.is_marked = true;
                 self.search(now, *terms, self.ceiling, self.ceiling + 1);
