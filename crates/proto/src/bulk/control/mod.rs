@@ -28,7 +28,7 @@ const INITIAL_BYTES: usize = 64 << 10;
 /// The queue that is aimed at is two batches, within these bounds. A shorter one cannot be told from a late timer.
 const TARGET_BYTES: usize = 2 * INITIAL_BYTES;
 const MIN_TARGET: Duration = Duration::from_micros(50);
-const MAX_TARGET: Duration = Duration::from_micros(150);
+const MAX_TARGET: Duration = Duration::from_micros(250);
 /// The target also has one part in so many of the path's round trip and of this host's lateness.
 const TARGET_PARTS: u32 = 16;
 /// Swift's flow scaling, `beta`, greatest decrease and least window.
