@@ -1,4 +1,4 @@
-//! Finds the counters on which this host's endpoints book their links (rule B5).
+//! Finds the counters on which this host's endpoints book their links (rule B4).
 //!
 //! A counter is a file that is named after its interface. It lies in [`SHARED_FOLDER`] if that exists, which is how
 //! pods share their node's link. Otherwise it lies in [`OWN_FOLDER`], for one user and one network namespace. An

@@ -39,7 +39,8 @@ fn they_fill_the_link_and_drop_little_whether_or_not_they_know_its_rate_or_share
 fn a_shared_counter_shortens_the_queue_that_short_calls_meet() {
     let [shared, apart] = [false, true].map(|is_private| {
         let workload = pullers(true, is_private);
-        let calls = run(&workload, 1).calls.into_iter().zip(&workload.trace).filter(|(_, row)| row.is_short());
+        let calls =
+            run(&workload, 1).calls.into_iter().zip(&workload.trace).filter(|(_, row)| row.is_short());
         calls.map(|(call, row)| (call.ended_ns.unwrap() - row.start_ns) / US).sum::<u64>() / 400
     });
     assert!(shared + 50 < apart, "a mean of {shared} us against {apart}");

@@ -1,18 +1,19 @@
-//! Ambient delay: what is there however little this endpoint grants, such as jitter or TCP's queue (rule B3).
+//! Ambient delay: what is there however little this endpoint grants, such as jitter or TCP's queue (rule B2).
 //!
 //! A receiver cannot tell that from the queue of receivers like itself, except that those yield too. So it holds its
 //! credit at a few packets for a while, as in BBR's ProbeRTT. Only a delay that outlasts such a *drain* is tolerated.
 
 use std::time::Duration;
 
-use super::k;
 use crate::units::Time;
 
 /// A drain leaves so many packets of credit. It ends at once if as many delays in a row are low.
 pub(super) const DRAIN_PACKETS: usize = 4;
 /// Otherwise it lasts this long, which is more than late threads hold their credit back.
 const DRAIN_TIME: Duration = Duration::from_millis(10);
-/// So many times the ambient delay is tolerated. Our own queue may then be as long as TCP's.
+/// After a quarter of that time it is also paced, so that sixty receivers together leave a link of 2 Gbit/s empty.
+pub(super) const DRAIN_GBPS: f64 = 0.02;
+/// So many times its longest delay is tolerated. Our own queue may then be about as long as TCP's.
 const TOLERANCE: f64 = 1.5;
 /// That holds for so many times the drain's length, so that drains cost a twentieth of the time.
 const LIFETIME: u32 = 20;
@@ -70,7 +71,7 @@ impl Ambient {
 
     /// Returns `true` once for each drain that is not over soon, since the queue may be of the link's other endpoints.
     pub fn take_announcement(&mut self, now: Time) -> bool {
-        let drain = self.drain.as_mut().filter(|drain| now >= drain.began + k!(ANNOUNCE, DRAIN_TIME / 4));
+        let drain = self.drain.as_mut().filter(|drain| now >= drain.began + DRAIN_TIME / 4);
         drain.is_some_and(|drain| !std::mem::replace(&mut drain.is_announced, true))
     }
 
@@ -79,20 +80,22 @@ impl Ambient {
     pub fn on_delay(&mut self, now: Time, slot: Time, delay: Duration, low: Duration, is_alone: bool) {
         let Some(drain) = self.drain.as_mut().filter(|drain| slot >= drain.began) else { return };
         drain.low_samples = if delay < low { drain.low_samples + 1 } else { 0 };
-        if slot >= drain.began + k!(DRAIN_TIME) / 2 {
+        if slot >= drain.began + DRAIN_TIME / 2 {
             (drain.late_samples, drain.longest) = (drain.late_samples + 1, drain.longest.max(delay));
         }
         let length = now - drain.began;
-        if drain.low_samples == k!(LOW_RUN, DRAIN_PACKETS) {
+        if drain.low_samples == DRAIN_PACKETS {
             self.tolerated = Duration::ZERO;
-        } else if length >= k!(DRAIN_TIME) * if is_alone { 1 } else { k!(CROWDED, LIFETIME / 2) } && drain.late_samples >= k!(LATE_SAMPLES, DRAIN_PACKETS) {
-            self.tolerated = drain.longest.mul_f64(k!(TOLERANCE));
+        } else if length >= DRAIN_TIME * if is_alone { 1 } else { LIFETIME / 2 }
+            && drain.late_samples >= DRAIN_PACKETS
+        {
+            self.tolerated = drain.longest.mul_f64(TOLERANCE);
         } else {
             return;
         }
         // A drain needs about four round trips. Any more of its length was time with nothing to grant.
-        let cost = length.min(4 * (now - slot)).max(k!(DRAIN_TIME));
-        (self.drained_at, self.holds_until, self.drain) = (now, now + k!(LIFETIME) * cost, None);
+        let cost = length.min(4 * (now - slot)).max(DRAIN_TIME);
+        (self.drained_at, self.holds_until, self.drain) = (now, now + LIFETIME * cost, None);
     }
 }
 

@@ -1,4 +1,4 @@
-//! The link that a host's endpoints receive by (rule B5).
+//! The link that a host's endpoints receive by (rule B4).
 //!
 //! They share one counter, to which each adds the bytes that it grants and its short calls. Each endpoint keeps its own
 //! timetable of the link, and enters there what the counter says that the others have added. So they share no clock,
@@ -66,7 +66,7 @@ impl Link {
         self.counter.add(bytes as u64);
     }
 
-    /// Asks the others to drain the link's queue together with this endpoint (rule B3).
+    /// Asks the others to drain the link's queue together with this endpoint (rule B2).
     pub fn announce_drain(&mut self) {
         self.counter.add(DRAIN);
         self.seen = self.seen.wrapping_add(DRAIN);
@@ -82,8 +82,8 @@ impl Link {
         let before = self.counter.add(bytes as u64);
         let added = before.wrapping_sub(self.seen);
         // A drain that was announced while this endpoint was idle is over.
-self.is_draining |= added >= DRAIN && now < self.booked_until + PERIOD;
-// A counter that has jumped was overwritten.
+        self.is_draining |= added >= DRAIN && now < self.booked_until + PERIOD;
+        // A counter that has jumped was overwritten.
         let others_bytes = u32::try_from(added % DRAIN).unwrap_or(0) as usize;
         self.seen = before.wrapping_add(bytes as u64);
         self.period.1 += others_bytes;

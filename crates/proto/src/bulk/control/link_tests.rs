@@ -33,7 +33,8 @@ fn share_beside(known: Option<Rate>, mut meddle: impl FnMut(&AtomicU64)) -> f64 
 #[test]
 fn endpoints_that_book_together_get_slots_one_after_another() {
     let (_, mut links) = links::<8>();
-    let slots = links.each_mut().map(|link| link.book(START, START, BYTES, gbps(10.0), Some(gbps(10.0))) - START);
+    let slots =
+        links.each_mut().map(|link| link.book(START, START, BYTES, gbps(10.0), Some(gbps(10.0))) - START);
     assert_eq!(slots, std::array::from_fn(|nth| nth as u32 * SLOT));
 }
 
@@ -46,7 +47,8 @@ fn grants_leave_room_for_short_calls() {
 #[test]
 fn a_neighbour_that_has_died_costs_nothing_once_its_slots_have_passed() {
     let mut bookings = 0..20;
-    let share = share_beside(Some(gbps(10.0)), |counter| _ = bookings.next().map(|_| counter.add(BYTES as u64)));
+    let share =
+        share_beside(Some(gbps(10.0)), |counter| _ = bookings.next().map(|_| counter.add(BYTES as u64)));
     assert!(share > 0.98, "{share}");
 }
 

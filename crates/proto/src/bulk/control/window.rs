@@ -1,0 +1,71 @@
+//! The window's arithmetic (rule B1): Swift's increase and decrease, and a slow start that resumes after calm rounds.
+
+/// One batch. Eight endpoints may so begin together behind a port of 1 MB.
+pub(super) const INITIAL_BYTES: usize = 64 << 10;
+/// Swift's `beta`, greatest decrease and least window. Its flow scaling comes to about the last of these.
+const BETA: f64 = 0.8;
+const MAX_DECREASE: f64 = 0.5;
+const MIN_PACKETS: f64 = 0.25;
+const FLOW_SCALING: f64 = 1.5;
+/// What an overflow leaves of the window, as in CUBIC (RFC 9438).
+const LOSS_FACTOR: f64 = 0.7;
+/// The additive increase in a round trip: what eight connections would add, but at most a part of the window. That is
+/// small where only loss stops the increase, since all that receivers add is then lost in the end.
+const INCREASE_PACKETS: f64 = 8.0;
+const MAX_INCREASE: f64 = 0.25;
+const MAX_INCREASE_TO_LOSS: f64 = 0.03;
+/// Slow start grows with the square of the rounds since the last cut, as in H-TCP. After so many it doubles the window.
+const CALM_ROUNDS: f64 = 12.0;
+
+#[derive(Debug)]
+pub(super) struct Window {
+    bytes: f64,
+    packet_bytes: f64,
+    /// Rounds since the last cut in which the window was the limit.
+    calm_rounds: f64,
+}
+
+impl Window {
+    pub fn new(packet_bytes: usize) -> Self {
+        Self { bytes: INITIAL_BYTES as f64, packet_bytes: packet_bytes as f64, calm_rounds: CALM_ROUNDS }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    /// A smaller window has a target that is longer by this factor, which makes receivers share a port evenly.
+    pub fn scaling(&self) -> f64 {
+        1.0 + FLOW_SCALING / (self.bytes / self.packet_bytes).sqrt()
+    }
+
+    /// Grows for `bytes` that have arrived. Slow start goes only up to `needed_bytes`.
+    pub fn grow(&mut self, bytes: usize, needed_bytes: usize, only_loss_stops_it: bool) {
+        let most = if only_loss_stops_it { MAX_INCREASE_TO_LOSS } else { MAX_INCREASE };
+        let packets = (most * self.bytes / self.packet_bytes).clamp(1.0, INCREASE_PACKETS);
+        let additive = (packets * self.packet_bytes / self.bytes).min(1.0);
+        let slow_start =
+            if self.bytes() < needed_bytes { (self.calm_rounds / CALM_ROUNDS).powi(2).min(1.0) } else { 0.0 };
+        self.bytes += self.bytes.min(bytes as f64) * (additive + slow_start);
+    }
+
+    /// Ends a round in which the part `excess` of the window was too much, and which may have overflowed a port.
+    pub fn cut(&mut self, excess: f64, has_overflowed: bool) {
+        let kept =
+            (1.0 - BETA * excess).clamp(1.0 - MAX_DECREASE, if has_overflowed { LOSS_FACTOR } else { 1.0 });
+        self.bytes = (self.bytes * kept).max(MIN_PACKETS * self.packet_bytes);
+    }
+
+    pub fn on_calm_round(&mut self) {
+        self.calm_rounds += 1.0;
+    }
+
+    pub fn on_congested_round(&mut self) {
+        self.calm_rounds = 0.0;
+    }
+
+    /// Undoes cuts that were for somebody else's delay.
+    pub fn restart(&mut self) {
+        (self.bytes, self.calm_rounds) = (self.bytes.max(INITIAL_BYTES as f64), CALM_ROUNDS);
+    }
+}
