@@ -80,10 +80,8 @@ fn the_queue_is_short_again_after_jitter_has_ended() {
 /// The shards only just fit their timeout. The port holds 800 us.
 #[test]
 fn time_being_short_fills_the_link_and_not_its_buffer() {
-    expect_failure("bug-slight-jitter-starves-a-fast-link", "calls failed", || {
-        let (queue_us, _) = queue_us_and_end_ms(pulls(10.0, 1_650), 200..1_600);
-        assert!(queue_us < 500, "a queue of {queue_us} us");
-    });
+    let (queue_us, _) = queue_us_and_end_ms(pulls(10.0, 1_650), 200..1_600);
+    assert!(queue_us < 500, "a queue of {queue_us} us");
 }
 
 #[test]
@@ -95,7 +93,6 @@ fn no_slight_jitter_starves_the_link() {
         (used < least).then(|| format!("{jitter_us} us leave {used:.2} of {gbps} Gbit/s"))
     };
     let complaints: Vec<_> = cases.as_flattened().par_iter().filter_map(complaint).collect();
-    eprintln!("MEASURED {complaints:?}");
     expect_failure("bug-slight-jitter-starves-a-fast-link", "us leave", || {
         assert!(complaints.is_empty(), "{}", complaints.join("; "));
     });

@@ -1,0 +1,29 @@
+# Jitter of 150 to 300 us leaves a fast link mostly idle
+
+Found as: an independent review
+
+Kind: Waits of over 500 ms, and queues
+
+Users see: With 150 to 300 us of jitter on a link of 10 Gbit/s or more, long messages can get as little as a fifth of the link, though nothing else uses it.
+
+## How it showed
+
+On the scoreboard, `crowds:24` fell from 21 to 9 Gbit/s, with no drop and a port that was nearly empty. In its plainest form, one host pulls sixteen shards from eight senders that have jitter. This is the part of the link that they used:
+
+| Link, jitter | The first release's controller | This one |
+|---|---|---|
+| 10 Gbit/s, 150 us | 0.79 | 0.42 |
+| 10 Gbit/s, 200 us | 0.76 | 0.20 |
+| 10 Gbit/s, 300 us | 0.68 | 0.18 |
+| 25 Gbit/s, 150 us | 0.69 | 0.27 |
+
+## Cause
+
+The mean delay is over the target, so it cuts the window (rule B1). But it is too low to begin a drain, or to be believed in one (rule B2). In a trace of `crowds:24` the window fell from 1 MB to 4 KB, and stayed near there until time had become short.
+More jitter is believed, and costs less.
+
+## Test
+
+`lab/sim/tests/sim/ambient_delay.rs`, as an expected failure. The first release's controller meets its limits.
+
+    cargo test -p lanebreak-sim --test sim no_slight_jitter
