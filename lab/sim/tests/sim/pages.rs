@@ -119,11 +119,9 @@ fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
     };
     let unknown = play(true, Options::default().seed);
     assert!(matches!(unknown, (0, ..500)), "CONTROL: with no known rate, {unknown:?}");
-    expect_failure("bug-turns-fill-a-very-slow-bottleneck", "errors, and a stall", || {
-        for (errors, stall_ms) in (0..16).map(|seed| play(false, seed)) {
-            assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
-        }
-    });
+    for (errors, stall_ms) in (0..16).map(|seed| play(false, seed)) {
+        assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+    }
 }
 
 /// Pages for 80% of a link of 3 Gbit/s with a port of 500 KB, and two messages of 48 MB that have to pass them.
@@ -149,10 +147,8 @@ fn a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants() {
 fn grants_do_not_overflow_a_port_that_is_smaller_than_the_path() {
     let histories = [1, 2, 3, 4].map(|seed| beside_long_messages(4, Some(500 * US), seed));
     assert_eq!(histories.each_ref().map(|history| errors_and_stall_ms(history).0), [0; 4]);
-    expect_failure("bug-grants-overflow-the-port", "drops", || {
-        let drops = histories.each_ref().map(|history| history.counters.switch_drops);
-        assert!(drops.iter().all(|&drops| drops < 400), "{drops:?} drops");
-    });
+    let drops = histories.each_ref().map(|history| history.counters.switch_drops);
+    assert!(drops.iter().all(|&drops| drops < 400), "{drops:?} drops");
 }
 
 /// With one core the receiver is at the edge of what it can take, as the lab's switch is on real processes.
@@ -175,9 +171,7 @@ fn marks_do_not_keep_a_busy_receivers_link_idle() {
     let history = run(&workload, Options { hosts: Hosts::Tuned, seed: 1, ..Options::default() });
     let (errors, stall_ms) = errors_and_stall_ms(&history);
     assert!(stall_ms < 500, "a stall of {stall_ms} ms");
-    expect_failure("bug-steady-pushes-collapse-a-busy-receiver", "calls failed", || {
-        assert!(errors == 0, "{errors} calls failed");
-    });
+    assert!(errors == 0, "{errors} calls failed");
 }
 
 /// Host 0 has a burst of messages with a few stores, and makes short calls, while other threads want its cores and its

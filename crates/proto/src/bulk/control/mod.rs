@@ -43,7 +43,7 @@ const AMBIENT_QUEUES_IF_SHORT: f64 = 0.75;
 /// Loss is an overflow above the first of these. Loss with no queue may be random, and so may any loss while time is
 /// short. Those are an overflow above the second, which a spell of 5% stays under although it also loses grants.
 const MAX_LOSS: f64 = 0.01;
-const MAX_RANDOM_LOSS: f64 = 0.15;
+const MAX_RANDOM_LOSS: f64 = 0.12;
 /// Grants are paced at this many times the window for each round trip, about as in Linux's TCP.
 const PACING_GAIN: f64 = 1.25;
 /// A sender may be this early for its slot, which spares it a timer. It is a batch's time at 10 Gbit/s.
