@@ -97,3 +97,14 @@ fn no_slight_jitter_starves_the_link() {
         assert!(complaints.is_empty(), "{}", complaints.join("; "));
     });
 }
+
+/// Every sender has 25 ms of jitter, and the receiver is paused for half of the time.
+#[test]
+fn a_receiver_that_pauses_amid_long_jitter_fails_no_call() {
+    let load = "crowds:127".parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
+    let history = simulate(&load.workload, load.options, |_| ()).unwrap();
+    let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    expect_failure("bug-pauses-amid-long-jitter-fail-long-calls", "calls failed", || {
+        assert!(failed == 0, "{failed} calls failed");
+    });
+}
