@@ -413,7 +413,6 @@ fn a_little_jitter_does_not_hold_a_fast_link_down() {
         let jitter = |host| Fault { value: jitter_us, ..Fault::outage(0, Action::Jitter, host, 3 * SECOND) };
         workload.faults.extend((1..9).map(jitter));
         let took_ms = run(&workload, 1).calls.iter().filter_map(|call| call.ended_ns).max().unwrap() / MS;
-        eprintln!("TOOK {gbps} {jitter_us} {took_ms}");
         (took_ms > 100).then(|| format!("{took_ms} ms at {gbps} Gbit/s amid {jitter_us} us"))
     });
 }
