@@ -37,7 +37,8 @@ A missing `/dev/shm`, and a neighbour that runs as another user, were not tried.
 A few loads make most of each sum. On the tuning seeds of the first two families, the last build cuts the errors from 3,242 to 178, so those seeds flatter it.
 The stalls seem to be chance: on 360 tuning seeds of `tcp-neighbours`, the first release has one and 8d3ac074 none. No other family of the lane had an error. Behind shared ports, drops fell by 62% and step P99 by a third.
 
-Three bugs are open: [slight jitter starves a fast link](../bugs/open/bug-slight-jitter-starves-a-fast-link.md), [pauses amid long jitter](../bugs/open/bug-pauses-amid-long-jitter-fail-long-calls.md), and [a longer queue](../bugs/open/bug-a-lone-receiver-keeps-a-longer-queue.md).
+Two bugs are open: [slight jitter starves a fast link](../bugs/open/bug-slight-jitter-starves-a-fast-link.md), and [the queue is longer](../bugs/open/bug-a-lone-receiver-keeps-a-longer-queue.md).
+`crowds:127` failed 10 calls in three builds, where the first release fails none. It has passed since 7383633b, for a reason that was not traced, and is now a test.
 
 ## The controller's tests
 
