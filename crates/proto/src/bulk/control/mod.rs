@@ -40,7 +40,6 @@ const MARKED_QUEUES: f64 = 1.5;
 /// While time is short, any delay that could hold the window down may be.
 const AMBIENT_QUEUES: f64 = 2.5;
 const AMBIENT_QUEUES_IF_SHORT: f64 = 0.75;
-static JITTERS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("J").map_or(4.0, |j| j.parse().unwrap()));
 /// Loss is an overflow above the first of these. Loss with no queue may be random, and so may any loss while time is
 /// short. Those are an overflow above the second, which a spell of 5% stays under although it also loses grants.
 const MAX_LOSS: f64 = 0.01;
@@ -70,8 +69,6 @@ pub(super) struct Controller {
     timetable: Shaper,
     link: Option<Link>,
     latest_delay: Duration,
-    /// The mean difference between two delays in a row, as in RFC 3550.
-    jitter: Duration,
     /// When the window was last the limit, a chunk last met a queue, and loss last cut the window.
     limited_at: Time,
     queued_at: Time,
@@ -111,7 +108,6 @@ impl Controller {
             timetable: Shaper::default(),
             link: None,
             latest_delay: Duration::ZERO,
-            jitter: Duration::ZERO,
             limited_at: Time(0),
             queued_at: Time(0),
             cut_at: Time(0),
@@ -218,7 +214,6 @@ impl Controller {
         }
         // Of two delays in a row the lesser counts, since a thread may lose its core between its stamp and its send.
         let earlier = std::mem::replace(&mut self.latest_delay, delay);
-        self.jitter = (15 * self.jitter + delay.abs_diff(earlier).min(MAX_QUEUE)) / 16;
         let in_hosts = sample.in_hosts.min(HORIZON) + sample.delay.saturating_sub(earlier);
         self.round.add(Times { wait, base, delay: delay.min(earlier), in_hosts });
         let began = *self.round.began.get_or_insert(issued);
@@ -311,7 +306,7 @@ impl Controller {
     }
 
     fn target(&self) -> Duration {
-        self.queue().mul_f64(self.window.scaling()).max(self.jitter.mul_f64(*JITTERS)) + self.ambient.tolerated()
+        self.queue().mul_f64(self.window.scaling()) + self.ambient.tolerated()
     }
 
     fn pace(&self) -> Option<Rate> {
