@@ -33,11 +33,13 @@ A missing `/dev/shm`, and a neighbour that runs as another user, were not tried.
 | Its controller on wire version 3 (8d3ac074) | 7 | 374 | 6 | 2 | 1.00 |
 | The new controller, at about 6b6fee0f | 8 | 3,622 | 139 | 2 | 0.96 to 0.99 |
 | The same, at about b49952f9 | 10 | 3,176 | 146 | 2 | 0.93 |
+| The same, at 514f4684, whose target follows jitter | 6 | 2,453 | 174 | 1 | 1.04 to 1.13 |
 
-A few loads make most of each sum. On the tuning seeds of the first two families, the last build cuts the errors from 3,242 to 178, so those seeds flatter it.
-The stalls seem to be chance: on 360 tuning seeds of `tcp-neighbours`, the first release has one and 8d3ac074 none. No other family of the lane had an error. Behind shared ports, drops fell by 62% and step P99 by a third.
+A few loads make most of each sum. On the tuning seeds of the first two families, b49952f9 cuts the errors from 3,242 to 178, so those seeds flatter it. On 491 ordinary seeds of `crowds`, 514f4684 fails fewer loads than the first release (5 for 12), but more calls (19,591 for 12,178).
+The stalls seem to be chance: on 360 tuning seeds of `tcp-neighbours`, the first release has one and 8d3ac074 none. At 6b6fee0f no other family of the lane had an error.
+Behind shared ports, that build cut drops from 462,000 to 177,000, and step P99 by a third. Following jitter took the drops back to 426,000, and those of `late-threads` to 5.5 times the first release's.
 
-Two bugs are open: [slight jitter starves a fast link](../bugs/open/bug-slight-jitter-starves-a-fast-link.md), and [the queue is longer](../bugs/open/bug-a-lone-receiver-keeps-a-longer-queue.md).
+Three bugs are open: [some crowds collapse](../bugs/open/bug-some-crowds-collapse.md), [slight jitter starves a fast link](../bugs/open/bug-slight-jitter-starves-a-fast-link.md), and [the queue is longer](../bugs/open/bug-a-lone-receiver-keeps-a-longer-queue.md).
 `crowds:127` failed 10 calls in three builds, where the first release fails none. It has passed since 7383633b, for a reason that was not traced, and is now a test.
 
 ## The controller's tests
@@ -54,6 +56,8 @@ At 7383633b, the tests of bugs that were to be closed kept their limits, seeds a
 | `steady-pushes-collapse-a-busy-receiver` | 5 of 5. Its test on real processes was not run |
 | `a-pressed-host-yields-to-a-neighbours-queue` | One test 5 of 5, but `…whose_queue_grows` 1 of 5. **Not closed** |
 | `grants-overflow-the-port` | 0 of 5, with up to 849 drops where 400 are allowed. **Not closed** |
+
+At 514f4684, on three of those seeds, the first four held again. `…whose_queue_grows` held twice, `grants_do_not_overflow…` never, and `several_near_senders…` once. Each of the three failed on its own seed.
 
 ## The parallel checks
 

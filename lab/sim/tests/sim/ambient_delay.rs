@@ -99,11 +99,20 @@ fn no_slight_jitter_starves_the_link() {
     });
 }
 
-/// Every sender has 25 ms of jitter, and the receiver is paused for half of the time.
-#[test]
-fn a_receiver_that_pauses_amid_long_jitter_fails_no_call() {
-    let load = "crowds:127".parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
+fn assert_no_call_fails(load: &str) {
+    let load = load.parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
     let history = simulate(&load.workload, load.options, |_| ()).unwrap();
     let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
     assert!(failed == 0, "{failed} calls failed");
+}
+
+/// Every sender has 25 ms of jitter, and the receiver is paused for half of the time.
+#[test]
+fn a_receiver_that_pauses_amid_long_jitter_fails_no_call() {
+    assert_no_call_fails("crowds:127");
+}
+
+#[test]
+fn a_crowd_that_the_first_release_carried_fails_no_call() {
+    expect_failure("bug-some-crowds-collapse", "calls failed", || assert_no_call_fails("crowds:242"));
 }
