@@ -37,7 +37,7 @@ A missing `/dev/shm`, and a neighbour that runs as another user, were not tried.
 
 A few loads make most of each sum. On the tuning seeds of the first two families, b49952f9 cuts the errors from 3,242 to 178, so those seeds flatter it. On 491 ordinary seeds of `crowds`, 514f4684 fails fewer loads than the first release (5 for 12), but more calls (19,591 for 12,178).
 The stalls seem to be chance: on 360 tuning seeds of `tcp-neighbours`, the first release has one and 8d3ac074 none. At 6b6fee0f no other family of the lane had an error.
-Behind shared ports, that build cut drops from 462,000 to 177,000, and step P99 by a third. Following jitter took the drops back to 426,000, and those of `late-threads` to 5.5 times the first release's.
+Behind shared ports, that build cut drops from 462,000 to 177,000, and step P99 by a third. Following jitter took the drops back to 426,000, and those of `late-threads` to 5.5 times the first release's. 1c7f3659 took that rule out again, and was not run on the held-out loads.
 
 Three bugs are open: [some crowds collapse](../bugs/open/bug-some-crowds-collapse.md), [slight jitter starves a fast link](../bugs/open/bug-slight-jitter-starves-a-fast-link.md), and [the queue is longer](../bugs/open/bug-a-lone-receiver-keeps-a-longer-queue.md).
 `crowds:127` failed 10 calls in three builds, where the first release fails none. It has passed since 7383633b, for a reason that was not traced, and is now a test.

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: With 150 to 300 us of jitter on a link of 10 Gbit/s or more, long messages can get as little as a quarter of the link, though nothing else uses it.
+Users see: With 150 to 300 us of jitter on a link of 10 Gbit/s or more, long messages can get as little as a fifth of the link, though nothing else uses it.
 
 ## How it showed
 
@@ -24,8 +24,8 @@ More jitter is believed, and costs less.
 
 ## What was tried
 
-Since e085c60e the target follows jitter. At 10 Gbit/s the least part is then 0.60. At 25 Gbit/s, 200, 250 and 300 us still leave 0.42, 0.35 and 0.26, where the first release's controller has 0.56, 0.53 and 0.47.
-It also [lengthens the queue](bug-a-lone-receiver-keeps-a-longer-queue.md).
+In e085c60e the target follows jitter. At 10 Gbit/s the least part is then 0.60. At 25 Gbit/s, 200, 250 and 300 us still leave 0.42, 0.35 and 0.26, where the first release's controller has 0.56, 0.53 and 0.47.
+It also [lengthens the queue](bug-a-lone-receiver-keeps-a-longer-queue.md), and drops more, so 1c7f3659 took it out again.
 
 ## Test
 

@@ -58,9 +58,7 @@ fn assert_is_full_behind_a_short_queue(gbps: f64, most_ms: u64) {
 #[test]
 fn a_quiet_link_is_kept_full_behind_a_short_queue() {
     assert_is_full_behind_a_short_queue(25.0, 440);
-    expect_failure("bug-a-lone-receiver-keeps-a-longer-queue", "a queue of", || {
-        assert_is_full_behind_a_short_queue(10.0, 360);
-    });
+    assert_is_full_behind_a_short_queue(10.0, 360);
 }
 
 #[test]
