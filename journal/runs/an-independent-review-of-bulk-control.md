@@ -58,6 +58,7 @@ At 7383633b, the tests of bugs that were to be closed kept their limits, seeds a
 | `grants-overflow-the-port` | 0 of 5, with up to 849 drops where 400 are allowed. **Not closed** |
 
 At 514f4684, on three of those seeds, the first four held again. `…whose_queue_grows` held twice, `grants_do_not_overflow…` never, and `several_near_senders…` once. Each of the three failed on its own seed.
+At 1c7f3659 those three are expected failures again. The first four, and `a-pressed-host-amid-jitter-stalls-or-fails-calls`, hold on four of the seeds, which is all that were run.
 
 ## The parallel checks
 
