@@ -58,9 +58,7 @@ fn assert_is_full_behind_a_short_queue(gbps: f64, most_ms: u64) {
 #[test]
 fn a_quiet_link_is_kept_full_behind_a_short_queue() {
     assert_is_full_behind_a_short_queue(25.0, 440);
-    expect_failure("bug-a-lone-receiver-keeps-a-longer-queue", "a queue of", || {
-        assert_is_full_behind_a_short_queue(10.0, 360);
-    });
+    assert_is_full_behind_a_short_queue(10.0, 360);
 }
 
 #[test]
@@ -99,11 +97,20 @@ fn no_slight_jitter_starves_the_link() {
     });
 }
 
-/// Every sender has 25 ms of jitter, and the receiver is paused for half of the time.
-#[test]
-fn a_receiver_that_pauses_amid_long_jitter_fails_no_call() {
-    let load = "crowds:127".parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
+fn assert_no_call_fails(load: &str) {
+    let load = load.parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
     let history = simulate(&load.workload, load.options, |_| ()).unwrap();
     let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
     assert!(failed == 0, "{failed} calls failed");
+}
+
+/// Every sender has 25 ms of jitter, and the receiver is paused for half of the time.
+#[test]
+fn a_receiver_that_pauses_amid_long_jitter_fails_no_call() {
+    assert_no_call_fails("crowds:127");
+}
+
+#[test]
+fn a_crowd_that_the_first_release_carried_fails_no_call() {
+    expect_failure("bug-some-crowds-collapse", "calls failed", || assert_no_call_fails("crowds:242"));
 }
