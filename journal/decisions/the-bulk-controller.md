@@ -49,7 +49,8 @@ This took most of the work. A false "no" starves a receiver. A false "yes" sprea
 | Drain at four packets of credit, with no pace | Sixty receivers keep a queue between them: 44,000 drops a run, and 23,000 with a pace |
 | Aim at twice the queue while time is short, and believe only more than that | Jitter of 1 ms lies just at the target, and three pulls of three fail |
 | **Drain only when starved or short of time; four low delays in a row end it** | Kept |
-| With that alone | An independent review found that 150 to 300 us of jitter, which no drain believes, made a pull of 100 MB take 280 to 930 ms, for 70 to 80. So the target also follows the jitter |
+| With that alone | An independent review found that 150 to 300 us of jitter, which no drain believes, made a pull of 100 MB take 280 to 930 ms, for 70 to 80. That is open |
+| The target follows the jitter (e085c60e) | That pull takes 57 to 120 ms, but simulated shared ports drop 426,000 packets for 177,000. Removed |
 
 Drains at common times of the wall clock would let receivers that share no memory drain together. That was not built.
 
@@ -61,7 +62,6 @@ Each was missing when its load failed. The loads are tests in `lab/sim/tests/sim
 |---|---|
 | Drains | *Real*, beside CUBIC: 95 of 96 shards fail |
 | A drain waits for the link's other endpoints | *Real*, eight pullers at 2 Gbit/s: 6.6% dropped, and then none |
-| The target follows jitter | `a_little_jitter_does_not_hold_a_fast_link_down` |
 | The target is at least eight packets | `a_packet_counts_against_the_limit_…`: 187 ms for 50, in one drain after another |
 | Slow start covers the host's lateness | *Real*, busy cores: 5.75 Gbit/s for 6.47 |
 | Slow start ends at twice the path | `thousands_of_messages_at_one_instant_…`: a window of 49 MB on a path of 18, and a stall of 747 ms |
@@ -84,12 +84,28 @@ A file can be truncated under its mapping, and System V memory cannot be shared 
 
 ## Results
 
-RESULTS
+Real processes on 32 cores, one `--quick` run of each load. These are from b49952f9 with the mean delay, **before the last tuning** (the queue's cap, the limit on random loss, and the drain's threshold).
+
+| Load | 694d3396 | New |
+|---|---|---|
+| One puller: Gbit/s, P99 | 8.83, 1.89 ms | 8.87, 1.74 ms |
+| The same, through a FIFO | 8.92 to 8.96, 1.63 to 1.71 ms | 8.81 to 8.88, 1.74 ms |
+| Eight pullers at 2 Gbit/s: dropped, P99 | 30%, 99 ms | 0, 2.4 ms |
+| Eight pullers at 10 Gbit/s | 5.8%, 2.7 ms | 0.01%, 1.4 ms |
+| Busy cores, Gbit/s (TCP: 6.6) | 4.9 | 6.1 |
+| Beside CUBIC, failed | 14 of 300 | 0, with 9 to 10% dropped |
+| `pages-10`, failed | 69,738 | 0 |
+| `starve-tuned`, failed | 47,910 | 3,881 |
+
+The final code (1c7f3659) ran only while the hypervisor stole 2 to 29% of the cores, and with no control. Eight pullers then dropped 4.3% at 2 Gbit/s, 1.0% at 10, and 11% with no shared counter. Three shards failed beside CUBIC, and 12 on busy cores. In another such run, a variant failed 109,585 calls of `pages-10`. **Run it again on quiet cores before it lands.**
+
+On the simulated scoreboard, errors in the crowds and TCP neighbours that it was tuned on fell from 3,242 to 2. **On the held-out loads they rose** from 840 to between 3,100 and 3,700, and unknown outcomes from 224 to about 355, in about as many loads.
+G3 to G8 and B have about 1,000 words, and their code has 78 named constants, for an aim of 45.
 
 ## What is worse, or open
 
 - Receivers that share no memory can still tip each other into tolerating their own queue, on crowded cores. They then drop 4 to 14%, where TCP drops 4.
 - Beside CUBIC, 7 to 10% of bytes are dropped, for 4, since time is then short and loss passes for random.
-- Jitter of about 0.5 ms is beyond the target and may be under what a drain believes, until time is short.
+- Jitter of 150 to 500 us is beyond the target and may be under what a drain believes, until time is short.
 - Two processes that each give half of a link as `link_gbps` now share that half.
 - `MIN_QUEUE` is 50 us, and a port of 1 MB at 100 Gbit/s holds 80. Grants of 1 MB will need `quantum_bytes`, `FLOW_BYTES` and the grant's `pace`, which is not used yet.
