@@ -1,0 +1,148 @@
+use std::time::Duration;
+
+use super::Sample;
+use super::overload::Overload;
+use crate::units::Time;
+
+const FIRST_LIMIT: f32 = 1_024.0;
+
+pub(super) struct Window {
+    pub used: u32,
+    limit: f32,
+    rtt: f32,
+    queue: f32,
+    usual: f32,
+    rate: f32,
+    rate_span: f32,
+    answers: f32,
+    slow_until: Time,
+    excess: f32,
+    clean: f32,
+    answered_at: Time,
+    tight_until: Time,
+    short_until: Time,
+    overload: Overload,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            used: 0,
+            limit: FIRST_LIMIT,
+            rtt: 0.0,
+            queue: 0.0,
+            usual: 0.0,
+ rate: 0.0,
+ rate_span: 0.0,
+            answers: 0.0,
+            slow_until: Time(0),
+            excess: 0.0,
+            clean: 0.0,
+            answered_at: Time(0),
+            tight_until: Time(0),
+            short_until: Time(0),
+            overload: Overload::default(),
+        }
+    }
+}
+
+fn secs(s: f32) -> Duration {
+    Duration::from_secs_f32(s)
+}
+
+impl Window {
+    pub fn has_room(&self) -> bool {
+        self.used < self.limit as u32
+    }
+
+    pub fn has_room_to_retry(&self) -> bool {
+        self.used < k!(RETRY_ROOM, 2) as u32 * (self.limit as u32 + 1)
+    }
+
+    pub fn is_quick(&self, rtt: f32) -> bool {
+        k!(QUICK, 4) * rtt < self.rtt
+    }
+
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.tight_until.max(self.short_until)
+    }
+
+    pub fn should_shed(&self, _now: Time, waited: Duration, timeout: Duration, calls: usize) -> bool {
+        let needed = secs(self.rtt * (k!(MARGIN, 2) + calls as f32 / self.limit)).min(timeout / k!(MARGIN_PARTS, 6) as u32);
+        waited + needed + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
+    }
+
+    pub fn on_shed(&mut self, now: Time, waited: Duration, timeout: Duration) {
+        if (now - self.answered_at).as_secs_f32() < k!(LULL, 0.25) + self.rtt {
+            self.overload.on_shed(now, waited, timeout);
+        }
+    }
+
+    pub fn on_answer(&mut self, now: Time, sample: Sample, wait: Option<Duration>, is_shared: bool, is_spared: bool) {
+        let gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32();
+        let (rtt, least) = (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32());
+        let (packets, lost) = (sample.packets as f32, sample.lost as f32);
+        let queue = (rtt - least).max(0.0);
+        let waits = wait.is_some();
+        let wait = wait.unwrap_or_default().as_secs_f32();
+        if !waits {
+            self.overload.on_empty_queue(now);
+        }
+        if !is_spared {
+            if !self.is_quick(rtt) {
+                self.slow_until = now + sample.rtt;
+            } else if is_shared && now < self.slow_until && lost == 0.0 && self.is_congested(now) {
+                return;
+            }
+            self.answers += 1.0;
+            let gain = 1.0 / self.answers.min(k!(ANSWERS, 16));
+            self.rtt += (rtt - self.rtt) * gain;
+            self.queue += (queue - self.queue) * gain;
+        }
+        if !waits && !self.is_congested(now) {
+            let kept = 1.0 / (1.0 + gap.min(0.25) / k!(RISE, 1));
+            self.rate = self.rate * kept + f32::from(sample.is_progress);
+            self.rate_span = self.rate_span * kept + gap.min(0.25).min(if self.answers < 2.0 { 0.01 } else { 1.0 });
+            self.usual += (self.queue - self.usual) * (gap.min(0.25) / self.rate_span.max(0.001)).min(1.0);
+        }
+        let ambient = k!(AMBIENT, 1.5) * self.usual + least / 8.0 + k!(NOISE, 0.00025);
+        let has_queue = self.queue > if is_shared { ambient - k!(SHARED_AMB, 0) * self.usual } else { ambient };
+
+        let tolerance = if has_queue { k!(TOL, 0.1) } else { k!(TOL_CALM, 0.4) };
+        let tolerance = tolerance + wait * if is_shared { k!(TOL_S1, 0) } else { k!(TOL_P1, 0.2) };
+        self.excess = (self.excess + lost - tolerance * packets).max(0.0);
+        let hold = secs(k!(HOLD, 2));
+        let has_overflowed = self.excess > k!(EXCESS, 6);
+        if has_overflowed {
+            self.excess = 0.0;
+            self.tight_until = now + hold;
+            self.limit = self.limit.min(self.used as f32);
+        }
+        if waits && now < self.tight_until && k!(STICKY, 1) > 0.0 && (is_shared || k!(STICKY, 1) > 1.0) {
+            self.tight_until = now + hold;
+        }
+        let is_tight = now < self.tight_until;
+        let target = least * k!(PATH, 1) + if is_tight {
+            k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04))
+        } else {
+            k!(LONG, 0.1) + wait * k!(LONG1, 0.1)
+        };
+        let g = if self.overload.is_proven() { k!(G_OVER, 1.1) } else { k!(G, 1.25) + k!(G1, 0) * wait };
+        let floor = g * self.rate / self.rate_span.max(0.05) * self.rtt.min(k!(CAP, 0.8)) + if is_tight { -k!(F_TIGHT, 4) } else { k!(F_LONG, 4) };
+        if queue.min(self.queue) > target && self.limit > floor {
+            self.limit = self.limit.min(floor.max(self.used as f32));
+            if waits { self.short_until = now + secs(k!(HOLD_S, 0.5)); }
+        }
+        let headroom = if self.limit < floor { 1.0 } else { (1.0 - queue / target).max(-0.5) };
+        let counted = if is_tight && (has_queue || has_overflowed) { lost.min(2.0) } else { 0.0 };
+        self.clean = if counted > 0.0 { 0.0 } else { self.clean + 1.0 };
+        let ramp = (self.clean / k!(RAMP, 128)).min(1.0).powi(3);
+        let gain = if is_tight { ramp + (k!(AI, 0.5) + k!(AI1, 2) * wait) / self.limit } else { 1.0 };
+        let may_grow = self.limit < FIRST_LIMIT.max(2.0 * self.used as f32);
+        let change = if sample.is_progress { headroom.min(if may_grow { gain } else { -0.125 }) } else { 0.0 };
+        self.limit = (self.limit + change - k!(CUT, 2) * counted).max(1.0);
+        if k!(TRACE, -1) >= 0.0 && is_shared == (k!(TRACE, -1) > 0.0) && self.answers as u32 % k!(EVERY, 100) as u32 == 0 {
+            eprintln!("{:x} t{:.3} lim {:.1} used {} q {:.1} tgt {:.1} usual {:.1} floor {:.1} w {:.0} tight {} hq {} clean {} over {}", self as *const _ as usize & 0xfffff, now.0 as f64 / 1e9 % 1000.0, self.limit, self.used, self.queue * 1e3, target * 1e3, self.usual * 1e3, floor, wait * 1e3, is_tight, has_queue, self.clean, self.overload.is_proven());
+        }
+    }
+}
