@@ -1,4 +1,4 @@
-//! The whole `lanebreak` command: the subcommands that measure and test, and then the operators'.
+//! The whole `lanebreak` command: the operators' subcommands, and then those that measure and test.
 
 mod bench;
 mod check;
@@ -11,6 +11,7 @@ mod merge;
 mod recovery;
 mod run;
 mod scenario;
+mod scoreboard;
 mod sim;
 mod survey;
 mod swarm;
@@ -23,6 +24,8 @@ use lanebreak_workload::FileError;
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Operate(lanebreak_cli::Command),
     /// Run a scenario on real processes and a software rack, check the promises, and report
     Lab(run::Arguments),
     /// Run a scenario in virtual time, check the promises, and report
@@ -33,6 +36,8 @@ enum Command {
     Survey(survey::Arguments),
     /// Put short calls through outages and overloads, and say how they came back
     Recovery(recovery::Arguments),
+    /// Simulate a thousand loads, and compare what they come to with another build's or a saved result
+    Scoreboard(scoreboard::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
     /// Be one host of a scenario, on a real network
@@ -47,8 +52,6 @@ enum Command {
     Figures(figures::Arguments),
     #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
     Child(child::Arguments),
-    #[command(flatten)]
-    Operate(lanebreak_cli::Command),
 }
 
 fn main() -> ExitCode {
@@ -63,6 +66,7 @@ impl Command {
             Self::Generate(arguments) => arguments.run(),
             Self::Survey(arguments) => arguments.run(),
             Self::Recovery(arguments) => arguments.run(),
+            Self::Scoreboard(arguments) => arguments.run(),
             Self::Swarm(arguments) => arguments.run(),
             Self::Host(arguments) => arguments.run(),
             Self::Merge(arguments) => arguments.run(),
