@@ -50,7 +50,7 @@ impl<T> Caller<T> {
             wait.filter(|&wait| Some(wait) > waited).map(|wait| (wait, gate))
         };
         let calls = calls.iter().filter_map(|&call| self.calls.get(call)).filter(|call| !call.is_urgent());
-        let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(call.peer)));
+        let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(now, call.peer)));
         let peers = calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
     }
@@ -60,8 +60,8 @@ impl<T> Caller<T> {
     }
 
     /// Whether a peer is clear of the bottleneck that the shared window is for, so that its calls need no slot there.
-    fn is_clear(&self, peer: PeerKey) -> bool {
-        !self.peers[peer].is_silent() && self.session_with(peer).is_some_and(|it| self.congestion.is_clear(it.rtt))
+    fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
+        !self.peers[peer].is_silent() && self.congestion.is_clear(now, peer)
     }
 
     /// Whether a peer has been silent for longer than congestion would explain. Its window then holds up no step.
@@ -98,11 +98,11 @@ impl<T> Caller<T> {
             }
             self.congestion.take(Gate::Peer(peer), &mut self.calls[handle].slot);
         }
-        let is_clear = self.congestion.is_congested(now) && self.is_clear(peer);
+        let is_clear = self.congestion.is_congested(now) && self.is_clear(now, peer);
         if has_slot || is_clear || self.congestion.has_room(Gate::Shared) {
             return self.send_call(now, handle, is_clear, shared);
         }
-        if self.is_clear(peer) {
+        if self.is_clear(now, peer) {
             return self.send_call(now, handle, true, shared);
         }
         self.backlog.push_admitted(since, Gate::Shared, handle);
@@ -123,7 +123,7 @@ impl<T> Caller<T> {
             Front::Call(handle) => {
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
                     Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
-                    Gate::Shared => self.congestion.has_room(gate) || self.is_clear(call.peer),
+                    Gate::Shared => self.congestion.has_room(gate) || self.is_clear(now, call.peer),
                 });
                 if may_go {
                     self.backlog.pop(gate);
@@ -143,7 +143,7 @@ impl<T> Caller<T> {
         };
         let is_exempt = match gate {
             Gate::Peer(peer) => self.is_gone(now, peer),
-            Gate::Shared => step.calls.iter().filter_map(|&call| self.calls.get(call)).all(|call| self.is_clear(call.peer)),
+            Gate::Shared => step.calls.iter().filter_map(|&call| self.calls.get(call)).all(|call| self.is_clear(now, call.peer)),
         };
         if !is_exempt && self.congestion.should_shed(now, gate, now - issued, timeout, step.calls.len()) {
             self.shed(now, id, shared);

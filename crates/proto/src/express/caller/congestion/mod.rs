@@ -49,6 +49,7 @@ pub(super) struct Sample {
     pub lost: u32,
     /// The answer's call has got further.
     pub is_progress: bool,
+ pub is_new: bool,
 }
 
 /// How the caller stands when an answer comes.
@@ -106,8 +107,8 @@ impl Controller {
     }
 
     /// Whether a peer with this round trip is clear of the bottleneck that the shared window is for.
-    pub fn is_clear(&self, rtt: Duration) -> bool {
-        self.shared.is_quick(rtt.as_secs_f32())
+    pub fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| it.is_beside(now, &self.shared))
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -127,10 +128,9 @@ impl Controller {
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
         let is_busy = demand.peer_calls > (k!(BUSY_MIN, 8) as usize).max(demand.all_calls / k!(BUSY, 6) as usize);
         let is_spared = is_busy || demand.peer_wait.is_some() && k!(SPARE_LINE, 1) > 0.0;
-        let shared = if is_spared { Sample { rtt: sample.least_rtt, lost: 0, ..sample } } else { sample };
-        self.shared.on_answer(now, shared, demand.shared_wait, true, is_spared);
+        self.shared.on_answer(now, sample, demand.shared_wait, true, is_spared);
         if let Some(window) = self.window_mut(Gate::Peer(peer)) {
-            window.on_answer(now, sample, demand.peer_wait, false, false);
+            window.on_answer(now, sample, demand.peer_wait, false, !is_spared && k!(EXCL, 1) > 0.0);
         }
     }
 }

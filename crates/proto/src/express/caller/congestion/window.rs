@@ -18,6 +18,10 @@ pub(super) struct Window {
     slow_until: Time,
     excess: f32,
     clean: f32,
+ vain: f32,
+ nearest: f32,
+ care_at: Time,
+ care_wait: f32,
     answered_at: Time,
     tight_until: Time,
     short_until: Time,
@@ -37,7 +41,11 @@ impl Default for Window {
             answers: 0.0,
             slow_until: Time(0),
             excess: 0.0,
-            clean: 0.0,
+clean: 0.0,
+ vain: 0.0,
+ nearest: f32::INFINITY,
+ care_at: Time(0),
+ care_wait: -9.0,
             answered_at: Time(0),
             tight_until: Time(0),
             short_until: Time(0),
@@ -63,12 +71,16 @@ impl Window {
         k!(QUICK, 4) * rtt < self.rtt
     }
 
+    pub fn is_beside(&self, now: Time, shared: &Self) -> bool {
+        (now - self.answered_at).as_secs_f32() < k!(FRESH, 1) && shared.is_quick(self.rtt)
+    }
+
     pub fn is_congested(&self, now: Time) -> bool {
         now < self.tight_until.max(self.short_until)
     }
 
     pub fn should_shed(&self, _now: Time, waited: Duration, timeout: Duration, calls: usize) -> bool {
-        let needed = secs(self.rtt * (k!(MARGIN, 2) + calls as f32 / self.limit)).min(timeout / k!(MARGIN_PARTS, 6) as u32);
+        let needed = secs(if self.is_congested(_now) { k!(MARGIN0, 0.15) } else { 0.0 } + self.rtt * (k!(MARGIN, 2) + calls as f32 / self.limit)).min(timeout / k!(MARGIN_PARTS, 6) as u32);
         waited + needed + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
     }
 
@@ -82,65 +94,78 @@ impl Window {
         let gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32();
         let (rtt, least) = (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32());
         let (packets, lost) = (sample.packets as f32, sample.lost as f32);
+        self.nearest = self.nearest.min(least);
+ let least = if sample.is_new { self.nearest } else { least };
         let queue = (rtt - least).max(0.0);
         let waits = wait.is_some();
         let wait = wait.unwrap_or_default().as_secs_f32();
         if !waits {
             self.overload.on_empty_queue(now);
         }
-        if !is_spared {
+        let progress = f32::from(sample.is_progress);
+        if is_spared && is_shared {
+        } else {
             if !self.is_quick(rtt) {
                 self.slow_until = now + sample.rtt;
-            } else if is_shared && now < self.slow_until && lost == 0.0 && self.is_congested(now) {
+            } else if is_shared && now < self.slow_until && lost == 0.0 && waits {
                 return;
             }
             self.answers += 1.0;
-            let gain = 1.0 / self.answers.min(k!(ANSWERS, 16));
+            let gain = (1.0 / self.answers.min(k!(ANSWERS, 16))).max((gap / k!(STALE, 0.25)).min(1.0));
             self.rtt += (rtt - self.rtt) * gain;
             self.queue += (queue - self.queue) * gain;
         }
+        let (queue, lost) = if is_spared { (0.0, 0.0) } else { (queue, lost) };
+        let long = least * k!(PATH, 1) + k!(LONG, 0.1) + wait * k!(LONG1, 0.125);
         if !waits && !self.is_congested(now) {
-            let kept = 1.0 / (1.0 + gap.min(0.25) / k!(RISE, 1));
-            self.rate = self.rate * kept + f32::from(sample.is_progress);
-            self.rate_span = self.rate_span * kept + gap.min(0.25).min(if self.answers < 2.0 { 0.01 } else { 1.0 });
-            self.usual += (self.queue - self.usual) * (gap.min(0.25) / self.rate_span.max(0.001)).min(1.0);
+            let gap = gap.min(0.25);
+            if (rtt - least).max(self.queue) < k!(CALM_Q, 0.05) + least {
+                self.rate = (self.rate + progress / k!(RATE, 0.5)) / (1.0 + gap / k!(RATE, 0.5));
+            }
+            self.rate_span = (self.rate_span + gap * f32::from(self.answers > 1.0)).min(k!(RISE, 1));
+            self.usual += (self.queue - self.usual) * (gap / self.rate_span.max(0.001)).min(1.0);
         }
+        self.usual = self.usual.min(k!(FALL, 2) * self.queue);
         let ambient = k!(AMBIENT, 1.5) * self.usual + least / 8.0 + k!(NOISE, 0.00025);
         let has_queue = self.queue > if is_shared { ambient - k!(SHARED_AMB, 0) * self.usual } else { ambient };
 
-        let tolerance = if has_queue { k!(TOL, 0.1) } else { k!(TOL_CALM, 0.4) };
-        let tolerance = tolerance + wait * if is_shared { k!(TOL_S1, 0) } else { k!(TOL_P1, 0.2) };
-        self.excess = (self.excess + lost - tolerance * packets).max(0.0);
+        let tolerance = if has_queue { k!(TOL, 0.1) } else { k!(TOL_CALM, 0.35) };
+        let tolerance = (tolerance + self.vain + wait * if is_shared { k!(TOL_S1, 0) } else { k!(TOL_P1, 0.5) }).min(k!(TOL_CALM, 0.35));
+        self.excess = (self.excess + lost.min(k!(LOST_MAX, 4)) - tolerance * packets).max(0.0);
+        self.vain /= 1.0 + gap / k!(VAIN_T, 3);
         let hold = secs(k!(HOLD, 2));
-        let has_overflowed = self.excess > k!(EXCESS, 6);
+        let has_overflowed = self.excess > (k!(EXCESS, 6) + k!(EXCESS1, 0) * self.used as f32).min(k!(EXCESS_MAX, 12));
+        if self.excess > k!(EARLY, 99) { self.tight_until = now + hold; }
+        if self.excess > k!(SKIP_AT, 99) { self.short_until = now + hold; }
         if has_overflowed {
+ if self.limit < k!(SHUT, 2) && waits { self.vain += k!(VAIN, 0); }
             self.excess = 0.0;
+(self.care_at, self.care_wait) = (now, wait);
             self.tight_until = now + hold;
             self.limit = self.limit.min(self.used as f32);
         }
-        if waits && now < self.tight_until && k!(STICKY, 1) > 0.0 && (is_shared || k!(STICKY, 1) > 1.0) {
+        if waits && now < self.tight_until && k!(STICKY, 2) > 0.0 && (!self.overload.is_proven() || k!(STICKY, 2) > 2.0) {
             self.tight_until = now + hold;
         }
         let is_tight = now < self.tight_until;
-        let target = least * k!(PATH, 1) + if is_tight {
-            k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04))
-        } else {
-            k!(LONG, 0.1) + wait * k!(LONG1, 0.1)
-        };
-        let g = if self.overload.is_proven() { k!(G_OVER, 1.1) } else { k!(G, 1.25) + k!(G1, 0) * wait };
-        let floor = g * self.rate / self.rate_span.max(0.05) * self.rtt.min(k!(CAP, 0.8)) + if is_tight { -k!(F_TIGHT, 4) } else { k!(F_LONG, 4) };
+        let tight = k!(T_AMB, 1) * self.usual + least * k!(PATH, 1) + k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04));
+        let target = if is_tight { tight.min(long) } else { long };
+        let g = if self.overload.is_proven() || is_tight { k!(G_OVER, 1.2) } else { k!(G, 1.25) + k!(G1, 0.5) * wait };
+        let floor = g * self.rate * self.rtt.min(k!(CAP, 0.8)) + if is_tight { -k!(F_TIGHT, 4) } else { k!(F_LONG, 4) };
         if queue.min(self.queue) > target && self.limit > floor {
             self.limit = self.limit.min(floor.max(self.used as f32));
             if waits { self.short_until = now + secs(k!(HOLD_S, 0.5)); }
         }
         let headroom = if self.limit < floor { 1.0 } else { (1.0 - queue / target).max(-0.5) };
-        let counted = if is_tight && (has_queue || has_overflowed) { lost.min(2.0) } else { 0.0 };
+        let faded = (now - self.care_at).as_secs_f32() / k!(CARE, 2) + (wait - self.care_wait).max(0.0) / k!(CARE_WAIT, 0.4);
+        let care = 1.0 - faded.min(1.0).powi(k!(CARE_POW, 3) as i32);
+        let counted = care * lost.min(2.0);
         self.clean = if counted > 0.0 { 0.0 } else { self.clean + 1.0 };
-        let ramp = (self.clean / k!(RAMP, 128)).min(1.0).powi(3);
-        let gain = if is_tight { ramp + (k!(AI, 0.5) + k!(AI1, 2) * wait) / self.limit } else { 1.0 };
+        let ramp = (self.clean / k!(RAMP, 1e9)).min(1.0).powi(3);
+        let gain = ramp.max(1.0 - care) + (k!(AI, 0.5) + k!(AI1, 2) * wait) / self.limit;
         let may_grow = self.limit < FIRST_LIMIT.max(2.0 * self.used as f32);
         let change = if sample.is_progress { headroom.min(if may_grow { gain } else { -0.125 }) } else { 0.0 };
-        self.limit = (self.limit + change - k!(CUT, 2) * counted).max(1.0);
+        self.limit = (self.limit + change - k!(CUT, 3) * counted).max(1.0);
         if k!(TRACE, -1) >= 0.0 && is_shared == (k!(TRACE, -1) > 0.0) && self.answers as u32 % k!(EVERY, 100) as u32 == 0 {
             eprintln!("{:x} t{:.3} lim {:.1} used {} q {:.1} tgt {:.1} usual {:.1} floor {:.1} w {:.0} tight {} hq {} clean {} over {}", self as *const _ as usize & 0xfffff, now.0 as f64 / 1e9 % 1000.0, self.limit, self.used, self.queue * 1e3, target * 1e3, self.usual * 1e3, floor, wait * 1e3, is_tight, has_queue, self.clean, self.overload.is_proven());
         }
