@@ -49,6 +49,7 @@ pub(super) struct Sample {
     pub lost: u32,
     /// The answer's call has got further.
     pub is_progress: bool,
+ pub age: Duration,
  pub is_new: bool,
 }
 
