@@ -20,7 +20,7 @@ impl Overload {
     }
 
     pub fn on_shed(&mut self, now: Time, waited: Duration, timeout: Duration) {
-        if waited > timeout / 2 && (timeout > self.timeout || !self.is_proven() && self.is_calm(now)) {
+        if waited > timeout / 4 && (timeout > self.timeout || !self.is_proven() && self.is_calm(now)) {
             (self.timeout, self.began) = (timeout, now);
         }
         self.shed_at = now;

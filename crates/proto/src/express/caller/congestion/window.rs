@@ -10,6 +10,7 @@ pub(super) struct Window {
     pub used: u32,
     limit: f32,
     rtt: f32,
+ last: f32,
  vain: f32,
  usual: f32,
  span: f32,
@@ -35,6 +36,7 @@ impl Default for Window {
             limit: FIRST_LIMIT,
 rtt: 0.0,
  age: 0.0,
+ last: 0.0,
  usual: 0.0,
  span: k!(SPAN0, 0),
  vain: 0.0,
@@ -81,7 +83,8 @@ impl Window {
 
     pub fn should_shed(&self, _now: Time, waited: Duration, timeout: Duration, calls: usize) -> bool {
         let needed = secs(if self.is_congested(_now) { k!(MARGIN0, 0) } else { 0.0 } + self.rtt.max(k!(M_AGE, 1) * self.age) * (k!(MARGIN, 3) + calls as f32 / self.limit)).min(timeout / k!(MARGIN_PARTS, 6) as u32);
-        waited + needed + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
+        let needed = needed.max(secs(k!(MARGIN_RTT, 1.25) * self.rtt.max(self.age)));
+        waited + needed + timeout / 32 >= timeout && waited > timeout / 4 || waited + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
     }
 
     pub fn on_shed(&mut self, now: Time, waited: Duration, timeout: Duration) {
@@ -118,22 +121,25 @@ impl Window {
             self.rtt += (rtt - self.rtt) * gain;
             self.queue += (queue - self.queue) * gain;
         }
-        if !waits && (k!(RATE_CONG, 0) > 0.0 || !self.is_congested(now)) && queue.max(self.queue) < k!(LONG, 0.125) + least {
+        if !waits && (k!(RATE_CONG, 1) > 0.0 || !self.is_congested(now)) && queue.max(self.queue) < k!(LONG, 0.11) + least {
             self.span = (self.span + gap.min(0.25) * f32::from(self.answers > 1.0)).min(k!(RISE, 1));
             self.usual += (self.queue - self.usual) * (gap.min(0.25) / self.span.max(0.001)).min(1.0 / if is_shared { k!(U_ANS_S, 1000) } else { k!(U_ANS, 16) });
             self.rate = (self.rate + progress / k!(RATE, 0.5)) / (1.0 + gap.min(0.25) / k!(RATE, 0.5));
         }
+        if sample.is_progress { self.last += (f32::from(rtt > k!(NOISE, 0.00025)) - self.last) / self.answers.clamp(1.0, k!(MED_N, 32)); }
+        let is_spared = is_spared || self.last < k!(MED, 0.6);
         let (queue, lost) = if is_spared { (0.0, 0.0) } else { (queue, lost) };
+        let lost = if rtt < k!(NO_Q, 0) { 0.0 } else { lost };
         let is_tight = now < self.tight_until;
         let g = if self.overload.is_proven() { k!(G_OVER, 1.25) } else if is_tight { k!(G_TIGHT, 1.25) + k!(G_TIGHT1, 0) * wait } else { k!(G, 1.25) + k!(G1, 0) * wait };
-        let floor = g * self.rate * self.age.min(k!(CAP, 0.8)) + if is_tight { -k!(F_TIGHT, 4) } else { k!(F_LONG, 4) };
+        let floor = g * self.rate * self.age.min(k!(CAP, 0.8)) + if is_tight { -k!(F_TIGHT, 4) } else { k!(F_LONG, 2) };
 
         self.vain = if self.limit < k!(SHUT, 2) + (if is_shared { k!(SHUT_FS, 0) } else { k!(SHUT_F, 1) }) * floor.max(0.0) && waits { (self.vain + gap.min(0.25)).min(1.0) } else { self.vain / (1.0 + gap / k!(VAIN_T, 3)) };
  let vain = self.vain.min(wait + k!(VAIN_W, 0));
  self.usual = self.usual.min(2.0 * self.queue);
- let has_queue = self.queue > self.usual * if is_shared { k!(AMB_S, 1.5) } else { k!(AMB, 1.5) } + least / 8.0 + k!(NOISE, 0.00025);
+ let has_queue = self.queue.min(k!(HQ_S, 1e9) * (queue + 1e-9)) > self.usual * if is_shared { k!(AMB_S, 1.5) } else { k!(AMB, 1.5) } + least / 8.0 + k!(NOISE, 0.00025);
         let tolerance = if has_queue { k!(TOL, 0.08) } else { k!(TOL_CALM, 0.35) };
-        let tolerance = (tolerance + k!(VAIN, 0.4) * vain + wait * if is_shared { k!(TOL_S1, 0) } else { k!(TOL_P1, 0) }).min(k!(TOL_CALM, 0.35));
+        let tolerance = tolerance + (k!(VAIN, 0.4) * vain).min(k!(VAIN_MAX, 0.3));
         let tolerance = tolerance.min(k!(TOL, 0.08).max(k!(LOSS_TIME, 0.02) / self.rtt));
         self.excess = (self.excess + lost.min(k!(LOST_MAX, 4)) - tolerance * packets).max(0.0);
         let hold = secs(k!(HOLD, 3));
@@ -145,18 +151,18 @@ self.rate *= k!(ERODE, 0.875);
             if has_queue || k!(TIGHT_ANY, 1) > 0.0 { self.tight_until = now + hold; }
             self.limit = self.limit.min((self.used as f32).max(k!(CLAMP_FLOOR, 1) * floor));
         }
-        if self.excess > k!(EARLY, 1.5) && has_queue && self.queue > k!(EARLY_X, 0) * least && self.queue < k!(EARLY_Q, 0.01) { self.tight_until = now + hold; }
+        if self.excess > k!(EARLY, 1.5) && has_queue && self.queue > k!(EARLY_X, 4) * least && self.queue < k!(EARLY_Q, 0.01) { self.tight_until = now + hold; }
         if wait > k!(STICKY, 0.15) && is_tight {
             self.tight_until = now + hold;
         }
-        let long = least * k!(PATH_LONG, 1) + k!(LONG, 0.125) + k!(L_VAIN, 0) * vain + wait * k!(LONG1, 0.1);
-        let tight = k!(T_AMB, 1.25) * self.usual + k!(T_VAIN, 0) * vain + least * k!(PATH, 0.125) + k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04));
+        let long = least * k!(PATH_LONG, 1) + k!(LONG, 0.11) + k!(L_VAIN, 0) * vain + wait * k!(LONG1, 0.06);
+        let tight = (k!(T_AMB, 1.5) * self.usual - k!(T_SUB, 0.004)).max(0.0) + least * k!(PATH, 0.125) + k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04));
         let target = if now < self.tight_until { tight.min(long) } else { long };
         if queue.min(self.queue) > target && self.limit > floor {
             self.limit = self.limit.min(floor.max(self.used as f32));
             if waits { self.short_until = now + secs(k!(HOLD_S, 0.5)); }
         }
-        let headroom = if self.limit < floor { 1.0 } else { (1.0 - (queue / target).max(if is_shared || is_spared { 0.0 } else { (self.age - least) / (long * k!(AGE_T, 1)) })).max(-0.5) };
+        let headroom = if self.limit < floor { 1.0 } else { (1.0 - (queue / target).max(if is_shared || is_spared || queue < k!(AGE_Q, 0) { 0.0 } else { (self.age - least) / (long * k!(AGE_T, 1)) })).max(-0.5) };
         let faded = (now - self.care_at).as_secs_f32() / k!(CARE, 2) + (wait - self.care_wait).max(0.0) / k!(CARE_WAIT, 0.4);
         let care = 1.0 - faded.min(1.0).powi(k!(CARE_POW, 3) as i32);
         let care = if self.limit < k!(CARE_FLOOR, 1) * floor { 0.0 } else { care };
