@@ -8,7 +8,7 @@ use lanebreak_workload::{Action, Fault, Host, Payloads, US};
 
 use crate::agenda::{Agenda, Event};
 use crate::host::{Machine, Scratch, Surroundings, Task};
-use crate::network::{Network, Packet};
+use crate::network::{Network, Packet, split};
 use crate::recorder::Recorder;
 use crate::script::Script;
 
@@ -104,8 +104,8 @@ impl<'a> Region<'a> {
     }
 
     fn deliver(&mut self, packet: Packet) {
-        self.machines[packet.cargo.to.index() - self.first_host]
-            .receive(packet, &mut self.surroundings.agenda);
+        let machine = &mut self.machines[packet.cargo.to.index() - self.first_host];
+        split(packet).for_each(|packet| machine.receive(packet, &mut self.surroundings.agenda));
     }
 
     /// Hands over every row that starts now, a step at a time.
@@ -160,6 +160,9 @@ impl<'a> Region<'a> {
                 Action::Reorder => network.set_fault(host, PortFault::Reorder, value),
                 Action::Corrupt => network.set_fault(host, PortFault::Corrupt, value),
                 Action::Busy => self.machines[host.index() - self.first_host].set_busy(value),
+                Action::Quota => {
+                    self.machines[host.index() - self.first_host].set_quota(value, agenda.now_ns())
+                }
                 Action::Jitter => network.set_jitter(host, (value * US as f64) as u64),
                 Action::PathLoss => network.set_path_loss(number, value),
                 Action::Neighbour => network.set_neighbours(host, value as usize, agenda),

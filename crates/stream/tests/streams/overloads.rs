@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use lanebreak_test_support::may_fail;
+use lanebreak_test_support::expect_failure;
 
 use crate::*;
 
@@ -84,7 +84,7 @@ async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part
 /// The thread has both ends of every stream, and cannot make all their calls in time.
 #[test]
 fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live() {
-    may_fail("bug-streams-end-on-a-saturated-thread", || {
+    expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
         const STREAMS: u32 = 16_000;
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
@@ -93,6 +93,8 @@ fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_o
                 let client = client.clone();
                 tokio::spawn(tokio::time::timeout_at(until, async move {
                     sleep(Duration::from_secs(1) * nth / STREAMS).await;
+                    // This stands in for a slow core, so that the thread falls behind on any machine.
+                    std::thread::sleep(Duration::from_micros(150));
                     client.call("").await.unwrap_err().outcome()
                 }))
             });
