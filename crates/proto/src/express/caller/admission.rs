@@ -121,6 +121,9 @@ impl<T> Caller<T> {
         let (Some(front), Some(waited)) = (self.backlog.front(gate), self.backlog.wait(now, gate)) else { return false };
         match front {
             Front::Call(handle) => {
+                if self.calls.get(handle).is_some_and(|call| self.congestion.has_room(gate) && now + self.congestion.trip(gate).mul_f32(k!(LATE, 3)) > call.deadline) {
+                    self.end(handle, Err(Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER })), shared);
+                }
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
                     Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
                     Gate::Shared => self.congestion.has_room(gate) || self.is_clear(now, call.peer),

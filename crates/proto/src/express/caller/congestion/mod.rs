@@ -112,6 +112,8 @@ impl Controller {
         self.peers.get(peer).is_some_and(|it| it.is_beside(now, &self.shared))
     }
 
+    pub fn trip(&self, gate: Gate) -> Duration { self.window(gate).map_or(Duration::ZERO, Window::trip) }
+
     pub fn is_congested(&self, now: Time) -> bool {
         self.shared.is_congested(now)
     }

@@ -12,7 +12,7 @@ pub(super) struct Overload {
 
 impl Overload {
     pub fn is_proven(&self) -> bool {
-        !self.timeout.is_zero() && (self.shed_at - self.began).as_secs_f32() >= k!(PROOF, 0.3)
+        !self.timeout.is_zero() && (self.shed_at - self.began).as_secs_f32() >= k!(PROOF, 0)
     }
 
     pub fn should_shed(&self, waited: Duration, timeout: Duration) -> bool {

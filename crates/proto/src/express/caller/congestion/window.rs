@@ -74,7 +74,7 @@ impl Window {
     }
 
     pub fn is_beside(&self, now: Time, shared: &Self) -> bool {
-        (now - self.answered_at).as_secs_f32() < k!(FRESH, 1) && shared.is_quick(self.rtt)
+        (now - self.answered_at).as_secs_f32() < k!(FRESH, 1e9) && shared.is_quick(self.rtt)
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -82,10 +82,13 @@ impl Window {
     }
 
     pub fn should_shed(&self, _now: Time, waited: Duration, timeout: Duration, calls: usize) -> bool {
-        let needed = secs(if self.is_congested(_now) { k!(MARGIN0, 0) } else { 0.0 } + self.rtt.max(k!(M_AGE, 1) * self.age) * (k!(MARGIN, 3) + calls as f32 / self.limit)).min(timeout / k!(MARGIN_PARTS, 6) as u32);
-        let needed = needed.max(secs(k!(MARGIN_RTT, 1.25) * self.rtt.max(self.age)));
+        let trip = self.rtt.max(self.age);
+        let tries = if _now < self.tight_until { secs(k!(M_TIGHT, 4) * trip).min(timeout / k!(M_TIGHT_PARTS, 3) as u32) } else { secs(k!(MARGIN, 1.25) * trip) };
+        let needed = tries.max(secs(k!(MARGIN, 1.25) * trip)) + secs(k!(M_CALLS, 1) * self.age * (calls as f32 - 1.0) / self.limit).min(timeout / k!(M_CALLS_PARTS, 4) as u32);
         waited + needed + timeout / 32 >= timeout && waited > timeout / 4 || waited + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
     }
+
+    pub fn trip(&self) -> Duration { secs(self.rtt.max(self.age)) }
 
     pub fn on_shed(&mut self, now: Time, waited: Duration, timeout: Duration) {
         if (now - self.answered_at).as_secs_f32() < k!(LULL, 0.25) + self.rtt {
@@ -136,10 +139,11 @@ impl Window {
 
         self.vain = if self.limit < k!(SHUT, 2) + (if is_shared { k!(SHUT_FS, 0) } else { k!(SHUT_F, 1) }) * floor.max(0.0) && waits { (self.vain + gap.min(0.25)).min(1.0) } else { self.vain / (1.0 + gap / k!(VAIN_T, 3)) };
  let vain = self.vain.min(wait + k!(VAIN_W, 0));
+ if self.limit < 2.0 && waits && self.queue > k!(SHUT_Q, 0.05) { self.usual += (self.queue - self.usual) * (gap / k!(SHUT_T, 0.5)).min(1.0); }
  self.usual = self.usual.min(2.0 * self.queue);
  let has_queue = self.queue.min(k!(HQ_S, 1e9) * (queue + 1e-9)) > self.usual * if is_shared { k!(AMB_S, 1.5) } else { k!(AMB, 1.5) } + least / 8.0 + k!(NOISE, 0.00025);
         let tolerance = if has_queue { k!(TOL, 0.08) } else { k!(TOL_CALM, 0.35) };
-        let tolerance = tolerance + (k!(VAIN, 0.4) * vain).min(k!(VAIN_MAX, 0.3));
+        let tolerance = tolerance + (k!(VAIN, 0.4) * vain).min(if is_shared { k!(VAIN_S, 0) } else { k!(VAIN_MAX, 0.3) });
         let tolerance = tolerance.min(k!(TOL, 0.08).max(k!(LOSS_TIME, 0.02) / self.rtt));
         self.excess = (self.excess + lost.min(k!(LOST_MAX, 4)) - tolerance * packets).max(0.0);
         let hold = secs(k!(HOLD, 3));
@@ -155,12 +159,13 @@ self.rate *= k!(ERODE, 0.875);
         if wait > k!(STICKY, 0.15) && is_tight {
             self.tight_until = now + hold;
         }
-        let long = least * k!(PATH_LONG, 1) + k!(LONG, 0.11) + k!(L_VAIN, 0) * vain + wait * k!(LONG1, 0.06);
+        let long = least * k!(PATH_LONG, 1) + k!(LONG, 0.11) + wait.powf(k!(LONG_POW, 0.5)) * k!(LONG1, 0.11);
         let tight = (k!(T_AMB, 1.5) * self.usual - k!(T_SUB, 0.004)).max(0.0) + least * k!(PATH, 0.125) + k!(TIGHT, 0.002) + wait * (k!(TIGHT1, 0.025) + wait * k!(TIGHT2, 0.04));
-        let target = if now < self.tight_until { tight.min(long) } else { long };
+        let long = long.max(2.0 * self.usual - k!(LONG, 0.11));
+let target = if now < self.tight_until { tight.min(long) } else { long };
         if queue.min(self.queue) > target && self.limit > floor {
             self.limit = self.limit.min(floor.max(self.used as f32));
-            if waits { self.short_until = now + secs(k!(HOLD_S, 0.5)); }
+            if waits || k!(SKIP_ANY, 0) > 0.0 { self.short_until = now + secs(k!(HOLD_S, 0.5)); }
         }
         let headroom = if self.limit < floor { 1.0 } else { (1.0 - (queue / target).max(if is_shared || is_spared || queue < k!(AGE_Q, 0) { 0.0 } else { (self.age - least) / (long * k!(AGE_T, 1)) })).max(-0.5) };
         let faded = (now - self.care_at).as_secs_f32() / k!(CARE, 2) + (wait - self.care_wait).max(0.0) / k!(CARE_WAIT, 0.4);
