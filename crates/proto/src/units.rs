@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use zerocopy::network_endian::U16;
+use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A moment on the driver's monotonic clock, in nanoseconds from any zero.
@@ -287,19 +287,28 @@ impl MessageId {
     }
 }
 
-/// The IP address and port that a caller dialled, which is all that names a server (rule S7).
+/// An IP address and port as the wire has them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
-pub(crate) struct ServerAddress {
+pub(crate) struct WireAddress {
     /// An IPv4 address is mapped.
-    ip: [u8; 16],
-    port: U16,
+    pub ip: [u8; 16],
+    pub port: U16,
 }
 
-impl From<SocketAddr> for ServerAddress {
+impl From<SocketAddr> for WireAddress {
     fn from(address: SocketAddr) -> Self {
         Self { ip: mapped(address.ip()), port: address.port().into() }
     }
+}
+
+/// What a server sends to an address. Only whoever is there can know it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Token(pub U32);
+
+impl Token {
+    pub const NONE: Self = Self(U32::ZERO);
 }
 
 /// An address as the wire has it, where one of IPv4 is mapped.

@@ -1,7 +1,7 @@
 //! The frames that `proxy out` sends to a stand-in for gRPC's C core, with and without the interceptor.
 
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -47,7 +47,9 @@ impl Core {
 
     /// The kind, flags, stream and payload of the next frame that is on a stream.
     async fn next(&mut self) -> Option<(u8, u8, u32, Vec<u8>)> {
+        let began = Instant::now();
         loop {
+            assert!(began.elapsed() < Duration::from_secs(20), "the proxy sends only probes");
             let mut head = [0; 9];
             soon(self.0.read_exact(&mut head)).await.ok()?;
             let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
@@ -256,6 +258,19 @@ async fn cancel_a_unary_call() -> Core {
     core.read_request().await;
     call.abort();
     core
+}
+
+#[tokio::test]
+async fn the_cancellation_of_a_unary_call_that_has_lasted_waits_for_nothing() {
+    let (listener, address) = listener().await;
+    let (call, mut core) = (tokio::spawn(plain(address).oneshot(unary())), Core::accept(&listener).await);
+    core.read_request().await;
+    assert!(timeout(Duration::from_secs(1), core.next()).await.is_err(), "the call has ended");
+    call.abort();
+    // The server answers no more `SETTINGS`.
+    let mut rest = Vec::new();
+    let _ = soon(core.0.read_to_end(&mut rest)).await;
+    assert!(core.is_closed());
 }
 
 /// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.

@@ -28,7 +28,8 @@ const VERDICT: u8 = 9;
 const FETCH: u8 = 10;
 const CLOCK: u8 = 11;
 const CLOSED: u8 = 12;
-const KNOWN: RangeInclusive<u8> = REQUEST..=CLOSED;
+const RELAY: u8 = 13;
+const KNOWN: RangeInclusive<u8> = REQUEST..=RELAY;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -87,6 +88,8 @@ pub(crate) enum Says {
     Clock(Reading),
     /// Server: I am going. No call from this one on has run, or ever will.
     Closed,
+    /// Server: my data is a packet for your bulk lane, to which I have no open flow (rule V5).
+    Relay,
 }
 
 impl Says {
@@ -206,6 +209,8 @@ pub(crate) struct Piece {
     /// Of the whole message.
     pub length: usize,
     pub offset: usize,
+    /// What the rest of a long message is cut into (rule G1). Zero for a short one.
+    pub chunk_bytes: u16,
     /// Something was sent twice on the way here, so this repairs a loss.
     pub again: bool,
 }
@@ -235,6 +240,7 @@ struct RawPiece {
     flags: u8,
     length: U32,
     offset: U16,
+    chunk_bytes: U16,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -253,7 +259,7 @@ struct RawVerdict {
 }
 
 /// The verdicts in the order of their codes, which start at 1.
-fn verdicts(retry_after: Duration) -> [Verdict; 11] {
+fn verdicts(retry_after: Duration) -> [Verdict; 12] {
     [
         Verdict::UnknownMethod,
         Verdict::Overloaded { retry_after },
@@ -266,6 +272,7 @@ fn verdicts(retry_after: Duration) -> [Verdict; 11] {
         Verdict::ResponseRefused,
         Verdict::ResponseTooLarge,
         Verdict::Forgotten,
+        Verdict::Blocked,
     ]
 }
 
@@ -299,6 +306,7 @@ impl Frame {
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
             Says::Clock(reading) => (CLOCK, put(fields, &reading), None),
             Says::Closed => (CLOSED, 0, None),
+            Says::Relay => (RELAY, 0, None),
         };
         let (mut end, mut taken) = (size_of::<RawStart>() + field_bytes, 0);
         if let Some((piece, flag)) = piece {
@@ -306,8 +314,11 @@ impl Frame {
                 flags: flag | if piece.again { AGAIN } else { 0 },
                 length: (piece.length as u32).into(),
                 offset: (piece.offset as u16).into(),
+                chunk_bytes: piece.chunk_bytes.into(),
             };
             end += put(&mut out[end..], &raw);
+        }
+        if piece.is_some() || kind == RELAY {
             taken = data.len().min(out.len() - end);
             end += put(&mut out[end..], &data[..taken]);
         }
@@ -374,6 +385,10 @@ impl Frame {
                 )
             }
             CLOSED => Says::Closed,
+            RELAY => {
+                data = std::mem::take(body);
+                Says::Relay
+            }
             CLOCK => Says::Clock(take(body)?),
             _ => return Err(Dropped::Malformed),
         };
@@ -429,5 +444,8 @@ fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8
     if length > MAX_MESSAGE_BYTES || offset + data.len() > length {
         return Err(Dropped::Malformed);
     }
-    Ok((Piece { length, offset, again: raw.flags & AGAIN != 0 }, raw.flags))
+    Ok((
+        Piece { length, offset, chunk_bytes: raw.chunk_bytes.get(), again: raw.flags & AGAIN != 0 },
+        raw.flags,
+    ))
 }

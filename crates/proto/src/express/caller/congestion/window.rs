@@ -83,8 +83,8 @@ impl Window {
 
     pub fn should_shed(&self, _now: Time, waited: Duration, timeout: Duration, calls: usize) -> bool {
         let trip = self.rtt.max(self.age);
-        let tries = if _now < self.tight_until { secs(k!(M_TIGHT, 4) * trip).min(timeout / k!(M_TIGHT_PARTS, 3) as u32) } else { secs(k!(MARGIN, 1.25) * trip) };
-        let needed = tries.max(secs(k!(MARGIN, 1.25) * trip)) + secs(k!(M_CALLS, 1) * self.age * (calls as f32 - 1.0) / self.limit).min(timeout / k!(M_CALLS_PARTS, 4) as u32);
+        let tries = if _now < self.tight_until { secs(k!(M_TIGHT, 3) * trip).min(timeout / k!(M_TIGHT_PARTS, 3) as u32) } else { secs(k!(MARGIN, 1.25) * trip) };
+        let needed = tries.max(secs(k!(MARGIN, 1.25) * trip)) + secs(k!(M_CALLS, 0) * self.age * (calls as f32 - 1.0) / self.limit).min(timeout / k!(M_CALLS_PARTS, 4) as u32);
         waited + needed + timeout / 32 >= timeout && waited > timeout / 4 || waited + timeout / 32 >= timeout || self.overload.should_shed(waited, timeout)
     }
 
@@ -139,7 +139,7 @@ impl Window {
 
         self.vain = if self.limit < k!(SHUT, 2) + (if is_shared { k!(SHUT_FS, 0) } else { k!(SHUT_F, 1) }) * floor.max(0.0) && waits { (self.vain + gap.min(0.25)).min(1.0) } else { self.vain / (1.0 + gap / k!(VAIN_T, 3)) };
  let vain = self.vain.min(wait + k!(VAIN_W, 0));
- if self.limit < 2.0 && waits && self.queue > k!(SHUT_Q, 0.05) { self.usual += (self.queue - self.usual) * (gap / k!(SHUT_T, 0.5)).min(1.0); }
+ if self.limit < 2.0 && waits && self.queue > k!(SHUT_Q, 0.11) { self.usual += (self.queue - self.usual) * (gap / k!(SHUT_T, 0.5)).min(1.0); }
  self.usual = self.usual.min(2.0 * self.queue);
  let has_queue = self.queue.min(k!(HQ_S, 1e9) * (queue + 1e-9)) > self.usual * if is_shared { k!(AMB_S, 1.5) } else { k!(AMB, 1.5) } + least / 8.0 + k!(NOISE, 0.00025);
         let tolerance = if has_queue { k!(TOL, 0.08) } else { k!(TOL_CALM, 0.35) };
