@@ -132,7 +132,9 @@ impl Controller {
         let is_busy = demand.peer_calls > (k!(BUSY_MIN, 8) as usize).max(demand.all_calls / k!(BUSY, 6) as usize);
         let is_spared = is_busy || demand.peer_wait.is_some() && k!(SPARE_LINE, 1) > 0.0;
         self.shared.on_answer(now, sample, demand.shared_wait, true, is_spared);
+        let was_clear = self.shared.is_quick(sample.rtt.as_secs_f32()) && k!(VERDICT, 1) > 0.0;
         if let Some(window) = self.window_mut(Gate::Peer(peer)) {
+ window.was_clear = was_clear;
             window.on_answer(now, sample, demand.peer_wait, false, !is_spared && k!(EXCL, 1) > 0.0);
         }
     }

@@ -9,7 +9,8 @@ const FIRST_LIMIT: f32 = 1_024.0;
 pub(super) struct Window {
     pub used: u32,
     limit: f32,
-    rtt: f32,
+    pub rtt: f32,
+ pub was_clear: bool,
  last: f32,
  vain: f32,
  usual: f32,
@@ -36,6 +37,7 @@ impl Default for Window {
             limit: FIRST_LIMIT,
 rtt: 0.0,
  age: 0.0,
+ was_clear: false,
  last: 0.0,
  usual: 0.0,
  span: k!(SPAN0, 0),
@@ -74,7 +76,7 @@ impl Window {
     }
 
     pub fn is_beside(&self, now: Time, shared: &Self) -> bool {
-        (now - self.answered_at).as_secs_f32() < k!(FRESH, 1e9) && shared.is_quick(self.rtt)
+        ((now - self.answered_at).as_secs_f32() < k!(FRESH, 0.75) || self.was_clear) && shared.is_quick(self.rtt)
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
