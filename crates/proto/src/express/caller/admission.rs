@@ -6,18 +6,28 @@
 use std::time::Duration;
 
 use super::backlog::{Front, Step, StepId};
-use super::congestion::{Gate, k};
+use super::congestion::Gate;
 use super::peers::PeerKey;
 use super::session::Session;
-use super::{Call, CallHandle, Caller, Stage, Unsent};
+use super::{Call, CallHandle, Caller, Stage, TOO_LATE_PARTS, Unsent};
 use crate::express::Shared;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Method, Time};
 
-/// What a step that is shed is told about when to try again.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How the calls of a step end when it is shed.
+const SHED: Failure = Failure::NotExecuted(Refusal::Overloaded { retry_after: Duration::from_millis(100) });
+/// A peer is gone when it has been silent for this long and two timeouts, which congestion seldom explains.
+const GONE_AFTER: Duration = Duration::from_millis(100);
 
 impl<T> Call<T> {
+    /// All the time that a call was given, if it has not left.
+    fn timeout(&self) -> Duration {
+        match &self.stage {
+            Stage::Unsent(unsent) => unsent.timeout,
+            Stage::Sent(_) => Duration::ZERO,
+        }
+    }
+
     /// Such a call passes every window, or a backlog would hide a dead peer, and make a live one seem dead.
     fn is_urgent(&self) -> bool {
         matches!(&self.stage, Stage::Unsent(Unsent { request: Some(it), .. }) if it.urgent || it.method == Method::PING)
@@ -67,7 +77,7 @@ impl<T> Caller<T> {
     /// Whether a peer has been silent for longer than congestion would explain. Its window then holds up no step.
     fn is_gone(&self, now: Time, peer: PeerKey) -> bool {
         let since = self.peers.get(peer).and_then(|peer| peer.silent_since());
-        since.is_some_and(|since| now > since + Duration::from_secs_f32(k!(GONE, 0.1)) + 2 * self.rto.timeout())
+        since.is_some_and(|since| now > since + GONE_AFTER + 2 * self.rto.timeout())
     }
 
     /// Whether a call may pass its peer's window. One that would only wait for a handshake may, and comes back after that.
@@ -87,7 +97,7 @@ impl<T> Caller<T> {
         // The receiver paces a long request, and short calls must not wait behind its head.
         let is_long = match (&call.stage, self.session_with(peer)) {
             (Stage::Unsent(Unsent { request: Some(it), .. }), Some(session)) => {
-                session.channel.theirs.head_bytes(it.body.len()) < it.body.len() && k!(LONG_FREE, 1) > 0.0
+                session.channel.theirs.head_bytes(it.body.len()) < it.body.len()
             }
             _ => true,
         };
@@ -98,12 +108,10 @@ impl<T> Caller<T> {
             }
             self.congestion.take(Gate::Peer(peer), &mut self.calls[handle].slot);
         }
-        let is_clear = self.congestion.is_congested(now) && self.is_clear(now, peer);
-        if has_slot || is_clear || self.congestion.has_room(Gate::Shared) {
-            return self.send_call(now, handle, is_clear, shared);
-        }
-        if self.is_clear(now, peer) {
-            return self.send_call(now, handle, true, shared);
+        let has_room = has_slot || self.congestion.has_room(Gate::Shared);
+        let bypasses = (!has_room || self.congestion.is_congested(now)) && self.is_clear(now, peer);
+        if has_room || bypasses {
+            return self.send_call(now, handle, bypasses, shared);
         }
         self.backlog.push_admitted(since, Gate::Shared, handle);
         self.set_timer(handle);
@@ -121,16 +129,16 @@ impl<T> Caller<T> {
         let (Some(front), Some(waited)) = (self.backlog.front(gate), self.backlog.wait(now, gate)) else { return false };
         match front {
             Front::Call(handle) => {
-                if self.calls.get(handle).is_some_and(|call| self.congestion.has_room(gate) && now + self.congestion.trip(gate).mul_f32(k!(LATE, 3)) > call.deadline) {
-                    self.end(handle, Err(Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER })), shared);
-                }
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
                     Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
                     Gate::Shared => self.congestion.has_room(gate) || self.is_clear(now, call.peer),
                 });
                 if may_go {
                     self.backlog.pop(gate);
-                    self.admit(now, now - waited, handle, false, shared);
+                    match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call)) {
+                        true => self.end(handle, Err(SHED), shared),
+                        false => self.admit(now, now - waited, handle, false, shared),
+                    }
                 }
                 may_go
             }
@@ -139,7 +147,7 @@ impl<T> Caller<T> {
     }
 
     fn advance_step(&mut self, now: Time, gate: Gate, id: StepId, shared: &mut Shared<T>) -> bool {
-        let Some((step, (issued, timeout))) = self.backlog.step(id).and_then(|step| Some((step, self.timing(step)?))) else {
+        let Some((step, first)) = self.backlog.step(id).and_then(|step| Some((step, self.first_open(step)?))) else {
             self.backlog.pop(gate);
             self.backlog.take_step(id);
             return true;
@@ -148,7 +156,8 @@ impl<T> Caller<T> {
             Gate::Peer(peer) => self.is_gone(now, peer),
             Gate::Shared => step.calls.iter().filter_map(|&call| self.calls.get(call)).all(|call| self.is_clear(now, call.peer)),
         };
-        if !is_exempt && self.congestion.should_shed(now, gate, now - issued, timeout, step.calls.len()) {
+        let sheds = self.is_too_late(now, gate, first) || self.congestion.sheds_early(gate, now - step.since, first.timeout());
+        if sheds && !is_exempt {
             self.shed(now, id, shared);
             return true;
         }
@@ -164,21 +173,22 @@ impl<T> Caller<T> {
         true
     }
 
-    /// When the first open call of a step was made, and how long it was given.
-    fn timing(&self, step: &Step) -> Option<(Time, Duration)> {
-        step.calls.iter().find_map(|&call| match self.calls.get(call)? {
-            Call { deadline, stage: Stage::Unsent(unsent), .. } => Some((*deadline - unsent.timeout, unsent.timeout)),
-            _ => None,
-        })
+    fn first_open(&self, step: &Step) -> Option<&Call<T>> {
+        step.calls.iter().find_map(|&call| self.calls.get(call))
+    }
+
+    /// Whether a call that has waited for much of its time would hardly be answered in the rest. By staying, it ends "not executed".
+    fn is_too_late(&self, now: Time, gate: Gate, call: &Call<T>) -> bool {
+        let (timeout, left) = (call.timeout(), call.deadline - now);
+        left < timeout * 3 / 4 && left < timeout / TOO_LATE_PARTS + self.congestion.time_needed(now, gate, timeout)
     }
 
     /// Ends all the calls of a step, unless it has been admitted.
     pub(super) fn shed(&mut self, now: Time, id: StepId, shared: &mut Shared<T>) {
         let Some(step) = self.backlog.take_step(id) else { return };
-        let Some((_, timeout)) = self.timing(&step) else { return };
+        let Some(timeout) = self.first_open(&step).map(Call::timeout) else { return };
         self.congestion.on_shed(now, step.gate, now - step.since, timeout);
         shared.counters.steps_shed += 1;
-        let failure = Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER });
-        step.calls.into_iter().for_each(|call| self.end(call, Err(failure.clone()), shared));
+        step.calls.into_iter().for_each(|call| self.end(call, Err(SHED), shared));
     }
 }

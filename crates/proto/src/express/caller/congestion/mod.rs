@@ -1,15 +1,11 @@
 //! The express lane's congestion controller (rule R6). Answers go in, and what comes out is whether a window has room.
+//!
+//! Each peer has a [`Window`] for its open calls, and all peers share one more for their tries. An answer's delay and losses
+//! count against only one of the two: its peer's if that peer is busy, and otherwise the shared one. So one congested peer
+//! holds up no other, and a bottleneck in front of many quiet peers is still found.
 
-macro_rules! k {
-    ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", stringify!($name))).map_or($default as f32, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-pub(super) use k;
-
+mod estimate;
+mod loss;
 mod overload;
 mod window;
 
@@ -19,7 +15,12 @@ use slotmap::SecondaryMap;
 
 use self::window::Window;
 use super::peers::PeerKey;
+use super::session::TRUSTED_FOR;
 use crate::units::Time;
+
+/// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
+const BUSY_CALLS: usize = 8;
+const BUSY_PARTS: usize = 6;
 
 /// Names a window, and the queue in front of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,103 +40,148 @@ impl Slot {
 }
 
 /// What one answer shows of the network.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Sample {
-    /// Without the time spent in either host.
+    /// The round trip, without the time spent in either host.
     pub rtt: Duration,
+    /// The session's least round trip, and whether it has had too few calls to have seen its path empty.
     pub least_rtt: Duration,
-    /// The session's packets since its last answer, either way, and how many of them were lost.
-    pub packets: u32,
-    pub lost: u32,
-    /// The answer's call has got further.
+    pub is_new: bool,
+    /// How long the call has held its slot, repairs included.
+    pub held: Duration,
+    /// The session's packets since its last sample, both ways, and how many of them were lost.
+    pub packets: u16,
+    pub lost: u16,
+    /// Whether the call has got further.
     pub is_progress: bool,
- pub age: Duration,
- pub is_new: bool,
 }
 
-/// How the caller stands when an answer comes.
-#[derive(Clone, Copy, Debug)]
+/// What the caller has to send when an answer comes.
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Demand {
+    /// For how long the front of the peer's queue has waited, and that of the shared one.
     pub peer_wait: Option<Duration>,
     pub shared_wait: Option<Duration>,
+    /// The calls that have not ended, sent or not.
     pub peer_calls: usize,
     pub all_calls: usize,
 }
 
 #[derive(Default)]
+struct PeerState {
+    window: Window,
+    /// Its latest answer came too soon to have crossed the shared window's bottleneck.
+    was_clear: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Controller {
     shared: Window,
-    peers: SecondaryMap<PeerKey, Window>,
+    peers: SecondaryMap<PeerKey, PeerState>,
+    /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
+    slow_until: Time,
 }
 
 impl Controller {
+    pub fn has_room(&self, gate: Gate) -> bool {
+        self.window(gate).is_none_or(Window::has_room)
+    }
+
+    /// A call that has left must not stall, so retries have more room than new calls.
+    pub fn has_room_to_retry(&self) -> bool {
+        self.shared.has_room_to_retry()
+    }
+
+    /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
+    pub fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|PeerState { window, was_clear }| {
+            (*was_clear || now < window.estimate.answered_at + TRUSTED_FOR)
+                && self.shared.estimate.is_quick(window.estimate.rtt)
+        })
+    }
+
+    /// Whether the shared window has lately had to hold calls back, so that a packet which can be spared should be.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.shared.is_congested(now)
+    }
+
+    /// How long before its deadline a call must pass this window, to be likely to be answered.
+    pub fn time_needed(&self, now: Time, gate: Gate, timeout: Duration) -> Duration {
+        self.window(gate).map_or(Duration::ZERO, |window| window.time_needed(now, timeout))
+    }
+
+    /// Whether an overload leaves no room for a step that has `waited` so long.
+    pub fn sheds_early(&self, gate: Gate, waited: Duration, timeout: Duration) -> bool {
+        self.window(gate).is_some_and(|window| window.overload.sheds(waited, timeout))
+    }
+
+    /// Whether no slot is held.
+    pub fn is_idle(&self) -> bool {
+        self.shared.used == 0 && self.peers.values().all(|peer| peer.window.used == 0)
+    }
+
+    pub fn take(&mut self, gate: Gate, slot: &mut Slot) {
+        if !std::mem::replace(&mut slot.0, true)
+            && let Some(window) = self.window_mut(gate)
+        {
+            window.used += 1;
+        }
+    }
+
+    pub fn release(&mut self, gate: Gate, slot: &mut Slot) {
+        if std::mem::take(&mut slot.0)
+            && let Some(window) = self.window_mut(gate)
+        {
+            window.used -= 1;
+        }
+    }
+
+    pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
+        if let Some(window) = self.window_mut(gate) {
+            window.overload.on_shed(now, window.estimate.silence(now), waited, timeout);
+        }
+    }
+
+    pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
+        let is_busy =
+            demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
+        let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
+        if !is_busy && !is_quick {
+            self.slow_until = now + sample.rtt;
+        }
+        // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
+        let is_beside = is_quick && now < self.slow_until && sample.lost == 0 && demand.shared_wait.is_some();
+        self.shared.estimate.on_release(now, sample.rtt, sample.is_progress);
+        if is_busy {
+            self.shared.on_progress(now, sample, demand.shared_wait);
+        } else if !is_beside {
+            self.shared.estimate.on_sample(sample);
+            self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
+        }
+        let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
+        state.was_clear = is_quick;
+        state.window.estimate.on_release(now, sample.held, sample.is_progress);
+        state.window.estimate.on_sample(sample);
+        match is_busy {
+            true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
+            false => state.window.on_progress(now, sample, demand.peer_wait),
+        }
+    }
+
     fn window(&self, gate: Gate) -> Option<&Window> {
         match gate {
             Gate::Shared => Some(&self.shared),
-            Gate::Peer(peer) => self.peers.get(peer),
+            Gate::Peer(peer) => Some(&self.peers.get(peer)?.window),
         }
     }
 
     fn window_mut(&mut self, gate: Gate) -> Option<&mut Window> {
         match gate {
             Gate::Shared => Some(&mut self.shared),
-            Gate::Peer(peer) => Some(self.peers.entry(peer)?.or_default()),
-        }
-    }
-
-    pub fn has_room(&self, gate: Gate) -> bool {
-        self.window(gate).is_none_or(Window::has_room)
-    }
-
-    pub fn has_room_to_retry(&self) -> bool {
-        self.shared.has_room_to_retry()
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.shared.used == 0 && self.peers.values().all(|window| window.used == 0)
-    }
-
-    pub fn take(&mut self, gate: Gate, slot: &mut Slot) {
-        if !std::mem::replace(&mut slot.0, true) && let Some(window) = self.window_mut(gate) {
-            window.used += 1;
-        }
-    }
-
-    pub fn release(&mut self, gate: Gate, slot: &mut Slot) {
-        if std::mem::take(&mut slot.0) && let Some(window) = self.window_mut(gate) {
-            window.used -= 1;
-        }
-    }
-
-    /// Whether a peer with this round trip is clear of the bottleneck that the shared window is for.
-    pub fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
-        self.peers.get(peer).is_some_and(|it| it.is_beside(now, &self.shared))
-    }
-
-    pub fn trip(&self, gate: Gate) -> Duration { self.window(gate).map_or(Duration::ZERO, Window::trip) }
-
-    pub fn is_congested(&self, now: Time) -> bool {
-        self.shared.is_congested(now)
-    }
-
-    pub fn should_shed(&self, now: Time, gate: Gate, waited: Duration, timeout: Duration, calls: usize) -> bool {
-        self.window(gate).is_some_and(|window| window.should_shed(now, waited, timeout, calls))
-    }
-
-    pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if let Some(window) = self.window_mut(gate) {
-            window.on_shed(now, waited, timeout);
-        }
-    }
-
-    pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
-        let is_busy = demand.peer_calls > (k!(BUSY_MIN, 8) as usize).max(demand.all_calls / k!(BUSY, 6) as usize);
-        let is_spared = is_busy || demand.peer_wait.is_some() && k!(SPARE_LINE, 1) > 0.0;
-        self.shared.on_answer(now, sample, demand.shared_wait, true, is_spared);
-        let was_clear = self.shared.is_quick(sample.rtt.as_secs_f32()) && k!(VERDICT, 1) > 0.0;
-        if let Some(window) = self.window_mut(Gate::Peer(peer)) {
- window.was_clear = was_clear;
-            window.on_answer(now, sample, demand.peer_wait, false, !is_spared && k!(EXCL, 1) > 0.0);
+            Gate::Peer(peer) => Some(&mut self.peers.entry(peer)?.or_default().window),
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
