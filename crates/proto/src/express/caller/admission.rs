@@ -56,12 +56,14 @@ impl<T> Caller<T> {
     fn slowest_gate(&self, now: Time, calls: &[CallHandle], waited: Option<Duration>) -> Option<Gate> {
         let ahead = |gate| {
             let wait = self.backlog.wait(now, gate);
-            let wait = wait.or_else(|| (waited.is_none() && !self.congestion.has_room(gate)).then_some(Duration::ZERO));
+            let wait = wait
+                .or_else(|| (waited.is_none() && !self.congestion.has_room(gate)).then_some(Duration::ZERO));
             wait.filter(|&wait| Some(wait) > waited).map(|wait| (wait, gate))
         };
         let calls = calls.iter().filter_map(|&call| self.calls.get(call)).filter(|call| !call.is_urgent());
         let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(now, call.peer)));
-        let peers = calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
+        let peers =
+            calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
     }
 
@@ -88,7 +90,14 @@ impl<T> Caller<T> {
     }
 
     /// Takes a call of an admitted step as far as the windows allow. It has waited `since` then.
-    pub(super) fn admit(&mut self, now: Time, since: Time, handle: CallHandle, has_slot: bool, shared: &mut Shared<T>) {
+    pub(super) fn admit(
+        &mut self,
+        now: Time,
+        since: Time,
+        handle: CallHandle,
+        has_slot: bool,
+        shared: &mut Shared<T>,
+    ) {
         let Some(call) = self.calls.get(handle) else { return };
         if call.is_urgent() {
             return self.send_call(now, handle, true, shared);
@@ -126,7 +135,9 @@ impl<T> Caller<T> {
 
     /// Lets the front of a queue go on if it may, or sheds it. Returns whether the queue has moved.
     pub(super) fn advance(&mut self, now: Time, gate: Gate, shared: &mut Shared<T>) -> bool {
-        let (Some(front), Some(waited)) = (self.backlog.front(gate), self.backlog.wait(now, gate)) else { return false };
+        let (Some(front), Some(waited)) = (self.backlog.front(gate), self.backlog.wait(now, gate)) else {
+            return false;
+        };
         match front {
             Front::Call(handle) => {
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
@@ -147,16 +158,22 @@ impl<T> Caller<T> {
     }
 
     fn advance_step(&mut self, now: Time, gate: Gate, id: StepId, shared: &mut Shared<T>) -> bool {
-        let Some((step, first)) = self.backlog.step(id).and_then(|step| Some((step, self.first_open(step)?))) else {
+        let Some((step, first)) = self.backlog.step(id).and_then(|step| Some((step, self.first_open(step)?)))
+        else {
             self.backlog.pop(gate);
             self.backlog.take_step(id);
             return true;
         };
         let is_exempt = match gate {
             Gate::Peer(peer) => self.is_gone(now, peer),
-            Gate::Shared => step.calls.iter().filter_map(|&call| self.calls.get(call)).all(|call| self.is_clear(now, call.peer)),
+            Gate::Shared => step
+                .calls
+                .iter()
+                .filter_map(|&call| self.calls.get(call))
+                .all(|call| self.is_clear(now, call.peer)),
         };
-        let sheds = self.is_too_late(now, gate, first) || self.congestion.sheds_early(gate, now - step.since, first.timeout());
+        let sheds = self.is_too_late(now, gate, first)
+            || self.congestion.sheds_early(gate, now - step.since, first.timeout());
         if sheds && !is_exempt {
             self.shed(now, id, shared);
             return true;
@@ -180,7 +197,8 @@ impl<T> Caller<T> {
     /// Whether a call that has waited for much of its time would hardly be answered in the rest. By staying, it ends "not executed".
     fn is_too_late(&self, now: Time, gate: Gate, call: &Call<T>) -> bool {
         let (timeout, left) = (call.timeout(), call.deadline - now);
-        left < timeout * 3 / 4 && left < timeout / TOO_LATE_PARTS + self.congestion.time_needed(now, gate, timeout)
+        left < timeout * 3 / 4
+            && left < timeout / TOO_LATE_PARTS + self.congestion.time_needed(now, gate, timeout)
     }
 
     /// Ends all the calls of a step, unless it has been admitted.

@@ -54,7 +54,8 @@ impl Estimate {
 
     /// Takes an answer that has crossed this window's path.
     pub fn on_sample(&mut self, sample: Sample) {
-        let (rtt, least_rtt, weight) = (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32(), self.weight());
+        let (rtt, least_rtt, weight) =
+            (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32(), self.weight());
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += 1.0;
@@ -62,14 +63,16 @@ impl Estimate {
         self.queue += (self.queue_in(sample) - self.queue) * weight;
         self.usual_queue = self.usual_queue.min(2.0 * self.queue);
         if sample.is_progress {
-            self.slow_share += (f32::from(rtt > NOISE) - self.slow_share) / self.samples.min(2.0 * RECENT_ANSWERS);
+            self.slow_share +=
+                (f32::from(rtt > NOISE) - self.slow_share) / self.samples.min(2.0 * RECENT_ANSWERS);
         }
     }
 
     /// Takes an answer that came while nothing waited. The usual queue moves by `most_weight` at most.
     pub fn on_calm(&mut self, is_progress: bool, most_weight: f32) {
         self.usual_span = (self.usual_span + self.gap * f32::from(self.samples > 1.0)).min(2.0 * USUAL_TIME);
-        self.usual_queue += (self.queue - self.usual_queue) * (self.gap / (self.usual_span + NOISE)).min(most_weight);
+        self.usual_queue +=
+            (self.queue - self.usual_queue) * (self.gap / (self.usual_span + NOISE)).min(most_weight);
         self.usual_rate = (self.usual_rate * USUAL_TIME + f32::from(is_progress)) / (USUAL_TIME + self.gap);
     }
 

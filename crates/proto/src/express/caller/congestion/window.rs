@@ -154,7 +154,8 @@ impl Window {
 
     fn note_losses(&mut self, now: Time, sample: Sample, wait: f32, more_tolerance: f32) {
         let Estimate { queue, path, .. } = self.estimate;
-        let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used) {
+        let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used)
+        {
             Loss::Tolerable => false,
             Loss::Suspicious => (4.0 * path..SHORT_QUEUE).contains(&queue),
             Loss::Overflow => {
@@ -173,7 +174,8 @@ impl Window {
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let lift = if self.trial.is_some() { 0.0 } else { wait.sqrt() };
         let long = (path + LONG_TARGET * (1.0 + lift)).max(ambient);
-        let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0]) + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
+        let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
+            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
         let target = if now < self.tight_until { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
