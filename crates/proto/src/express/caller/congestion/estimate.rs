@@ -34,7 +34,7 @@ pub(super) struct Estimate {
     pub path: f32,
     nearest: Option<f32>,
     samples: f32,
-    /// The share of recent round trips that were longer than [`NOISE`].
+    /// The share of recent round trips that were longer than [`NOISE`], or may have been if they had been timed by a large call.
     slow_share: f32,
     usual_queue: f32,
     /// Answers a second.
@@ -62,7 +62,9 @@ impl Estimate {
         self.rtt += (rtt - self.rtt) * weight;
         self.queue += (self.queue_in(sample) - self.queue) * weight;
         self.usual_queue = self.usual_queue.min(2.0 * self.queue);
-        if sample.is_progress {
+        if sample.is_large {
+            self.slow_share = 1.0;
+        } else if sample.is_progress {
             self.slow_share +=
                 (f32::from(rtt > NOISE) - self.slow_share) / self.samples.min(2.0 * RECENT_ANSWERS);
         }

@@ -52,6 +52,8 @@ pub(super) struct Sample {
     /// The session's packets since its last sample, both ways, and how many of them were lost.
     pub packets: u16,
     pub lost: u16,
+    /// The request or the response has less than the top priority, so others may pass the queue that it meets.
+    pub is_large: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
 }
