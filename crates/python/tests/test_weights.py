@@ -153,6 +153,14 @@ def test_a_draft_model_counts_though_it_refers_to_the_packed_layers_of_its_targe
     assert start([1]) == start([1]) != start([2])
 
 
+def test_a_draft_model_with_no_kv_does_not_count(engines, identity):
+    alone = identity(model())
+    for method, drafts in [("medusa", [model([9])]), ("ngram", [])]:
+        engines.vllm(config := vllm_config(speculative_config=Unset(method=method)), model(), *drafts)
+        config.speculative_config.draft_model_config = LOADED.models[-1].config
+        assert weights_of(config) == alone
+
+
 def fail_to_read(module):
     module._modules["layer"]._parameters["weight"].data = None
 
@@ -249,6 +257,7 @@ def test_data_parallel_engines_agree_with_no_tag_however_they_spread_their_exper
 def test_an_expert_of_another_data_parallel_engine_counts_whatever_a_tag_says(spread, tag):
     cases = [expert_parallel(experts, 2) for experts in [[1, 2, 3, 4], [1, 2, 3, 5], [1, 2, 4, 3]]]
     cases.append(expert_parallel([1, 2, 3, 4], 2, shared=2))
+    cases.append([cases[0][0], cases[-1][1]])
     # Each rank has a slice of every expert, or layers that do not say where their experts are.
     for make in [with_experts, model]:
         cases += [[partial(make, [each]) for each in ranks] for ranks in [(1, 2, 3), (1, 2, 4), (1, 3, 2)]]
