@@ -146,7 +146,7 @@ impl<T> Caller<T> {
                 });
                 if may_go {
                     self.backlog.pop(gate);
-                    match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call)) {
+                    match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
                         false => self.admit(now, now - waited, handle, false, shared),
                     }
@@ -172,7 +172,7 @@ impl<T> Caller<T> {
                 .filter_map(|&call| self.calls.get(call))
                 .all(|call| self.is_clear(now, call.peer)),
         };
-        let sheds = self.is_too_late(now, gate, first)
+        let sheds = self.is_too_late(now, gate, first, false)
             || self.congestion.sheds_early(gate, now - step.since, first.timeout());
         if sheds && !is_exempt {
             self.shed(now, id, shared);
@@ -195,10 +195,10 @@ impl<T> Caller<T> {
     }
 
     /// Whether a call that has waited for much of its time would hardly be answered in the rest. By staying, it ends "not executed".
-    fn is_too_late(&self, now: Time, gate: Gate, call: &Call<T>) -> bool {
+    fn is_too_late(&self, now: Time, gate: Gate, call: &Call<T>, is_admitted: bool) -> bool {
         let (timeout, left) = (call.timeout(), call.deadline - now);
         left < timeout * 3 / 4
-            && left < timeout / TOO_LATE_PARTS + self.congestion.time_needed(now, gate, timeout)
+            && left < timeout / TOO_LATE_PARTS + self.congestion.time_needed(now, gate, timeout, is_admitted)
     }
 
     /// Ends all the calls of a step, unless it has been admitted.

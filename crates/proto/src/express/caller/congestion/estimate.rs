@@ -34,8 +34,6 @@ pub(super) struct Estimate {
     pub path: f32,
     nearest: Option<f32>,
     samples: f32,
-    /// The share of recent round trips that were longer than [`NOISE`], or may have been if they had been timed by a large call.
-    slow_share: f32,
     usual_queue: f32,
     /// Answers a second.
     usual_rate: f32,
@@ -62,12 +60,6 @@ impl Estimate {
         self.rtt += (rtt - self.rtt) * weight;
         self.queue += (self.queue_in(sample) - self.queue) * weight;
         self.usual_queue = self.usual_queue.min(2.0 * self.queue);
-        if sample.is_large {
-            self.slow_share = 1.0;
-        } else if sample.is_progress {
-            self.slow_share +=
-                (f32::from(rtt > NOISE) - self.slow_share) / self.samples.min(2.0 * RECENT_ANSWERS);
-        }
     }
 
     /// Takes an answer that came while nothing waited. The usual queue moves by `most_weight` at most.
@@ -94,11 +86,6 @@ impl Estimate {
 
     pub fn has_queue(&self) -> bool {
         self.queue > self.ambient() + NOISE
-    }
-
-    /// Whether so many round trips are too short for any queue that the path's losses and delays must have another cause.
-    pub fn is_prompt(&self) -> bool {
-        self.slow_share < 0.6
     }
 
     pub fn is_quick(&self, rtt: f32) -> bool {

@@ -21,6 +21,9 @@ use crate::units::Time;
 /// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
 const BUSY_CALLS: usize = 8;
 const BUSY_PARTS: usize = 6;
+/// A packet that was overtaken by more than this was held, and the path is taken to do so for that long again.
+const HELD_AFTER: Duration = Duration::from_millis(100);
+const REORDERS_FOR: Duration = Duration::from_millis(500);
 
 /// Names a window, and the queue in front of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,6 +77,8 @@ struct PeerState {
     window: Window,
     /// Its latest answer came too soon to have crossed the shared window's bottleneck.
     was_clear: bool,
+    /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
+    reorders_until: Time,
 }
 
 #[derive(Default)]
@@ -96,7 +101,7 @@ impl Controller {
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
     pub fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
-        self.peers.get(peer).is_some_and(|PeerState { window, was_clear }| {
+        self.peers.get(peer).is_some_and(|PeerState { window, was_clear, .. }| {
             (*was_clear || now < window.estimate.answered_at + TRUSTED_FOR)
                 && self.shared.estimate.is_quick(window.estimate.rtt)
         })
@@ -107,9 +112,15 @@ impl Controller {
         self.shared.is_congested(now)
     }
 
+    /// Whether a window in front of this peer is holding calls back, and answers still show a queue.
+    pub fn is_queueing(&self, now: Time, peer: PeerKey) -> bool {
+        let windows = [Gate::Shared, Gate::Peer(peer)].map(|gate| self.window(gate));
+        windows.into_iter().flatten().any(|window| window.is_congested(now) && window.estimate.has_queue())
+    }
+
     /// How long before its deadline a call must pass this window, to be likely to be answered.
-    pub fn time_needed(&self, now: Time, gate: Gate, timeout: Duration) -> Duration {
-        self.window(gate).map_or(Duration::ZERO, |window| window.time_needed(now, timeout))
+    pub fn time_needed(&self, now: Time, gate: Gate, timeout: Duration, is_admitted: bool) -> Duration {
+        self.window(gate).map_or(Duration::ZERO, |window| window.time_needed(now, timeout, is_admitted))
     }
 
     /// Whether an overload leaves no room for a step that has `waited` so long.
@@ -144,7 +155,21 @@ impl Controller {
         }
     }
 
+    /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
+    pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
+        if later > HELD_AFTER
+            && let Some(state) = self.peers.get_mut(peer)
+        {
+            state.reorders_until = now + REORDERS_FOR;
+        }
+    }
+
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
+        let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
+        if sample.is_large {
+            state.reorders_until = now;
+        }
+        let reorders = now < state.reorders_until;
         let is_busy =
             demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
         let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
@@ -154,17 +179,16 @@ impl Controller {
         // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
         let is_beside = is_quick && now < self.slow_until && sample.lost == 0 && demand.shared_wait.is_some();
         self.shared.estimate.on_release(now, sample.rtt, sample.is_progress);
-        if is_busy {
+        if is_busy || reorders {
             self.shared.on_progress(now, sample, demand.shared_wait);
         } else if !is_beside {
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
         }
-        let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         state.was_clear = is_quick;
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
-        match is_busy {
+        match is_busy && !reorders {
             true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
             false => state.window.on_progress(now, sample, demand.peer_wait),
         }

@@ -42,8 +42,8 @@ const AIMD_WAIT: f32 = 0.4;
 /// A window of so many slots tries whether a delay is its own, by shrinking to one part in so many.
 const TRIAL_SLOTS: f32 = 32.0;
 const TRIAL_PARTS: f32 = 4.0;
-/// A call needs so many round trips, and so many after an overflow, which leaves time for a repair.
-const TRIPS_NEEDED: [f32; 2] = [1.25, 3.0];
+/// A call that loses a packet takes about so many round trips.
+const TRIPS_NEEDED: u32 = 3;
 
 /// How the shared window and a peer's own differ.
 #[derive(Clone, Copy)]
@@ -111,10 +111,11 @@ impl Window {
         now < self.tight_until.max(self.cut_until)
     }
 
-    pub fn time_needed(&self, now: Time, timeout: Duration) -> Duration {
-        let trip = self.estimate.rtt.max(self.estimate.held);
-        let [plain, with_repair] = TRIPS_NEEDED.map(|trips| Duration::from_secs_f32(trips * trip));
-        if now < self.tight_until { plain.max(with_repair.min(timeout / 3)) } else { plain }
+    /// A step leaves time for a repair too, and more of it after an overflow. The rest of an admitted step needs one round trip.
+    pub fn time_needed(&self, now: Time, timeout: Duration, is_admitted: bool) -> Duration {
+        let trip = Duration::from_secs_f32(self.estimate.rtt.max(self.estimate.held));
+        let most = timeout / if now < self.tight_until { TRIPS_NEEDED } else { 2 * TRIPS_NEEDED };
+        if is_admitted { trip.min(most) } else { (TRIPS_NEEDED * trip).min(most).max(trip) }
     }
 
     /// Takes an answer whose delay and losses are not this window's concern. Its queue's front has had such a `wait`.
@@ -125,9 +126,6 @@ impl Window {
 
     /// Takes an answer that speaks for this window's bottleneck.
     pub fn on_signal(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
-        if self.estimate.is_prompt() {
-            return self.on_progress(now, sample, wait);
-        }
         self.note_calm(now, sample, wait, role);
         let (waits, wait) = (wait.is_some(), seconds(wait));
         let spare = if now < self.tight_until { -SPARE_SLOTS } else { SPARE_SLOTS };
