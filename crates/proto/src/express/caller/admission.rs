@@ -29,7 +29,7 @@ impl<T> Call<T> {
     }
 
     /// Such a call passes every window, or a backlog would hide a dead peer, and make a live one seem dead.
-    fn is_urgent(&self) -> bool {
+    pub(super) fn is_urgent(&self) -> bool {
         matches!(&self.stage, Stage::Unsent(Unsent { request: Some(it), .. }) if it.urgent || it.method == Method::PING)
     }
 }
@@ -61,7 +61,7 @@ impl<T> Caller<T> {
             wait.filter(|&wait| Some(wait) > waited).map(|wait| (wait, gate))
         };
         let calls = calls.iter().filter_map(|&call| self.calls.get(call)).filter(|call| !call.is_urgent());
-        let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(now, call.peer)));
+        let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(call.peer)));
         let peers =
             calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
@@ -72,8 +72,8 @@ impl<T> Caller<T> {
     }
 
     /// Whether a peer is clear of the bottleneck that the shared window is for, so that its calls need no slot there.
-    fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
-        !self.peers[peer].is_silent() && self.congestion.is_clear(now, peer)
+    fn is_clear(&self, peer: PeerKey) -> bool {
+        !self.peers[peer].is_silent() && self.congestion.is_clear(peer)
     }
 
     /// Whether a peer has been silent for longer than congestion would explain. Its window then holds up no step.
@@ -118,7 +118,7 @@ impl<T> Caller<T> {
             self.congestion.take(Gate::Peer(peer), &mut self.calls[handle].slot);
         }
         let has_room = has_slot || self.congestion.has_room(Gate::Shared);
-        let bypasses = (!has_room || self.congestion.is_congested(now)) && self.is_clear(now, peer);
+        let bypasses = (!has_room || self.congestion.is_congested(now)) && self.is_clear(peer);
         if has_room || bypasses {
             return self.send_call(now, handle, bypasses, shared);
         }
@@ -142,7 +142,7 @@ impl<T> Caller<T> {
             Front::Call(handle) => {
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
                     Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
-                    Gate::Shared => self.congestion.has_room(gate) || self.is_clear(now, call.peer),
+                    Gate::Shared => self.congestion.has_room(gate) || self.is_clear(call.peer),
                 });
                 if may_go {
                     self.backlog.pop(gate);
@@ -170,7 +170,7 @@ impl<T> Caller<T> {
                 .calls
                 .iter()
                 .filter_map(|&call| self.calls.get(call))
-                .all(|call| self.is_clear(now, call.peer)),
+                .all(|call| self.is_clear(call.peer)),
         };
         let sheds = self.is_too_late(now, gate, first, false)
             || self.congestion.sheds_early(gate, now - step.since, first.timeout());

@@ -30,7 +30,10 @@ impl LossDetector {
     /// Takes an answer's counts. A share of `more` is tolerated beyond the usual.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, more: f32, used: u32) -> Loss {
         let tolerance = more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
-        self.sum = (self.sum + f32::from(sample.lost) - tolerance * f32::from(sample.packets)).max(0.0);
+        // One burst, as from an outage, shows little however long it is.
+        self.sum = (self.sum + f32::from(sample.lost).min(OVERFLOW_SUM + 1.0)
+            - tolerance * f32::from(sample.packets))
+        .max(0.0);
         if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
             self.sum = 0.0;
             Loss::Overflow

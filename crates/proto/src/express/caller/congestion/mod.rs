@@ -15,7 +15,6 @@ use slotmap::SecondaryMap;
 
 use self::window::Window;
 use super::peers::PeerKey;
-use super::session::TRUSTED_FOR;
 use crate::units::Time;
 
 /// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
@@ -75,8 +74,6 @@ pub(super) struct Demand {
 #[derive(Default)]
 struct PeerState {
     window: Window,
-    /// Its latest answer came too soon to have crossed the shared window's bottleneck.
-    was_clear: bool,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
 }
@@ -100,11 +97,8 @@ impl Controller {
     }
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
-    pub fn is_clear(&self, now: Time, peer: PeerKey) -> bool {
-        self.peers.get(peer).is_some_and(|PeerState { window, was_clear, .. }| {
-            (*was_clear || now < window.estimate.answered_at + TRUSTED_FOR)
-                && self.shared.estimate.is_quick(window.estimate.rtt)
-        })
+    pub fn is_clear(&self, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| self.shared.estimate.is_quick(it.window.estimate.rtt))
     }
 
     /// Whether the shared window has lately had to hold calls back, so that a packet which can be spared should be.
@@ -185,7 +179,6 @@ impl Controller {
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
         }
-        state.was_clear = is_quick;
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         match is_busy && !reorders {

@@ -157,6 +157,7 @@ impl Window {
             Loss::Tolerable => false,
             Loss::Suspicious => (4.0 * path..SHORT_QUEUE).contains(&queue),
             Loss::Overflow => {
+                self.trial = None;
                 (self.overflow, self.limit) = (Some((now, wait)), self.limit.min(self.used as f32));
                 true
             }
