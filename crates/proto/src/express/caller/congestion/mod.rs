@@ -76,6 +76,8 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
+    /// It has had large calls. Smaller ones pass those by their priority, which is no reordering by the path.
+    has_large_calls: bool,
 }
 
 #[derive(Default)]
@@ -152,17 +154,16 @@ impl Controller {
     /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
         if later > HELD_AFTER
-            && let Some(state) = self.peers.get_mut(peer)
+            && let Some(state) = self.peers.get_mut(peer).filter(|it| !it.has_large_calls)
         {
             state.reorders_until = now + REORDERS_FOR;
+            state.window.reopen();
         }
     }
 
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
-        if sample.is_large {
-            state.reorders_until = now;
-        }
+        state.has_large_calls |= sample.is_large;
         let reorders = now < state.reorders_until;
         let is_busy =
             demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);

@@ -18,8 +18,9 @@ use crate::units::Time;
 /// much an answer (RFC 7661).
 const INITIAL_LIMIT: f32 = 1_024.0;
 const UNUSED_CUT: f32 = 0.125;
-/// The target is this long, and as much again times the root of the wait. Jitter of 50 ms each way stays under it.
+/// The target is this long, and one part in so many of the wait. Jitter of 50 ms each way stays under it.
 const LONG_TARGET: f32 = 0.11;
+const WAIT_PARTS: f32 = 14.0;
 /// The target after an overflow, as a polynomial in the wait. Callers that are far behind can still claim a deep buffer.
 const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.04];
 /// It lasts this long after an overflow, or after a wait of over so many seconds.
@@ -115,7 +116,12 @@ impl Window {
     pub fn time_needed(&self, now: Time, timeout: Duration, is_admitted: bool) -> Duration {
         let trip = Duration::from_secs_f32(self.estimate.rtt.max(self.estimate.held));
         let most = timeout / if now < self.tight_until { TRIPS_NEEDED } else { 2 * TRIPS_NEEDED };
-        if is_admitted { trip.min(most) } else { (TRIPS_NEEDED * trip).min(most).max(trip) }
+        if is_admitted { trip.min(most) } else { (TRIPS_NEEDED * trip).min(most).max(trip + trip / 4) }
+    }
+
+    /// Undoes the cuts, whose signals have turned out to be spurious, as in RFC 4015.
+    pub fn reopen(&mut self) {
+        (self.limit, self.overflow, self.tight_until) = (self.limit.max(INITIAL_LIMIT), None, Time(0));
     }
 
     /// Takes an answer whose delay and losses are not this window's concern. Its queue's front has had such a `wait`.
@@ -171,8 +177,8 @@ impl Window {
     fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, held, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
-        let lift = if self.trial.is_some() { 0.0 } else { wait.sqrt() };
-        let long = (path + LONG_TARGET * (1.0 + lift)).max(ambient);
+        let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS };
+        let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
         let target = if now < self.tight_until { tight.min(long) } else { long };
