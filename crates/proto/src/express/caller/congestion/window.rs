@@ -14,8 +14,8 @@ use super::loss::{Loss, LossDetector};
 use super::overload::Overload;
 use crate::units::Time;
 
-/// The limit at first, which holds several of the widest steps. Beyond it, a window that is less than half used shrinks by so
-/// much an answer (RFC 7661).
+/// The limit at first, which holds several of the widest steps. Beyond it a window grows only while it is full, and
+/// shrinks by so much an answer while it is less than half used (RFC 7661).
 const INITIAL_LIMIT: f32 = 1_024.0;
 const UNUSED_CUT: f32 = 0.125;
 /// The target is this long, and one part in so many of the wait. Jitter of 50 ms each way stays under it.
@@ -227,9 +227,12 @@ impl Window {
     }
 
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {
-        let gain = match self.limit < INITIAL_LIMIT.max(2.0 * self.used as f32) {
-            true => 1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait) / self.limit.max(1.0),
-            false => -UNUSED_CUT,
+        let gain = match self.used as f32 {
+            used if self.limit < INITIAL_LIMIT.max(used + 1.0) => {
+                1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait) / self.limit.max(1.0)
+            }
+            used if self.limit > 2.0 * used => -UNUSED_CUT,
+            _ => 0.0,
         };
         if sample.is_progress {
             self.limit += gain.min(headroom);
