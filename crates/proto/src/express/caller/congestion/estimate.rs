@@ -9,17 +9,17 @@ use super::Sample;
 use crate::units::Time;
 
 /// The present is an average over about so many answers, or over this long if answers are rare.
-const _: () = ();
-const _: () = ();
+const RECENT_ANSWERS: f32 = 16.0;
+const RECENT_TIME: f32 = 0.25;
 /// What is usual is an average over about this long.
-const _: () = ();
+const USUAL_TIME: f32 = 0.5;
 /// A shorter delay is never a queue. Nor is one part in this many of the path.
-const _: () = ();
-const _: () = ();
+const NOISE: f32 = 0.000_25;
+const PATH_PARTS: f32 = 8.0;
 /// Delay is ambient up to so many times the usual queue.
-const _: () = ();
+const AMBIENT_TIMES: f32 = 1.5;
 /// A round trip of under one part in this many of the recent ones has not crossed their bottleneck.
-const _: () = ();
+const QUICK_PARTS: f32 = 4.0;
 
 #[derive(Default)]
 pub(super) struct Estimate {
@@ -44,7 +44,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
-        self.gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32().min(k!(RECENT_TIME, 0.25));
+        self.gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32().min(RECENT_TIME);
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
         }
@@ -64,10 +64,10 @@ impl Estimate {
 
     /// Takes an answer that came while nothing waited. The usual queue moves by `most_weight` at most.
     pub fn on_calm(&mut self, is_progress: bool, most_weight: f32) {
-        self.usual_span = (self.usual_span + self.gap * f32::from(self.samples > 1.0)).min(2.0 * k!(USUAL_TIME, 0.5));
+        self.usual_span = (self.usual_span + self.gap * f32::from(self.samples > 1.0)).min(2.0 * USUAL_TIME);
         self.usual_queue +=
-            (self.queue - self.usual_queue) * (self.gap / (self.usual_span + k!(NOISE, 0.000_25))).min(most_weight);
-        self.usual_rate = (self.usual_rate * k!(USUAL_TIME, 0.5) + f32::from(is_progress)) / (k!(USUAL_TIME, 0.5) + self.gap);
+            (self.queue - self.usual_queue) * (self.gap / (self.usual_span + NOISE)).min(most_weight);
+        self.usual_rate = (self.usual_rate * USUAL_TIME + f32::from(is_progress)) / (USUAL_TIME + self.gap);
     }
 
     /// The present delay has turned out not to depend on what is sent.
@@ -81,15 +81,15 @@ impl Estimate {
 
     /// The longest queue that says nothing of congestion.
     pub fn ambient(&self) -> f32 {
-        k!(AMBIENT_TIMES, 1.5) * self.usual_queue + self.path / k!(PATH_PARTS, 8.0)
+        AMBIENT_TIMES * self.usual_queue + self.path / PATH_PARTS
     }
 
     pub fn has_queue(&self) -> bool {
-        self.queue > self.ambient() + k!(NOISE, 0.000_25)
+        self.queue > self.ambient() + NOISE
     }
 
     pub fn is_quick(&self, rtt: f32) -> bool {
-        k!(QUICK_PARTS, 4.0) * rtt < self.rtt
+        QUICK_PARTS * rtt < self.rtt
     }
 
     /// The slots that the usual rate needs now, by Little's law.
@@ -103,6 +103,6 @@ impl Estimate {
     }
 
     fn weight(&self) -> f32 {
-        (1.0 / (self.samples + 1.0).min(k!(RECENT_ANSWERS, 16.0))).max(self.gap / k!(RECENT_TIME, 0.25))
+        (1.0 / (self.samples + 1.0).min(RECENT_ANSWERS)).max(self.gap / RECENT_TIME)
     }
 }

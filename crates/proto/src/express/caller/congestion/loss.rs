@@ -7,11 +7,11 @@
 use super::Sample;
 
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
-const _: () = ();
-const _: () = ();
+const QUEUED_TOLERANCE: f32 = 0.08;
+const CALM_TOLERANCE: f32 = 0.35;
 /// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
-const _: () = ();
-const _: () = ();
+const OVERFLOW_SUM: f32 = 3.0;
+const SLOTS_PER_LOSS: f32 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Loss {
@@ -29,15 +29,15 @@ pub(super) struct LossDetector {
 impl LossDetector {
     /// Takes an answer's counts. A share of `more` is tolerated beyond the usual.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, more: f32, used: u32) -> Loss {
-        let tolerance = more + if has_queue { k!(QUEUED_TOLERANCE, 0.08) } else { k!(CALM_TOLERANCE, 0.35) };
+        let tolerance = more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
         // One burst, as from an outage, shows little however long it is.
-        self.sum = (self.sum + f32::from(sample.lost).min(k!(OVERFLOW_SUM, 3.0) + 1.0)
+        self.sum = (self.sum + f32::from(sample.lost).min(OVERFLOW_SUM + 1.0)
             - tolerance * f32::from(sample.packets))
         .max(0.0);
-        if self.sum > k!(OVERFLOW_SUM, 3.0) + used as f32 / k!(SLOTS_PER_LOSS, 10.0) {
+        if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
             self.sum = 0.0;
             Loss::Overflow
-        } else if has_queue && self.sum > k!(OVERFLOW_SUM, 3.0) / 2.0 {
+        } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {
             Loss::Suspicious
         } else {
             Loss::Tolerable

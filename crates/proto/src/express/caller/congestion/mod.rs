@@ -100,7 +100,7 @@ impl Controller {
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
     pub fn is_clear(&self, peer: PeerKey) -> bool {
-        self.peers.get(peer).is_some_and(|it| k!(CLEAR, 1) > 0.0 && self.shared.estimate.is_quick(it.window.estimate.rtt))
+        self.peers.get(peer).is_some_and(|it| self.shared.estimate.is_quick(it.window.estimate.rtt))
     }
 
     /// Whether the shared window has lately had to hold calls back, so that a packet which can be spared should be.
@@ -165,14 +165,8 @@ impl Controller {
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         state.has_large_calls |= sample.is_large;
         let reorders = now < state.reorders_until;
-        if k!(RIVAL, 0) > 0.0 {
-            state.window.estimate.on_release(now, sample.held, sample.is_progress);
-            state.window.estimate.on_sample(sample);
-            state.window.on_rival(now, sample, demand.peer_wait);
-            return self.shared.on_progress(now, sample, demand.shared_wait);
-        }
-        let is_busy = k!(SHARED, 1) == 0.0 || k!(PEERS, 1) > 0.0 && (
-            demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS));
+        let is_busy =
+            demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
         let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
         if !is_busy && !is_quick {
             self.slow_until = now + sample.rtt;

@@ -16,33 +16,33 @@ use crate::units::Time;
 
 /// The limit at first, which holds several of the widest steps. Beyond it a window grows only while it is full, and
 /// shrinks by so much an answer while it is less than half used (RFC 7661).
-const _: () = ();
-const _: () = ();
+const INITIAL_LIMIT: f32 = 1_024.0;
+const UNUSED_CUT: f32 = 0.125;
 /// The target is this long, and one part in so many of the wait. Jitter of 50 ms each way stays under it.
-const _: () = ();
-const _: () = ();
+const LONG_TARGET: f32 = 0.11;
+const WAIT_PARTS: f32 = 14.0;
 /// The target after an overflow, as a polynomial in the wait. Callers that are far behind can still claim a deep buffer.
 const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.04];
 /// It lasts this long after an overflow, or after a wait of over so many seconds.
 const TIGHT_FOR: Duration = Duration::from_secs(3);
-const _: () = ();
+const TIGHT_WAIT: f32 = 0.15;
 /// Behind a queue of less than this, the tight target costs little, so suspicious loss is enough. Otherwise the first callers to
 /// see an overflow would end it, and bear all of the wait.
-const _: () = ();
+const SHORT_QUEUE: f32 = 0.01;
 /// No delay holds a window below so many times what its usual rate needs, give or take so many slots.
-const _: () = ();
-const _: () = ();
+const USUAL_TIMES: f32 = 1.25;
+const SPARE_SLOTS: f32 = 3.0;
 /// The most that an answer takes off for its delay, which halves the window in a round trip.
-const _: () = ();
+const DELAY_CUT: f32 = 0.5;
 /// What AIMD adds in a round trip, and more for each second of waiting, and what it takes off for a loss.
 const INCREASE: [f32; 2] = [0.5, 2.0];
-const _: () = ();
+const LOSS_CUT: f32 = 3.0;
 /// AIMD has faded out after this long, or once the wait has grown by this much.
-const _: () = ();
-const _: () = ();
+const AIMD_TIME: f32 = 2.0;
+const AIMD_WAIT: f32 = 0.4;
 /// A window of so many slots tries whether a delay is its own, by shrinking to one part in so many.
-const _: () = ();
-const _: () = ();
+const TRIAL_SLOTS: f32 = 32.0;
+const TRIAL_PARTS: f32 = 4.0;
 /// A call that loses a packet takes about so many round trips.
 const TRIPS_NEEDED: u32 = 3;
 
@@ -88,7 +88,7 @@ impl Default for Window {
             used: 0,
             estimate: Estimate::default(),
             overload: Overload::default(),
-            limit: k!(INITIAL_LIMIT, 1_024.0),
+            limit: INITIAL_LIMIT,
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
@@ -100,28 +100,6 @@ impl Default for Window {
 }
 
 impl Window {
-    /// The rivals: NewReno as in RFC 9002, and the window half of Swift.
-    pub fn on_rival(&mut self, now: Time, sample: Sample, wait: Option<Duration>) {
-        if wait.is_none() {
-            self.overload.on_empty_queue(now);
-        }
-        let (cut_at, threshold) = *self.overflow.get_or_insert((Time(0), f32::INFINITY));
-        let may_cut = now > cut_at + sample.rtt;
-        let (queue, target) = (self.estimate.queue_in(sample), k!(SWIFT_TARGET, 0.05));
-        let is_swift = k!(RIVAL, 0) == 2.0;
-        let factor = match () {
-            _ if sample.lost > 0 => 0.5,
-            _ if is_swift && queue > target => (1.0 - 0.8 * (queue - target) / queue).max(0.5),
-            _ => 1.0,
-        };
-        if factor < 1.0 && may_cut {
-            self.limit = (self.limit.min(self.used as f32) * factor).max(if is_swift { 1.0 } else { 2.0 });
-            (self.overflow, self.cut_until) = (Some((now, self.limit)), now + TIGHT_FOR);
-        } else if factor == 1.0 && sample.is_progress && self.limit < k!(INITIAL_LIMIT, 1_024.0).max(2.0 * self.used as f32) {
-            self.limit += if self.limit < threshold { 1.0 } else { 1.0 / self.limit };
-        }
-    }
-
     pub fn has_room(&self) -> bool {
         self.used < self.limit as u32
     }
@@ -143,7 +121,7 @@ impl Window {
 
     /// Undoes the cuts, whose signals have turned out to be spurious, as in RFC 4015.
     pub fn reopen(&mut self) {
-        (self.limit, self.overflow, self.tight_until) = (self.limit.max(k!(INITIAL_LIMIT, 1_024.0)), None, Time(0));
+        (self.limit, self.overflow, self.tight_until) = (self.limit.max(INITIAL_LIMIT), None, Time(0));
     }
 
     /// Takes an answer whose delay and losses are not this window's concern. Its queue's front has had such a `wait`.
@@ -156,23 +134,23 @@ impl Window {
     pub fn on_signal(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
         self.note_calm(now, sample, wait, role);
         let (waits, wait) = (wait.is_some(), seconds(wait));
-        let spare = if now < self.tight_until { -k!(SPARE_SLOTS, 3.0) } else { k!(SPARE_SLOTS, 3.0) };
-        let floor = k!(USUAL_TIMES, 1.25) * self.estimate.usual_slots() + spare;
+        let spare = if now < self.tight_until { -SPARE_SLOTS } else { SPARE_SLOTS };
+        let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.in_vain = match waits && self.limit < floor.max(0.0) + 2.0 {
             true => (self.in_vain + self.estimate.gap).min(1.0),
-            false => self.in_vain / (1.0 + self.estimate.gap / k!(AIMD_TIME, 2.0)),
+            false => self.in_vain / (1.0 + self.estimate.gap / AIMD_TIME),
         };
-        self.note_losses(now, sample, wait, k!(VAIN, 1) * role.patience * self.in_vain.min(wait));
+        self.note_losses(now, sample, wait, role.patience * self.in_vain.min(wait));
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
-        self.limit = (self.limit - aimd_share * k!(LOSS_CUT, 3.0) * f32::from(sample.lost.min(2))).max(1.0);
+        self.limit = (self.limit - aimd_share * LOSS_CUT * f32::from(sample.lost.min(2))).max(1.0);
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
         if wait.is_none() {
             self.overload.on_empty_queue(now);
-            if self.estimate.queue.max(self.estimate.queue_in(sample)) < k!(LONG_TARGET, 0.11) + self.estimate.path {
+            if self.estimate.queue.max(self.estimate.queue_in(sample)) < LONG_TARGET + self.estimate.path {
                 self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
             }
         }
@@ -183,14 +161,14 @@ impl Window {
         let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used)
         {
             Loss::Tolerable => false,
-            Loss::Suspicious => (4.0 * path..k!(SHORT_QUEUE, 0.01)).contains(&queue),
+            Loss::Suspicious => (4.0 * path..SHORT_QUEUE).contains(&queue),
             Loss::Overflow => {
                 self.trial = None;
                 (self.overflow, self.limit) = (Some((now, wait)), self.limit.min(self.used as f32));
                 true
             }
         };
-        if tightens && k!(TIGHT, 1) > 0.0 || now < self.tight_until && wait > k!(TIGHT_WAIT, 0.15) {
+        if tightens || now < self.tight_until && wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
     }
@@ -199,8 +177,8 @@ impl Window {
     fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, held, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
-        let lift = if self.trial.is_some() { 0.0 } else { wait / k!(WAIT_PARTS, 14.0) };
-        let long = (path + k!(LONG_TARGET, 0.11) + lift).max(ambient);
+        let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS };
+        let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
         let target = if now < self.tight_until { tight.min(long) } else { long };
@@ -210,7 +188,7 @@ impl Window {
         }
         if queue.min(mean_queue) > target {
             self.limit = self.limit.min(floor.max(self.used as f32));
-            if !self.is_congested(now) && self.limit >= k!(TRIAL_SLOTS, 32.0) {
+            if !self.is_congested(now) && self.limit >= TRIAL_SLOTS {
                 self.trial = Some(Trial { limit: self.limit, peak_queue: mean_queue });
             }
             if wait > 0.0 || self.trial.is_some() {
@@ -218,21 +196,21 @@ impl Window {
             }
         }
         if self.is_on_trial(target) {
-            return -k!(DELAY_CUT, 0.5);
+            return -DELAY_CUT;
         }
         // Repairs that fall behind show in the time for which a peer's slots are held, whatever has hidden the losses.
-        let repairs = if role.patience > 0.0 && k!(REPAIRS, 1) > 0.0 { (held - path) / long } else { 0.0 };
-        (1.0 - (queue / target).max(repairs)).max(-k!(DELAY_CUT, 0.5))
+        let repairs = if role.patience > 0.0 { (held - path) / long } else { 0.0 };
+        (1.0 - (queue / target).max(repairs)).max(-DELAY_CUT)
     }
 
     /// Ends a trial once the queue has fallen, or the window has and the queue has not. That cut was in vain, and is undone.
     fn is_on_trial(&mut self, target: f32) -> bool {
         let Some(Trial { limit, peak_queue }) = self.trial.take() else { return false };
         let queue = self.estimate.queue;
-        if queue < target.max(peak_queue * (1.0 - 1.0 / k!(TRIAL_PARTS, 4.0))) {
+        if queue < target.max(peak_queue * (1.0 - 1.0 / TRIAL_PARTS)) {
             return false;
         }
-        if self.limit * k!(TRIAL_PARTS, 4.0) < limit {
+        if self.limit * TRIAL_PARTS < limit {
             self.limit = limit;
             self.estimate.accept_queue();
         } else {
@@ -244,17 +222,16 @@ impl Window {
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
     fn aimd_share(&self, now: Time, wait: f32) -> f32 {
         let Some((at, wait_then)) = self.overflow else { return 0.0 };
- if k!(AIMD, 1) == 0.0 { return 0.0; }
-        let faded = (now - at).as_secs_f32() / k!(AIMD_TIME, 2.0) + (wait - wait_then).max(0.0) / k!(AIMD_WAIT, 0.4);
+        let faded = (now - at).as_secs_f32() / AIMD_TIME + (wait - wait_then).max(0.0) / AIMD_WAIT;
         1.0 - faded.min(1.0).powi(3)
     }
 
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {
         let gain = match self.used as f32 {
-            used if self.limit < k!(INITIAL_LIMIT, 1_024.0).max(used + 1.0) => {
+            used if self.limit < INITIAL_LIMIT.max(used + 1.0) => {
                 1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait) / self.limit.max(1.0)
             }
-            used if self.limit > 2.0 * used => -k!(UNUSED_CUT, 0.125),
+            used if self.limit > 2.0 * used => -UNUSED_CUT,
             _ => 0.0,
         };
         if sample.is_progress {
