@@ -17,7 +17,7 @@ const USUAL_TIME: f32 = 0.5;
 const NOISE: f32 = 0.000_25;
 const PATH_PARTS: f32 = 8.0;
 /// Delay is ambient up to so many times the usual queue.
-const AMBIENT_TIMES: f32 = 1.5;
+const AMBIENT_TIMES: f32 = 1.3;
 /// A round trip of under one part in this many of the recent ones has not crossed their bottleneck.
 const QUICK_PARTS: f32 = 4.0;
 

@@ -9,6 +9,8 @@ use super::Sample;
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
 const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
+/// A long path leaves time for few repairs. So a greater share, times the round trip, may not pass so many seconds.
+const REPAIR_TIME: f32 = 0.012_5;
 /// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
 const OVERFLOW_SUM: f32 = 3.0;
 const SLOTS_PER_LOSS: f32 = 10.0;
@@ -29,7 +31,8 @@ pub(super) struct LossDetector {
 impl LossDetector {
     /// Takes an answer's counts. A share of `more` is tolerated beyond the usual.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, more: f32, used: u32) -> Loss {
-        let tolerance = more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
+        let most = (REPAIR_TIME / sample.rtt.as_secs_f32()).max(QUEUED_TOLERANCE);
+        let tolerance = (more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE }).min(most);
         // One burst, as from an outage, shows little however long it is.
         self.sum = (self.sum + f32::from(sample.lost).min(OVERFLOW_SUM + 1.0)
             - tolerance * f32::from(sample.packets))

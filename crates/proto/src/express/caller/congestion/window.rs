@@ -116,7 +116,11 @@ impl Window {
     pub fn time_needed(&self, now: Time, timeout: Duration, is_admitted: bool) -> Duration {
         let trip = Duration::from_secs_f32(self.estimate.rtt.max(self.estimate.held));
         let most = timeout / if now < self.tight_until { TRIPS_NEEDED } else { 2 * TRIPS_NEEDED };
-        if is_admitted { trip.min(most) } else { (TRIPS_NEEDED * trip).min(most).max(trip + trip / 4) }
+        if is_admitted {
+            trip.min(most)
+        } else {
+            (TRIPS_NEEDED * trip).min(most).max((trip + trip / 4).min(timeout / 2))
+        }
     }
 
     /// Undoes the cuts, whose signals have turned out to be spurious, as in RFC 4015.

@@ -1,10 +1,8 @@
 # An overload leaves more calls unknown than it once did
 
+**Fixed** by [the windows that replaced the one described below](../../decisions/a-window-for-each-peer.md). An overflow cuts the window to what is in use, and a step leaves only with time for a repair. Its tests are no longer expected failures.
+
 Found as: an independent review
-
-Kind: Waits of over 500 ms, and queues
-
-Users see: Behind a deep buffer, an overload leaves calls *unknown* that could have been shed (thousands, amid jitter, or at callers that join it late or keep pausing), and stalls others for up to 1.8 s.
 
 ## How it showed
 

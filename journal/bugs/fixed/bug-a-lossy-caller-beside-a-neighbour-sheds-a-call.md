@@ -1,10 +1,8 @@
 # A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed
 
+**Fixed** by [the windows that replaced the one described below](../../decisions/a-window-for-each-peer.md). Loss of 7% is tolerated, and each busy peer has its own window. Its tests are no longer expected failures.
+
 Found as: an independent review
-
-Kind: Restarts, failover and the rest
-
-Users see: A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed, if that host's latest handler was slow.
 
 ## How it showed
 
