@@ -17,7 +17,18 @@ Rules R6 and R7, in `express/caller/congestion/` and `admission.rs`. `Controller
 
 All figures are simulated, unless said. Commit f3830776 has the rivals, a switch for each mechanism, and the bench (`lab/sim/examples/bench`). The earlier prototype is 548f499d.
 
-RIVALS
+The first held-out seeds of four families, ordinary loads only. The published rivals have no shared window, and keep this design's retries and shedding. They are window laws only: NewReno has no persistent congestion, and Swift does not pace below one call.
+
+| | `fitting`, 24: errors | `meshes`, 3: errors | Ports, 8: bystanders; unknown; stalls | Uplinks, 3: bystanders; unknown |
+|---|---|---|---|---|
+| The first release | 14,337 | 0 | 3,497; 374; 4 | 5,186; 375 |
+| **This design** | 0 | 0 | 0; 208; 6 | 5,486; 600 |
+| NewReno for each peer | 119,459 | 1,193 | 0; 27; 2 | 153; 42,667 |
+| Swift for each peer, with a target of 50 ms | 156,932 | 137 | 3; 26; 1 | 144; 17,753 |
+| This design with no shared window | 0 | 1,065 | 0; 208; 6 | 193; 37,234 |
+| This design with only the shared window | 0 | 0 | 4,505; 2,219; 7 | 5,507; 600 |
+
+Only both windows together collapse nowhere. Two things are left to learn from the losers. NewReno and Swift are better at an overloaded port, since they yield to the first loss. And an uplink's bystanders are the shared window's own doing.
 
 The earlier prototype predates the scoreboard, so it ran only the bench. There it failed 1,992 calls in `deep-800`, dropped 6,423 packets beside 2,000 long requests where its test allows 3,000, and had a median of 308 ms under 15% of loss behind 40 ms, where this design has 40.
 It has four states for its target, and this design two. Its structure and its wait-dependent target were kept.
@@ -59,9 +70,23 @@ On ten cores beside other work, `relapse` does not fit. Both controllers then fa
 
 ## Each mechanism, and a load that needs it
 
-Names are the bench's. Each cell is failed calls, unknown ones, and the P99 in ms, on seed 1 at f3830776.
+Names are the bench's. The figures are of seed 1 at f3830776, with one mechanism off.
 
-ABLATIONS
+| Mechanism | Load | With | Without |
+|---|---|---|---|
+| The usual rate as a floor | `a-j200-few`: failed | 0 | 397 of 700 |
+| The usual queue | `a-l25-j10`: failed | 0 | 6,322 |
+| The trial | `fitting:61`: failed | 0 | 49,284 |
+| More loss is tolerated with no queue | `a-d40-l15`: failed | 0 | 4,250 |
+| More still while backing off is in vain | `a-j50-l20`: failed | 6 | 8,940 |
+| The tight target | The shrunk relapse: failed | 337 | 4,505 |
+| It begins at suspicious loss | `shut0`: the longest call | 94 ms | 300 ms |
+| AIMD | `o-late-shal`: unknown | 29 | 726 |
+| Slow repairs count | `b-25k-l25`: unknown | 17 | 195 |
+| Clear peers pass | `u-whole`: bystanders | 0 | 10,542 |
+| A lost packet earns a token | `a-l30-j6`: the longest stall | 449 ms | 999 ms |
+
+The last fails no call, and is the first that should go.
 
 Ignoring a path that reorders is needed by `a_path_that_holds_half_of_its_packets…`, and by nothing else. Growing past 1,024 only while full is needed by `bursts_of_long_requests_with_hardly_a_break…`.
 
@@ -75,7 +100,7 @@ Ignoring a path that reorders is needed by `a_path_that_holds_half_of_its_packet
 | The earlier prototype | The tight target and its 3 s; AIMD's steps and its fading; 35% of loss; a sixth of the calls is busy; eight calls are few |
 | The bench | A sum of 3, where 6 failed three times as many calls in the shrunk relapse. 1,000 answers for the shared usual queue, where learning by time alone failed six times as many. 1.3 times the usual queue, where 1.5 let a request of `saturate` wait 101 ms. 1.25 times the usual rate; a wait over 14; 12.5 ms of loss; 32 slots for a trial. These were tried against one or two neighbours each |
 
-R4 to R7 have 1,420 words and 55 named constants, for 2,707 and 79. The aims were 900 and 35. The timeout and the retry budget are nearly as they were, and hold a third of the constants.
+R4 to R7 have 1,420 words and 54 named constants, for 2,707 and 79, in as many lines of code as before. The aims were 900 and 35. The timeout and the retry budget are nearly as they were, and hold a third of the constants.
 
 ## What failed
 

@@ -2,7 +2,7 @@
 
 **Fixed** by [the windows that replaced the one described below](../../decisions/a-window-for-each-peer.md). Losses are counted by the packet, and 8% behind a queue or up to 35% without one is tolerated. Its tests are no longer expected failures.
 
-Found as: a neighbouring load of [the burst of short messages](bug-burst-of-short-messages-waits.md)
+Found as: a neighbouring load of [the burst of short messages](../open/bug-burst-of-short-messages-waits.md)
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Found as: an independent review
 
 ## How it showed
 
-It is the price of [the fix for ambient delay](../fixed/bug-ambient-delay-shuts-the-window.md) and of [the one for the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md). Calls that could have been shed leave, and end *unknown*. All figures are simulated.
+It is the price of [the fix for ambient delay](../fixed/bug-ambient-delay-shuts-the-window.md) and of [the one for the shrunk relapse](../open/bug-a-shrunk-relapse-sheds-steps.md). Calls that could have been shed leave, and end *unknown*. All figures are simulated.
 
 | Overload | Unknown before | With those fixes |
 |---|---|---|
