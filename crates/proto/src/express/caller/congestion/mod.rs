@@ -119,9 +119,11 @@ impl Controller {
         self.window(gate).map_or(Duration::ZERO, |window| window.time_needed(now, timeout, is_admitted))
     }
 
-    /// Whether an overload leaves no room for a step that has `waited` so long.
+    /// Whether an overload leaves no room for a step that has `waited` so long. The shared window's holds for all peers behind it.
     pub fn sheds_early(&self, gate: Gate, waited: Duration, timeout: Duration) -> bool {
+        let is_behind_shared = !matches!(gate, Gate::Peer(peer) if self.is_clear(peer));
         self.window(gate).is_some_and(|window| window.overload.sheds(waited, timeout))
+            || is_behind_shared && self.shared.overload.sheds(waited, timeout)
     }
 
     /// Whether no slot is held.
