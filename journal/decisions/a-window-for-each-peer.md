@@ -52,7 +52,16 @@ The scoreboard's held-out seeds, at f3830776, against 694d3396. Wire version 3 l
 So errors and unknown outcomes fall in all, but **stalls rise by a tenth, and `meshes` and `outages` got worse**. Neither was traced. A step is now shed when it has too little time for a repair, which may cost a mesh calls that would just have made it.
 
 In rare conditions, bystanders of a port fell from 45,310 to 1,179. But `fitting` failed 26,876 calls for 20,606, which is [an open bug](../bugs/open/bug-rare-loss-or-jitter-shuts-the-shared-window.md), and port overloads left 59,984 unknown for 2,430.
-On tuning seeds the latter were shallow buffers behind 66 to 97 ms of path. The bound on loss times round trip was put back for that, after this run.
+On tuning seeds the latter were shallow buffers behind 66 to 97 ms of path. The bound on loss times round trip was put back for that.
+
+That bound, and four smaller changes, came after this run and after those on real processes. Only the tests have been run on them.
+
+## What else got worse
+
+In the scenarios' snapshot, neither of which has been mended:
+
+- `backlog`: short calls' P99 is 52 ms, for 3.8. The likely cause is that long requests' lost heads cut the peer's window. The earlier prototype ignored such losses, and then dropped twice what a test allows.
+- `steps-path-cut` and `steps-path-loss`: step P99 is 4.0 and 4.4 ms, for 2.0 and 3.0. It was not traced.
 
 ## Real processes
 
@@ -100,7 +109,7 @@ Ignoring a path that reorders is needed by `a_path_that_holds_half_of_its_packet
 | The earlier prototype | The tight target and its 3 s; AIMD's steps and its fading; 35% of loss; a sixth of the calls is busy; eight calls are few |
 | The bench | A sum of 3, where 6 failed three times as many calls in the shrunk relapse. 1,000 answers for the shared usual queue, where learning by time alone failed six times as many. 1.3 times the usual queue, where 1.5 let a request of `saturate` wait 101 ms. 1.25 times the usual rate; a wait over 14; 12.5 ms of loss; 32 slots for a trial. These were tried against one or two neighbours each |
 
-R4 to R7 have 1,420 words and 54 named constants, for 2,707 and 79, in as many lines of code as before. The aims were 900 and 35. The timeout and the retry budget are nearly as they were, and hold a third of the constants.
+R4 to R7 have about 1,450 words and 54 named constants, for 2,707 and 79, in as many lines of code as before. The aims were 900 and 35. The timeout and the retry budget are nearly as they were, and hold a third of the constants.
 
 ## What failed
 
@@ -116,3 +125,5 @@ R4 to R7 have 1,420 words and 54 named constants, for 2,707 and 79, in as many l
 | Learn the ambient delay whenever the window is shut | Many quiet callers are always nearly shut: twice the errors in the shrunk relapse |
 | A peer is clear only on a round trip from the past 750 ms | 1,452 bystanders of an uplink fail, for 36 |
 | Shed early from the first step that runs out of time | 500 errors a seed in the shrunk relapse, for 230 |
+| A caller yields as soon as it sheds | The others then never shed, and keep 700 ms of backlog until the overload ends |
+| Spare handshakes whenever the shared window is tight | Outages make it so, and restarts then cost 45 calls in `chaos` |

@@ -181,7 +181,8 @@ impl Window {
     fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, held, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
-        let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS };
+        let claim = wait.max(self.overload.claim(now).as_secs_f32());
+        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
