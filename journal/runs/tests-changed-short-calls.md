@@ -6,6 +6,8 @@ No load, seed or limit of a test of behaviour changed. The scenarios' snapshot w
 
 `one_late_answer_moves_the_timeout_little…` demanded a timeout of 250 ms behind a round trip of 900 ms, which sends every call twice. It now demands 0.8 to 1.2 s there, and 250 ms once the round trip is 150 ms.
 
+`a_restart_costs_no_call_of_a_congested_caller…` now passes, but its bug is not mended: that load no longer makes calls wait. It is an ordinary test, and a copy with longer delays is the expected failure.
+
 ## Deleted with their mechanisms
 
 Successors are in `express/caller/congestion/tests.rs`, unless a file is named.
