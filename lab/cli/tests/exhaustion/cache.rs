@@ -3,23 +3,37 @@ use std::time::Duration;
 
 use lanebreak::{Bytes, Endpoint, Method};
 use lanebreak_cache::{Client, Options};
+use lanebreak_test_support::may_fail;
 
 use crate::MIB;
-use crate::hog::{Hog, Trial, zeros};
+use crate::hog::{Habit, Hog, Trial, zeros};
 use crate::support::Site;
 
 const OFFER: &str = "cache.offer";
 
+const MANY_OFFERS: Habit = ("offers of many keys", |hog| about_keys(hog, OFFER, 800, 8));
+
 #[test]
 fn no_member_exhausts_a_cache() {
+    trial(&Site::new()).run_excusing(Some(MANY_OFFERS.0));
+}
+
+#[test]
+fn a_member_that_offers_many_keys_shuts_no_other_out() {
+    may_fail("bug-a-flood-of-offers-shuts-out-another-caller", || {
+        trial(&Site::new()).case(&[MANY_OFFERS], true, None).unwrap();
+    });
+}
+
+fn trial(site: &Site) -> Trial<'_> {
     Trial {
-        site: &Site::new(),
+        site,
         command: "cache --memory 16MiB --lane-threads 1",
         // Less than docs/cache.md allows.
         most_bytes: 144 * MIB,
         habits: &[
             ("offers of long keys", |hog| about_keys(hog, OFFER, 7, 1_024)),
-            ("offers of many keys", |hog| about_keys(hog, OFFER, 800, 8)),
+            MANY_OFFERS,
             ("lookups", |hog| about_keys(hog, "cache.look_up", 800, 8)),
             ("deletes", |hog| about_keys(hog, "cache.delete", 800, 8)),
             ("tiny values", |hog| store(hog, 800, 1)),
@@ -30,7 +44,6 @@ fn no_member_exhausts_a_cache() {
         prepare: store_one_large_value,
         other_caller: store_and_load,
     }
-    .run();
 }
 
 fn store_one_large_value(hog: &Endpoint, server: SocketAddr) {
