@@ -3,14 +3,13 @@
 //! While the lanes have the call, its attempt lies in its slot. A result or a cancellation drops it there, and with it
 //! any memory that the caller has lent. Only a refusal takes it out again.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lanebreak_proto::{Failure, NewCall, Refusal, Timing};
 
-use super::choice::{Choice, Destination, Obstacle};
+use super::choice::{Choice, Destination, Obstacle, Overload};
 use super::keeper::Probe;
 use super::returning_buffer::{self, Home};
 use crate::express::Partition;
@@ -28,8 +27,8 @@ pub(crate) struct Attempt {
     /// The index that the latest try's member had.
     member: usize,
     load: Option<Arc<()>>,
-    /// The member that has refused the call as overloaded. A call moves only once for that, lest it feed an overload.
-    overloaded: Option<SocketAddr>,
+    /// A call moves only once for an overload, lest it feed that.
+    overloaded: Option<Overload>,
 }
 
 /// What has become of a call that needed a member.
@@ -83,7 +82,7 @@ impl Attempt {
             }
             // A step that its own caller has shed must stay shed.
             Overloaded { .. } if ending.slot().timeline.has_left() => {
-                self.choice.may_move() && self.overloaded.replace(peer).is_none()
+                self.choice.may_move() && self.overloaded.replace((peer, refusal.clone()).into()).is_none()
             }
             _ => false,
         };
@@ -109,14 +108,14 @@ impl Attempt {
             return self.fail(ending, Failure::NotExecuted(Refusal::Cancelled));
         }
         let members = self.choice.service.read();
-        let obstacle = match self.choice.choose(&members, self.overloaded) {
+        let obstacle = match self.choice.choose(&members, self.overloaded.as_ref()) {
             Ok(destination) => {
                 drop(members);
                 return self.send_to(destination, ending);
             }
             Err(obstacle) => obstacle,
         };
-        let gives_up = matches!(obstacle, Obstacle::NoMember) || self.call.fail_fast || self.is_out_of_time();
+        let gives_up = !matches!(obstacle, Obstacle::Away(_)) || self.call.fail_fast || self.is_out_of_time();
         let error = gives_up.then(|| self.choice.error(&members, &obstacle));
         drop(members);
         match error {

@@ -54,7 +54,12 @@ pub(super) enum Obstacle {
     /// The member with this index may yet return, or be replaced.
     Away(usize),
     NoMember,
+    /// No member is left but the one that refused the call as overloaded.
+    Overloaded(Overload),
 }
+
+/// The address of a member that has refused a call as overloaded, and its refusal.
+pub(super) type Overload = Box<(SocketAddr, Refusal)>;
 
 impl Choice {
     pub(super) fn new(service: &Service, rule: Rule) -> Self {
@@ -97,14 +102,18 @@ impl Choice {
         matches!(self.rule, Rule::OwnerOrNext(_) | Rule::Any)
     }
 
-    /// `shunned` is the address of a member that this call should not go back to.
+    /// The call does not go back to the member of an `overload`.
     pub(super) fn choose(
         &self,
         members: &Members,
-        shunned: Option<SocketAddr>,
+        overload: Option<&Overload>,
     ) -> Result<Destination, Obstacle> {
+        let shunned = overload.map(|overload| overload.0);
         let address = |index: usize| members.all[index].usable_address().filter(|&it| Some(it) != shunned);
         let first = self.first(members, |index| address(index).is_some());
+        if let (None, Some(overload)) = (first, overload) {
+            return Err(Obstacle::Overloaded(overload.clone()));
+        }
         let index = first.or_else(|| self.first(members, |_| true)).ok_or(Obstacle::NoMember)?;
         let member = &members.all[index];
         match (&member.address, &member.avoided_for) {
@@ -143,6 +152,7 @@ impl Choice {
                 (Err(miss), _) => (None, miss.refusal(&members.names[index])),
                 (&Ok(peer), reason) => (Some(peer), reason.clone().unwrap_or(Refusal::Unreachable)),
             },
+            Obstacle::Overloaded(ref overload) => (Some(overload.0), overload.1.clone()),
             Obstacle::NoMember => {
                 let source = self.service.0.source.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
                 let lack = match (&self.rule, &members.complaint) {

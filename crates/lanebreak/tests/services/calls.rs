@@ -148,12 +148,27 @@ fn a_member_that_holds_its_calls_gets_fewer() {
     assert!((800..1_200).contains(&slow), "it is drawn twice a quarter of the time, but got {slow}");
 }
 
+fn full() -> Endpoint {
+    builder().handler_queue(0).handle("who", Handler::queued(drop)).bind("127.0.0.1:0").unwrap()
+}
+
+#[test]
+fn a_call_ends_as_overloaded_if_no_other_member_is_left() {
+    let (full, draining) = (full(), server("draining"));
+    draining.drain().wait();
+    let [alone, both] =
+        [1, 2].map(|count| Service::new(&[full.address(), draining.address()][..count]).unwrap());
+    for (tries, choice) in (1..).zip([alone.any(), both.by_key(key_of(&both, draining.address())).or_next()])
+    {
+        let error = who(&caller(), choice).unwrap_err();
+        assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Overloaded { .. })), "{error}");
+        assert_eq!(error.peer, Some(full.address()));
+        eventually("each call was sent once", || full.stats().counters.dropped_for_room == tries);
+    }
+}
+
 #[test]
 fn an_overloaded_members_call_moves_once() {
-    let full = || {
-        let handler = Handler::queued(drop);
-        builder().handler_queue(0).handle("who", handler).bind("127.0.0.1:0").unwrap()
-    };
     assert_eq!(who_answers_any(&caller(), &service_of(&[full(), server("free")])), ["free"]);
     let (caller, servers) = (caller(), [full(), full(), full()]);
     let error = who(&caller, service_of(&servers).any()).unwrap_err();
