@@ -17,6 +17,8 @@ pub enum Error {
     EmptyValue,
     #[error("{0} does not answer as a cache does; check that `lanebreak cache` listens there")]
     NotACache(String),
+    #[error("the key is moving, since the service's members have changed; try again in two seconds")]
+    Moving,
 }
 
 /// A client that could not be made.

@@ -24,10 +24,13 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod epoch;
 mod error;
 mod server;
 mod stats;
 mod wire;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use self::client::{Client, Options};
 pub use self::error::{Error, SetupError};
@@ -38,4 +41,8 @@ pub use self::wire::MAX_KEY_BYTES;
 /// How many lane threads to use when no link sets the limit: a power of two, so that streams fall evenly on them.
 fn parallelism() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| 1 << (cores.get() / 4).clamp(1, 8).ilog2())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -18,10 +18,23 @@ pub const DELETE: Method = Method::named("cache.delete");
 pub const CLEAR: Method = Method::named("cache.clear");
 /// Nothing in; the fields of [`Stats`](crate::Stats) out, in order, each as a `u64`. Later versions may add more.
 pub const STATS: Method = Method::named("cache.stats");
+/// Nothing in; the server's [`Standing`](crate::epoch::Standing) out. With a byte in, its [`Epoch`](crate::epoch::Epoch) follows.
+pub const EPOCH: Method = Method::named("cache.epoch");
+/// The server's own [`Member`](crate::epoch::Member) and an epoch in, which it enters if that is later than its own. Its standing out.
+pub const ENTER: Method = Method::named("cache.enter");
 
 /// Lets logs and metrics show the [names](Method::name) of those methods.
 pub fn name_methods() {
-    for name in ["cache.look_up", "cache.get", "cache.offer", "cache.delete", "cache.clear", "cache.stats"] {
+    for name in [
+        "cache.look_up",
+        "cache.get",
+        "cache.offer",
+        "cache.delete",
+        "cache.clear",
+        "cache.stats",
+        "cache.epoch",
+        "cache.enter",
+    ] {
         let _ = Method::from(name);
     }
 }

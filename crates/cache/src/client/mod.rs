@@ -3,6 +3,7 @@
 //! A key belongs to one server, whether or not that server is up. If it moved to the next in line, the first would
 //! come back from a partition with an old value.
 
+mod agreement;
 mod health;
 mod lease;
 mod remote;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use lanebreak::{Builder, Payload, ReceiveBuffer, Service};
 
+use self::agreement::Use;
 use self::remote::{Batch, Remote};
 use self::servers::{Servers, place};
 use self::streams::Streams;
@@ -68,29 +70,30 @@ impl Client {
         // Loopback has no link's rate to keep to, and the wildcard reaches IPv6 too.
         let ip =
             if service.members().iter().all(is_local) { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        Self::bind(ip, service, &options, endpoint)
+        Self::bind(ip, service, false, &options, endpoint)
     }
 
     /// A client of whichever servers are the members of `service` at the time.
     ///
-    /// **Use this only for keys that name their contents.** A key moves when its server leaves or a new one takes it. If it
-    /// moves back, it has the value that it had there, whatever was stored or deleted elsewhere meanwhile.
+    /// A key loses its value when it moves to another server, and never finds an older one there. While it moves, for up to two
+    /// seconds or for as long as clients disagree on the members, its uses may fail with [`Error::Moving`].
     pub fn of_service(
         service: &Service,
         options: Options,
         endpoint: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
-        Self::bind(Ipv4Addr::UNSPECIFIED, service.clone(), &options, endpoint)
+        Self::bind(Ipv4Addr::UNSPECIFIED, service.clone(), true, &options, endpoint)
     }
 
     fn bind(
         ip: Ipv4Addr,
         service: Service,
+        may_change: bool,
         options: &Options,
         endpoint: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
         let streams = Arc::new(Streams::bind((ip, 0).into(), options, endpoint)?);
-        Ok(Self { servers: Servers::new(service, streams.clone()), streams })
+        Ok(Self { servers: Servers::new(service, may_change, streams.clone()), streams })
     }
 
     /// The server that holds `key`, if any does. Adding or removing a server moves only that server's keys.
@@ -104,7 +107,7 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<bool, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Remote::exists).await
+        self.spread(keys.into_iter().map(|key| (key, ())), Use::Read, Remote::exists).await
     }
 
     /// Loads each key's value straight into its buffer, which comes back if there was a value of just that length.
@@ -112,7 +115,7 @@ impl Client {
         &self,
         wanted: impl IntoIterator<Item = (K, B)>,
     ) -> Vec<Result<Option<B>, Error>> {
-        self.spread(wanted, Remote::get).await
+        self.spread(wanted, Use::Read, Remote::get).await
     }
 
     /// Loads each key's value, whatever its length, into memory of the client's own.
@@ -120,7 +123,7 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<Option<Bytes>, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Remote::load).await
+        self.spread(keys.into_iter().map(|key| (key, ())), Use::Read, Remote::load).await
     }
 
     /// Stores each value. After an error the key has either its old value or the new one, which may come late but undoes no
@@ -129,7 +132,8 @@ impl Client {
         &self,
         values: impl IntoIterator<Item = (K, V)>,
     ) -> Vec<Result<(), Error>> {
-        self.spread(values.into_iter().map(|(key, value)| (key, value.into())), Remote::set).await
+        self.spread(values.into_iter().map(|(key, value)| (key, value.into())), Use::Change, Remote::set)
+            .await
     }
 
     /// Forgets each key, and tells whether it had a value.
@@ -137,12 +141,14 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<bool, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Remote::delete).await
+        self.spread(keys.into_iter().map(|key| (key, ())), Use::Change, Remote::delete).await
     }
 
     /// Has every server forget all its values, whoever stored them. Gives the first error, once all have been asked.
     pub async fn clear(&self) -> Result<(), Error> {
-        join_all(self.servers.now().iter().map(|remote| remote.clear())).await.into_iter().collect()
+        let (remotes, agreement) = self.servers.agreed().await;
+        join_all(remotes.iter().map(|remote| remote.clear())).await.into_iter().collect::<Result<(), _>>()?;
+        if agreement.is_none_or(|it| it.is_settled()) { Ok(()) } else { Err(Error::Moving) }
     }
 
     /// Each server's name and figures.
@@ -165,14 +171,26 @@ impl Client {
     async fn spread<K: AsRef<[u8]>, T, R, F: Future<Output = Result<Vec<Result<R, Error>>, Error>>>(
         &self,
         items: impl IntoIterator<Item = (K, T)>,
+        usage: Use,
         ask: impl Fn(Arc<Remote>, Batch<K, T>) -> F,
     ) -> Vec<Result<R, Error>> {
-        let (remotes, mut answers, mut shares) = (self.servers.now(), Vec::new(), Vec::new());
+        let ((remotes, agreement), mut answers, mut shares) =
+            (self.servers.agreed().await, Vec::new(), Vec::new());
         shares.resize_with(remotes.len(), Vec::new);
+        let server_for = |key: &[u8]| {
+            if key.len() > MAX_KEY_BYTES {
+                return Err(Error::KeyTooLong(key.len()));
+            }
+            let index = place(&remotes, key);
+            agreement
+                .as_ref()
+                .map_or(Ok(()), |it| it.admit(index, remotes[index].member, key, usage))
+                .map(|()| index)
+        };
         for (position, (key, item)) in items.into_iter().enumerate() {
-            match key.as_ref().len() {
-                length if length > MAX_KEY_BYTES => answers.push((position, Err(Error::KeyTooLong(length)))),
-                _ => shares[place(&remotes, key.as_ref())].push((position, (key, item))),
+            match server_for(key.as_ref()) {
+                Ok(index) => shares[index].push((position, (key, item))),
+                Err(error) => answers.push((position, Err(error))),
             }
         }
         let mut asking = Vec::new();

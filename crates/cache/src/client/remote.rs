@@ -13,11 +13,11 @@ use lanebreak::internal::EndpointExt;
 use lanebreak::{
     Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Service,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::health::Health;
 use super::lease::Lease;
 use super::streams::Streams;
+use crate::epoch::{Epoch, Member, Standing};
 use crate::{Error, Stats, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
@@ -32,9 +32,9 @@ pub(super) type Batch<K, T> = Vec<(K, T)>;
 type Answers<T> = Result<Vec<Result<T, Error>>, Error>;
 
 pub(super) struct Remote {
-    name: String,
-    member: Choice,
-    seed: u64,
+    pub name: String,
+    pub member: Member,
+    choice: Choice,
     streams: Arc<Streams>,
     health: Arc<Health>,
 }
@@ -45,20 +45,21 @@ impl Remote {
         let probe = move || endpoint.call(&server, wire::LOOK_UP, Bytes::new());
         Self {
             name: name.into(),
-            member: service.member(name),
-            seed: xxh3_64(name.as_bytes()),
+            member: Member::named(name),
+            choice: service.member(name),
             health: Health::new(streams.timeout, probe),
             streams,
         }
     }
 
-    pub fn name(&self) -> &str {
-        &self.name
+    /// Calls `EPOCH` or `ENTER`, and also gives the rest of the response.
+    pub async fn standing(&self, method: Method, request: Bytes) -> Result<(Standing, Bytes), Error> {
+        let mut response = self.persist(|| self.short_call(method, request.clone())).await?;
+        Ok((Standing::read(&mut response).ok_or_else(|| self.not_a_cache())?, response))
     }
 
-    /// How much this server wants `key`. Every client of every version must work it out alike.
-    pub fn bid(&self, key: &[u8]) -> u64 {
-        xxh3_64_with_seed(key, self.seed)
+    pub async fn epoch(&self) -> Result<Epoch, Error> {
+        Epoch::read(&self.standing(wire::EPOCH, "1".into()).await?.1).ok_or_else(|| self.not_a_cache())
     }
 
     pub async fn exists<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
@@ -67,7 +68,7 @@ impl Remote {
 
     pub async fn delete<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
         let (list, count) = list(&batch);
-        let call = || self.streams.short_calls.call(&self.member, wire::DELETE, list.clone());
+        let call = || self.short_call(wire::DELETE, list.clone());
         let (response, lost) = self.change(call).await?;
         self.read(&response, count, |[found]| match &lost {
             // The call that was lost may have removed it.
@@ -97,14 +98,13 @@ impl Remote {
     }
 
     pub async fn clear(&self) -> Result<(), Error> {
-        let (response, _) =
-            self.change(|| self.streams.short_calls.call(&self.member, wire::CLEAR, "")).await?;
+        let (response, _) = self.change(|| self.short_call(wire::CLEAR, "")).await?;
         self.read(&response, 0, |[_]| ()).map(drop)
     }
 
     pub async fn stats(&self) -> Result<Stats, Error> {
-        let response = self.persist(|| self.streams.short_calls.call(&self.member, wire::STATS, "")).await?;
-        Stats::read(&response).ok_or_else(|| Error::NotACache(self.name.clone()))
+        let response = self.persist(|| self.short_call(wire::STATS, "")).await?;
+        Stats::read(&response).ok_or_else(|| self.not_a_cache())
     }
 
     pub async fn set<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, Payload>) -> Answers<()> {
@@ -114,6 +114,14 @@ impl Remote {
         let stores =
             batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(server, ticket, value));
         Ok(in_window(stores.collect(), largest).await)
+    }
+
+    fn short_call(&self, method: Method, request: impl Into<Payload>) -> Call {
+        self.streams.short_calls.call(&self.choice, method, request)
+    }
+
+    fn not_a_cache(&self) -> Error {
+        Error::NotACache(self.name.clone())
     }
 
     /// Of each key's value, or 0.
@@ -129,7 +137,7 @@ impl Remote {
         read: fn([u8; N]) -> T,
     ) -> Result<(SocketAddr, Vec<T>), Error> {
         let call = || async {
-            let mut call = self.streams.short_calls.call(&self.member, method, list.clone());
+            let mut call = self.short_call(method, list.clone());
             let response = (&mut call).await?;
             Ok((call.peer().expect("a call that was answered has a peer"), response))
         };
@@ -145,7 +153,7 @@ impl Remote {
         read: impl Fn([u8; N]) -> T,
     ) -> Result<Vec<T>, Error> {
         if response.len() != N * count {
-            return Err(Error::NotACache(self.name.clone()));
+            return Err(self.not_a_cache());
         }
         Ok(response.as_chunks().0.iter().copied().map(read).collect())
     }

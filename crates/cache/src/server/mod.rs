@@ -10,7 +10,9 @@ mod tests;
 mod tickets;
 mod writers;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use bytes::Bytes;
 use lanebreak::internal::RequestExt;
@@ -19,7 +21,8 @@ use lanebreak::{Access, Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Metho
 use self::headroom::Headroom;
 use self::store::{Entry, Store};
 use self::tickets::Tickets;
-use crate::{Stats, wire};
+use crate::epoch::{Epoch, EpochId, LEASE, Member, Standing};
+use crate::{Stats, lock, wire};
 
 /// The least memory that an endpoint accepts for messages in flight.
 const MIN_MOVING_BYTES: usize = 1 << 20;
@@ -39,6 +42,7 @@ impl Server {
         Self(Arc::new(Cache {
             store: Mutex::new(Store::new(memory_bytes)),
             tickets: Mutex::default(),
+            current: Mutex::new(Current::new(Epoch::default())),
             headroom: Headroom::start(memory_bytes),
         }))
     }
@@ -63,6 +67,7 @@ impl Server {
             .handle(wire::GET, Handler::inline(serve(Cache::get)))
             .handle(wire::OFFER, Handler::inline(serve(Cache::offer)).permit_if(may_write))
             .handle(wire::STATS, Handler::inline(serve(|cache, _| Ok(lock(&cache.store).stats().write()))))
+            .handle(wire::EPOCH, Handler::inline(serve(Cache::epoch)).permit_if(|_, _, _| true))
             .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)).permit_if(may_write))
     }
 
@@ -76,7 +81,26 @@ struct Cache {
     store: Mutex<Store>,
     /// Held throughout each change of the store, and taken first.
     tickets: Mutex<Tickets>,
+    /// Taken after `tickets`.
+    current: Mutex<Current>,
     headroom: Headroom,
+}
+
+/// The epoch that the server is in.
+struct Current {
+    id: EpochId,
+    epoch: Epoch,
+    entered_at: Instant,
+}
+
+impl Current {
+    fn new(epoch: Epoch) -> Self {
+        Self { id: epoch.id(), epoch, entered_at: Instant::now() }
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { id: self.id, is_new: !self.epoch.previous.is_empty() && self.entered_at.elapsed() < LEASE }
+    }
 }
 
 impl Cache {
@@ -98,10 +122,44 @@ impl Cache {
         Ok(keys.iter().flat_map(|key| tickets.issue(request.peer(), key).0.to_be_bytes()).collect())
     }
 
+    fn epoch(&self, request: Request) -> Reply {
+        let current = lock(&self.current);
+        let epoch = if request.body().is_empty() { Vec::new() } else { current.epoch.write() };
+        Ok([current.standing().write(), epoch].concat().into())
+    }
+
+    /// Forgets each key that comes back from a server that has left, since it may have changed there. A server that has missed
+    /// an epoch cannot tell which those are, and forgets all.
+    fn enter(&self, request: Request) -> Reply {
+        let parsed =
+            request.body().split_first_chunk().and_then(|(us, rest)| Some((*us, Epoch::read(rest)?)));
+        let (us, epoch) = parsed.ok_or("the epoch is malformed")?;
+        let (us, next) = (Member(u64::from_be_bytes(us)), Current::new(epoch));
+        let (mut tickets, mut current) = (lock(&self.tickets), lock(&self.current));
+        if next.id > current.id {
+            let staying = BTreeSet::from_iter(&next.epoch.members);
+            let left = Vec::from_iter(next.epoch.previous.iter().filter(|it| !staying.contains(it)));
+            let was_member = next.epoch.previous.is_empty() || next.epoch.previous.contains(&us);
+            if !was_member || !next.epoch.follows(&current.epoch) {
+                self.clear(&mut tickets);
+            } else if !left.is_empty() {
+                let comes_back = |key: &[u8]| left.iter().any(|other| other.bid(key) >= us.bid(key));
+                tickets.outdate_if(comes_back);
+                free_later(lock(&self.store).remove_if(comes_back));
+            }
+            *current = Current { entered_at: Instant::now(), ..next };
+        }
+        Ok(current.standing().write().into())
+    }
+
     fn write(&self, request: Request) -> Reply {
         match request.method() {
             wire::DELETE => self.delete(request),
-            wire::CLEAR => self.clear(),
+            wire::CLEAR => {
+                self.clear(&mut lock(&self.tickets));
+                Ok(Bytes::new())
+            }
+            wire::ENTER => self.enter(request),
             _ => self.put(request),
         }
     }
@@ -129,14 +187,9 @@ impl Cache {
         Ok(Bytes::new())
     }
 
-    fn clear(&self) -> Reply {
-        let mut tickets = lock(&self.tickets);
-        tickets.outdate_all();
-        let entries = lock(&self.store).clear();
-        drop(tickets);
-        // Freeing gigabytes takes longer than a client waits.
-        std::thread::Builder::new().name("cache-clear".into()).spawn(move || drop(entries))?;
-        Ok(Bytes::new())
+    fn clear(&self, tickets: &mut Tickets) {
+        tickets.outdate_if(|_| true);
+        free_later(lock(&self.store).clear());
     }
 
     fn delete(&self, request: Request) -> Reply {
@@ -150,11 +203,12 @@ impl Cache {
     }
 }
 
-/// An offer, and the value that goes to its ticket's method, are one permission.
-fn may_write(access: &Access, method: Method, _: &[u8]) -> bool {
-    access.allows(if matches!(method, wire::DELETE | wire::CLEAR) { method } else { STORE })
+/// Freeing gigabytes takes longer than a client waits. If no thread can be started, they are freed here.
+fn free_later(entries: impl Send + 'static) {
+    let _ = std::thread::Builder::new().name("cache-clear".into()).spawn(move || drop(entries));
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+/// An offer, the value that goes to its ticket's method, and the start of an epoch are one permission.
+fn may_write(access: &Access, method: Method, _: &[u8]) -> bool {
+    access.allows(if matches!(method, wire::DELETE | wire::CLEAR) { method } else { STORE })
 }

@@ -121,6 +121,12 @@ impl Store {
         std::mem::replace(&mut self.entries, LruCache::unbounded())
     }
 
+    /// Returns the entries whose keys were `chosen`.
+    pub fn remove_if(&mut self, chosen: impl Fn(&[u8]) -> bool) -> Vec<Entry> {
+        let keys = Vec::from_iter(self.entries.iter().map(|(key, _)| key).filter(|key| chosen(key)).cloned());
+        keys.iter().filter_map(|key| self.remove(key)).collect()
+    }
+
     pub fn remove(&mut self, key: &[u8]) -> Option<Entry> {
         self.entries.pop(key).inspect(|entry| self.occupied_bytes -= entry.occupied_bytes)
     }

@@ -102,8 +102,8 @@ impl Tickets {
         }
     }
 
-    pub fn outdate_all(&mut self) {
-        self.current.clear();
+    pub fn outdate_if(&mut self, is_outdated: impl Fn(&[u8]) -> bool) {
+        self.current.retain(|(_, number)| !is_outdated(&self.keys[number].1));
     }
 
     fn number_of(&self, ticket: Method) -> u64 {
