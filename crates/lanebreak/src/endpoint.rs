@@ -2,9 +2,8 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use tracing::Span;
 use crate::builder::Settings;
 use crate::express::{Command, Partition};
 use crate::lanes::{Lanes, dialled};
+use crate::layers::Extensions;
 use crate::memory::Lent;
 use crate::names::Names;
 use crate::roles::RoleGuard;
@@ -42,7 +42,7 @@ pub struct Endpoint {
 struct Inner {
     lanes: Arc<Lanes>,
     names: Names,
-    next_stream: OnceLock<AtomicU64>,
+    extensions: Extensions,
 }
 
 impl Drop for Inner {
@@ -64,7 +64,7 @@ impl Endpoint {
         routes: &Routes,
     ) -> Result<Self, BindError> {
         let lanes = Lanes::start(address, settings, keys, routes)?;
-        let inner = Inner { names: Names::new(lanes.clone()), lanes, next_stream: OnceLock::new() };
+        let inner = Inner { names: Names::new(lanes.clone()), lanes, extensions: Extensions::default() };
         Ok(Self {
             inner: Arc::new(inner),
             timeout: MAX_TIMEOUT,
@@ -237,6 +237,12 @@ impl Endpoint {
         self.inner.lanes.set_keys(&keys.into());
     }
 
+    /// Has the [key file](Builder::key_file) read now, on the thread that follows it, and then `report` called.
+    /// Returns whether there is such a file.
+    pub fn reload_keys(&self, report: impl FnOnce(Result<(), BindError>) + Send + 'static) -> bool {
+        self.inner.lanes.key_reloads.get().is_some_and(|follower| follower.send(Box::new(report)).is_ok())
+    }
+
     /// Calls `peers` with the key that is named `role`, instead of the first, for as long as the guard is kept. That covers
     /// streams and transfers too. An endpoint shows one key to an address, so of two guards for a peer the newer counts.
     ///
@@ -313,8 +319,8 @@ impl Endpoint {
         crate::Metrics::start(self.inner.lanes.clone())
     }
 
-    pub(crate) fn next_stream(&self) -> &OnceLock<AtomicU64> {
-        &self.inner.next_stream
+    pub(crate) fn extensions(&self) -> &Extensions {
+        &self.inner.extensions
     }
 
     pub(crate) fn lanes(&self) -> &Arc<Lanes> {

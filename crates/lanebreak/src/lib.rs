@@ -31,7 +31,8 @@
 //! | Vary a call | [`with_timeout`](Endpoint::with_timeout), [`with_metadata`](Endpoint::with_metadata), [`fail_fast`](Endpoint::fail_fast), and [`peer.or(backup)`](ToPeer::or) to hedge |
 //! | Avoid copies | a [`Payload`] of many buffers, and [`call_into`](Endpoint::call_into) |
 //! | Handle an error | [`CallError::outcome`] for whether the handler ran, and [`Failure`] for why |
-//! | Operate | [`stats`](Endpoint::stats), [`on_slow_step`](Endpoint::on_slow_step), [`ping`](Endpoint::ping), [`set_keys`](Endpoint::set_keys), [`drain`](Endpoint::drain), [`close`](Endpoint::close) |
+//! | Operate | [`stats`](Endpoint::stats), [`on_slow_step`](Endpoint::on_slow_step), [`ping`](Endpoint::ping), [`set_keys`](Endpoint::set_keys), [`drain`](Endpoint::drain), [`close`](Endpoint::close), [`diagnosis`] |
+//! | Build a protocol on calls | [`layers`] |
 //!
 //! # Features
 //!
@@ -58,7 +59,7 @@ mod clock;
 mod closable;
 mod crew;
 mod departure;
-mod diagnosis;
+pub mod diagnosis;
 mod endpoint;
 mod error;
 mod express;
@@ -71,6 +72,7 @@ mod io_driver;
 mod key_file;
 mod lanes;
 mod latest;
+pub mod layers;
 mod link;
 mod memory;
 mod metadata;

@@ -13,10 +13,12 @@
 //!
 //! What is read is copied. A slice would keep the whole of its call in memory, and count only for its own length.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
-use lanebreak::internal::{EndpointExt, TAGGED_HEARTBEAT_BYTES};
+use lanebreak::layers::MAX_URGENT_BYTES;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, Payload, Refusal, Status};
 
 const OPEN: u8 = 0;
@@ -54,7 +56,7 @@ const HEADER_BYTES: usize = 21;
 pub const CHUNK_HEADER_BYTES: usize = 5;
 
 /// So many fit in a heartbeat, and in one packet.
-pub const STREAMS_IN_A_PING: usize = (TAGGED_HEARTBEAT_BYTES - 1) / size_of::<u64>();
+pub const STREAMS_IN_A_PING: usize = (MAX_URGENT_BYTES - 1) / size_of::<u64>();
 
 /// A server has as many streams as it takes.
 pub const NO_PLACE: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
@@ -74,10 +76,18 @@ impl From<TryGetError> for Malformed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamId(pub u64);
 
+struct NextStream(AtomicU64);
+
+impl Default for NextStream {
+    /// From the system, since a generator in this process would give the same numbers on both sides of a `fork`.
+    fn default() -> Self {
+        Self(getrandom::u64().expect("the system has a random generator").into())
+    }
+}
+
 impl StreamId {
     pub fn next(endpoint: &Endpoint) -> Self {
-        // From the system, since a generator in this process would give the same numbers on both sides of a `fork`.
-        Self(endpoint.stream_number(|| getrandom::u64().expect("the system has a random generator")))
+        Self(endpoint.extension::<NextStream>().0.fetch_add(1, Relaxed))
     }
 }
 
@@ -301,6 +311,10 @@ impl Chunk {
         }
         Ok(chunk)
     }
+}
+
+pub fn is_heartbeat(request: &[u8]) -> bool {
+    matches!(request, [PING | CLOSE, ..])
 }
 
 pub fn encode_ping(streams: impl Iterator<Item = StreamId>) -> Bytes {

@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use lanebreak::internal::{EndpointExt, HandlerExt};
 use lanebreak::{
     Builder, Bytes, CallError, Doubt, Endpoint, Failure, Fault, Handler, HandlerError, Key, Outcome, Refusal,
     Status,

@@ -5,7 +5,7 @@
 use std::io;
 
 use bytes::Bytes;
-use lanebreak::internal::{Block, BufferPool};
+use lanebreak::layers::{Block, BufferPool};
 
 use crate::message::MAX_PIECE_BYTES;
 use crate::pages::allocate;

@@ -2,7 +2,7 @@
 //!
 //! Even a message that is last in line is granted a chunk now and then. So the two ends' tallies show which it is.
 
-use lanebreak::internal::Tally;
+use lanebreak::layers::BulkCounters;
 
 /// So many messages must have been tried in vain to show that a path is broken. Fewer may be chance, or may have been
 /// counted at one end and not yet at the other.
@@ -11,8 +11,8 @@ const PROOF_MESSAGES: u64 = 4;
 /// The tallies that two ends keep of each other, at about one time.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Tallies {
-    pub sender: Tally,
-    pub receiver: Tally,
+    pub sender: BulkCounters,
+    pub receiver: BulkCounters,
 }
 
 /// What a path has done with long messages, over some time.
@@ -35,7 +35,7 @@ pub(crate) enum Delivery {
 impl Tallies {
     /// How much each count has grown. `None` if either end has begun anew.
     pub fn since(&self, before: &Self) -> Option<Self> {
-        let growth = |now: Tally, before: Tally| {
+        let growth = |now: BulkCounters, before: BulkCounters| {
             let mut words = to_words(now);
             for (word, before) in words.iter_mut().zip(to_words(before)) {
                 *word = word.checked_sub(before)?;
@@ -64,13 +64,21 @@ impl Tallies {
 }
 
 /// In the order in which they travel.
-pub(crate) fn to_words(tally: Tally) -> [u64; 8] {
-    let Tally { offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished } =
-        tally;
+pub(crate) fn to_words(tally: BulkCounters) -> [u64; 8] {
+    let BulkCounters {
+        offered,
+        granted,
+        served,
+        chunks_sent,
+        announced,
+        grants_sent,
+        chunks_received,
+        finished,
+    } = tally;
     [offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished]
 }
 
-pub(crate) fn from_words(words: [u64; 8]) -> Tally {
+pub(crate) fn from_words(words: [u64; 8]) -> BulkCounters {
     let [offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished] = words;
-    Tally { offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished }
+    BulkCounters { offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished }
 }

@@ -17,7 +17,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::internal::EndpointExt;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
 use crate::TransferError;
@@ -223,7 +222,7 @@ impl<'a> Link<'a> {
         if self.lost_since.is_some() {
             waiting.on_loss(now);
         }
-        match waiting.advise(now, || (inquire(false), self.endpoint.tally(self.peer))) {
+        match waiting.advise(now, || (inquire(false), self.endpoint.bulk_counters(self.peer))) {
             Advice::Untried => {}
             Advice::Crowded => self.lost_since = self.lost_since.map(|_| now),
             Advice::GoOn if self.lost_since.is_none_or(|since| now <= since + STALLED_AFTER) => {}

@@ -4,14 +4,13 @@
 //! one. So they follow each other without waiting. An endpoint's transfers share them, and whatever any of them hears
 //! from the peer, so that a crowd does not fill that queue with its pings.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::{EndpointExt, PerProcess};
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Refusal};
 
 use crate::{TransferError, lock};
@@ -27,25 +26,19 @@ const LONGEST_GAP: Duration = PING_AFTER.saturating_mul(2);
 /// With less than this counted, we were paused for most of a ping's time, and its answer may have waited for us.
 const LEAST_WATCHED: Duration = PING_TIMEOUT.checked_div(2).unwrap();
 
-/// An endpoint's identity, and its peer.
-type Route = (usize, SocketAddr);
+/// Those of one endpoint, by peer.
+type Contacts = Mutex<HashMap<SocketAddr, Weak<Mutex<State>>>>;
 
-static CONTACTS: PerProcess<Mutex<BTreeMap<Route, Weak<Contact>>>> = PerProcess::new();
-
-/// One transfer's watch on its peer. Whoever keeps it must keep the endpoint too.
+/// One transfer's watch on its peer.
 #[derive(Clone)]
 pub(crate) struct Watch {
-    contact: Arc<Contact>,
+    peer: SocketAddr,
+    state: Arc<Mutex<State>>,
     /// Earlier pings are not held against its peer.
     began: Instant,
 }
 
 /// What the transfers of one endpoint know of one peer.
-struct Contact {
-    route: Route,
-    state: Mutex<State>,
-}
-
 struct State {
     heard_at: Instant,
     /// Those under way since then, each with when it was sent, in that order.
@@ -60,27 +53,28 @@ struct State {
 
 impl Watch {
     pub fn new(endpoint: &Endpoint, peer: SocketAddr) -> Self {
-        let (route, began) = ((endpoint.identity(), peer), Instant::now());
-        let mut contacts = lock(CONTACTS.get());
-        let contact = contacts.get(&route).and_then(Weak::upgrade);
-        let contact = contact.unwrap_or_else(|| Arc::new(Contact { route, state: State::new(began).into() }));
-        contacts.insert(route, Arc::downgrade(&contact));
-        Self { contact, began }
+        let (contacts, began) = (endpoint.extension::<Contacts>(), Instant::now());
+        let mut contacts = lock(&contacts);
+        contacts.retain(|_, state| state.strong_count() > 0);
+        let state =
+            contacts.get(&peer).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(State::new(began).into()));
+        contacts.insert(peer, Arc::downgrade(&state));
+        Self { peer, state, began }
     }
 
     /// Learns that the peer has just answered a call.
     pub fn on_answer(&self) {
-        lock(&self.contact.state).on_heard(Instant::now());
+        lock(&self.state).on_heard(Instant::now());
     }
 
     /// When [`check`](Self::check) is next due.
     pub fn due_at(&self) -> Instant {
-        lock(&self.contact.state).due_at()
+        lock(&self.state).due_at()
     }
 
     /// Pings a peer that has been quiet for a moment, and fails once a ping and all after it have gone unanswered.
     pub fn check(&self, endpoint: &Endpoint, waker: &Waker) -> Result<(), TransferError> {
-        let (peer, mut state) = (self.contact.route.1, lock(&self.contact.state));
+        let (peer, mut state) = (self.peer, lock(&self.state));
         let now = Instant::now();
         state.look(now, waker, || endpoint.suspects().contains(&peer));
         match &state.failed {
@@ -103,17 +97,7 @@ impl Watch {
 
     #[cfg(test)]
     pub fn is_pinging(&self) -> bool {
-        !lock(&self.contact.state).pings.is_empty()
-    }
-}
-
-impl Drop for Contact {
-    fn drop(&mut self) {
-        let mut contacts = lock(CONTACTS.get());
-        // A new one may have taken its place already.
-        if contacts.get(&self.route).is_some_and(|contact| contact.strong_count() == 0) {
-            contacts.remove(&self.route);
-        }
+        !lock(&self.state).pings.is_empty()
     }
 }
 

@@ -20,7 +20,7 @@ fn unanswered(endpoint: &Endpoint) -> (Watch, UdpSocket) {
 }
 
 fn pings_of(watch: &Watch) -> Vec<Instant> {
-    lock(&watch.contact.state).pings.iter().map(|(sent_at, _)| *sent_at).collect()
+    lock(&watch.state).pings.iter().map(|(sent_at, _)| *sent_at).collect()
 }
 
 /// Whether the watch fails when its oldest ping ends. It pings on, unless it does.
@@ -40,9 +40,9 @@ fn fails_with_its_ping(watch: &Watch, endpoint: &Endpoint) -> bool {
 fn a_ping_that_ran_out_while_we_were_paused_is_sent_again_until_we_have_watched_for_long_enough() {
     let endpoint = endpoint();
     let [(first, _a), (repeated, _b)] = [(); 2].map(|()| unanswered(&endpoint));
-    lock(&repeated.contact.state).watched = LEAST_WATCHED;
+    lock(&repeated.state).watched = LEAST_WATCHED;
     // Nothing looks at those two while they run out.
-    endpoint.with_timeout(PING_TIMEOUT + PING_AFTER).ping(first.contact.route.1, "").wait().unwrap_err();
+    endpoint.with_timeout(PING_TIMEOUT + PING_AFTER).ping(first.peer, "").wait().unwrap_err();
     assert!(!fails_with_its_ping(&first, &endpoint));
     assert!(fails_with_its_ping(&repeated, &endpoint));
 }
@@ -58,9 +58,9 @@ fn transfers_share_their_pings_and_what_they_hear() {
     others[0].on_answer();
     assert!(!watch.is_pinging());
 
-    let route = watch.contact.route;
     drop((watch, others));
-    assert!(!lock(CONTACTS.get()).contains_key(&route));
+    let _next = Watch::new(&endpoint, endpoint.address());
+    assert_eq!(lock(&endpoint.extension::<Contacts>()).len(), 1);
 }
 
 #[test]
@@ -80,7 +80,8 @@ fn a_child_that_was_forked_while_a_transfer_began_may_watch_its_own_peers() {
         Watch::new(&endpoint, endpoint.address());
     };
     in_own_process(|| {
-        let _held = lock(CONTACTS.get());
+        let contacts = endpoint().extension::<Contacts>();
+        let _held = lock(&contacts);
         assert!(forked_child_finishes(watch), "the child hung");
     });
 }

@@ -14,7 +14,7 @@
 
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::Tally;
+use lanebreak::layers::BulkCounters;
 use lanebreak::{Call, MAX_TIMEOUT};
 
 use crate::delivery::{Delivery, Tallies};
@@ -46,7 +46,7 @@ pub(crate) struct Waiting {
     /// When the peer was last seen to have served anybody, or to be crowded.
     served_at: Instant,
     /// With our tally of the peer when it left.
-    inquiry: Option<(Call, Option<Tally>)>,
+    inquiry: Option<(Call, Option<BulkCounters>)>,
     ask_at: Instant,
 }
 
@@ -98,7 +98,7 @@ impl Waiting {
     }
 
     /// It never blocks: the answer to what it `ask`s counts the next time.
-    pub fn advise(&mut self, now: Instant, ask: impl FnOnce() -> (Call, Option<Tally>)) -> Advice {
+    pub fn advise(&mut self, now: Instant, ask: impl FnOnce() -> (Call, Option<BulkCounters>)) -> Advice {
         let result = self.inquiry.as_mut().and_then(|(call, ours)| Some((call.try_result()?, *ours)));
         if result.is_some() {
             self.inquiry = None;

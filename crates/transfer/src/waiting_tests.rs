@@ -31,7 +31,7 @@ fn lost_calls_are_put_down_to_load_only_while_others_recover_from_them_and_not_f
 }
 
 /// What a transfer is told in the fifth, the thirtieth and the last minute of a day in which its tallies grow steadily.
-fn advice_at(sender: Tally, receiver: Tally) -> [Advice; 3] {
+fn advice_at(sender: BulkCounters, receiver: BulkCounters) -> [Advice; 3] {
     let now = Instant::now();
     let mut waiting = Waiting::new(now, true);
     let mut advice = Vec::from_iter((0..24 * 60).map(|minute| {
@@ -47,13 +47,13 @@ fn advice_at(sender: Tally, receiver: Tally) -> [Advice; 3] {
 #[test]
 fn a_crowd_is_waited_out_only_if_what_is_granted_comes() {
     use Advice::*;
-    let offered = Tally { offered: 1, ..Tally::default() };
-    let granted = Tally { granted: 1, ..offered };
-    let served = Tally { served: 1, chunks_sent: 10, ..granted };
-    let crowded = Tally { finished: 100, ..Tally::default() };
-    let announced = Tally { announced: 1, ..crowded };
-    let asking = Tally { grants_sent: 1, ..announced };
-    let getting = |chunks_received| Tally { chunks_received, ..asking };
+    let offered = BulkCounters { offered: 1, ..BulkCounters::default() };
+    let granted = BulkCounters { granted: 1, ..offered };
+    let served = BulkCounters { served: 1, chunks_sent: 10, ..granted };
+    let crowded = BulkCounters { finished: 100, ..BulkCounters::default() };
+    let announced = BulkCounters { announced: 1, ..crowded };
+    let asking = BulkCounters { grants_sent: 1, ..announced };
+    let getting = |chunks_received| BulkCounters { chunks_received, ..asking };
 
     // It waits at the receiver, at the sender, or between its turns.
     assert_eq!(advice_at(offered, announced), [Untried, Untried, Untried]);
@@ -66,7 +66,7 @@ fn a_crowd_is_waited_out_only_if_what_is_granted_comes() {
     assert_eq!(advice_at(served, asking), [GiveUp, GiveUp, GiveUp]);
     // There is no crowd.
     for (sender, receiver) in [(offered, announced), (served, getting(9))] {
-        assert_eq!(advice_at(sender, Tally { finished: 0, ..receiver }), [GoOn, GoOn, GiveUp]);
+        assert_eq!(advice_at(sender, BulkCounters { finished: 0, ..receiver }), [GoOn, GoOn, GiveUp]);
     }
 }
 
@@ -77,9 +77,9 @@ fn a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_t
         let mut waiting = Waiting::new(now, true);
         let advice = (0..5).map(|nth| {
             let finished = nth * (1 + others_finish);
-            let receiver = Tally { chunks_received: nth, finished, ..Tally::default() };
+            let receiver = BulkCounters { chunks_received: nth, finished, ..BulkCounters::default() };
             waiting.on_failure(nth < 4);
-            waiting.judge(serving(0, 0), Some(Tallies { sender: Tally::default(), receiver }), now)
+            waiting.judge(serving(0, 0), Some(Tallies { sender: BulkCounters::default(), receiver }), now)
         });
         let expected = if others_finish > 0 { Advice::Crowded } else { Advice::GoOn };
         assert_eq!(Vec::from_iter(advice)[4], expected);
@@ -89,9 +89,15 @@ fn a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_t
 #[test]
 fn a_crowd_that_overflows_a_queue_is_waited_out_however_long_it_lasts() {
     expect_failure("bug-a-transfer-cannot-tell-long-load-from-a-dead-end", "load ends it", || {
-        let sender = Tally { offered: 1, granted: 1, served: 1, chunks_sent: 10, ..Tally::default() };
-        let receiver =
-            Tally { announced: 1, grants_sent: 1, chunks_received: 1, finished: 100, ..Tally::default() };
+        let sender =
+            BulkCounters { offered: 1, granted: 1, served: 1, chunks_sent: 10, ..BulkCounters::default() };
+        let receiver = BulkCounters {
+            announced: 1,
+            grants_sent: 1,
+            chunks_received: 1,
+            finished: 100,
+            ..BulkCounters::default()
+        };
         let advice = advice_at(sender, receiver);
         assert!(advice.iter().all(|advice| *advice == Advice::Crowded), "load ends it: {advice:?}");
     });

@@ -8,7 +8,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::internal::EndpointExt;
 use lanebreak::{CallError, Endpoint, Failure, Fault};
 
 use crate::TransferError;

@@ -4,7 +4,6 @@
 //! come back from a partition with an old value.
 
 mod agreement;
-mod health;
 mod lease;
 mod remote;
 mod servers;

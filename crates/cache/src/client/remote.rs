@@ -5,20 +5,18 @@
 //! Only short calls go through the service. Values go to the address that answered, since the server's name may move meanwhile.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lanebreak::internal::EndpointExt;
 use lanebreak::{
-    Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Service,
+    Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Refusal, Service,
 };
 
-use super::health::Health;
 use super::lease::Lease;
 use super::streams::Streams;
 use crate::epoch::{Epoch, Member, Standing};
-use crate::{Error, Stats, wire};
+use crate::{Error, Stats, lock, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
 /// there are. A 10 Gbit/s link moves it in a ninth of a second.
@@ -36,18 +34,17 @@ pub(super) struct Remote {
     pub member: Member,
     choice: Choice,
     streams: Arc<Streams>,
-    health: Arc<Health>,
+    /// Once a call has found the server gone, others fail at once, until it answers the service's probe.
+    outage: Mutex<Option<CallError>>,
 }
 
 impl Remote {
     pub fn new(service: &Service, name: &str, streams: Arc<Streams>) -> Self {
-        let (endpoint, server) = (streams.short_calls.urgent(), service.member(name));
-        let probe = move || endpoint.call(&server, wire::LOOK_UP, Bytes::new());
         Self {
             name: name.into(),
             member: Member::named(name),
             choice: service.member(name),
-            health: Health::new(streams.timeout, probe),
+            outage: Mutex::default(),
             streams,
         }
     }
@@ -230,8 +227,21 @@ impl Remote {
         &self,
         call: impl FnOnce() -> F,
     ) -> F::Output {
-        self.health.admit()?;
-        call().await.inspect_err(|error| self.health.note(error))
+        self.admit()?;
+        call().await.inspect_err(|error| {
+            if means_gone(error) {
+                self.choice.avoid(&self.streams.short_calls, error);
+                *lock(&self.outage) = Some(error.clone());
+            }
+        })
+    }
+
+    fn admit(&self) -> Result<(), CallError> {
+        let outage = &mut *lock(&self.outage);
+        let Some(cause) = outage.take() else { return Ok(()) };
+        let Err(error) = self.choice.address() else { return Ok(()) };
+        // An error with no peer says why the server's name has no address.
+        Err(outage.insert(if error.peer.is_none() { error } else { cause }).clone())
     }
 }
 
@@ -246,4 +256,15 @@ async fn in_window<F: Future>(moves: Vec<F>, largest_bytes: Option<usize>) -> Ve
 
 fn means_restarted(error: &CallError) -> bool {
     error.failure == Failure::Unknown(Doubt::SessionLost)
+}
+
+fn means_gone(error: &CallError) -> bool {
+    use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
+    match &error.failure {
+        Failure::NotExecuted(refusal) => matches!(
+            refusal,
+            Unreachable | Unresolved(_) | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
+        ),
+        failure => *failure == Failure::Unknown(Doubt::TimedOut),
+    }
 }

@@ -9,9 +9,8 @@ use std::sync::RwLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
-use std::time::Duration;
 
-use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure, MAX_TIMEOUT};
+use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure};
 
 use super::Options;
 use crate::SetupError;
@@ -20,8 +19,7 @@ use crate::SetupError;
 const STREAM_GBPS: f64 = 25.0;
 
 pub(super) struct Streams {
-    pub timeout: Duration,
-    /// The first stream, with calls that give up after `timeout`.
+    /// The first stream, with calls that give up after the client's timeout.
     pub short_calls: Endpoint,
     endpoints: Vec<Endpoint>,
     turn: AtomicUsize,
@@ -61,10 +59,9 @@ impl Streams {
             None => builder().bind(local),
         };
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
-        let timeout = options.timeout.min(MAX_TIMEOUT);
-        let short_calls = endpoints[0].with_timeout(timeout);
+        let short_calls = endpoints[0].with_timeout(options.timeout);
         let (turn, is_closed, polls) = Default::default();
-        Ok(Self { timeout, short_calls, endpoints, turn, is_closed, polls })
+        Ok(Self { short_calls, endpoints, turn, is_closed, polls })
     }
 
     /// Each in turn.

@@ -15,7 +15,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
-use lanebreak::internal::RequestExt;
 use lanebreak::{Access, Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Method, Request};
 
 use self::headroom::Headroom;

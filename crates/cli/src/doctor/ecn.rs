@@ -1,6 +1,6 @@
 //! Whether the path lets a switch signal congestion by a mark, before it has to drop.
 
-use lanebreak::internal::View;
+use lanebreak::diagnosis::View;
 
 use super::Finding::{self, Good, Poor, Unclear};
 

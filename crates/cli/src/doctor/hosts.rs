@@ -1,7 +1,7 @@
 //! Whether each end's kernel is set up for bulk.
 
 use indicatif::DecimalBytes;
-use lanebreak::internal::View;
+use lanebreak::diagnosis::View;
 
 use super::Finding::{self, Good, Poor, Unclear};
 

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use lanebreak::internal::{EndpointExt, Inspection};
+use lanebreak::diagnosis::{Inspection, inspect};
 use lanebreak::{Builder, CallError, Endpoint};
 
 use crate::network::{ClientArguments, resolve};
@@ -96,7 +96,7 @@ impl Patient<'_> {
         bytes: usize,
     ) -> anyhow::Result<Result<Inspection, CallError>> {
         let endpoint = self.endpoint(change)?;
-        Ok(endpoint.inspect(self.peer, || endpoint.ping(self.peer, vec![0; bytes]).wait().map(drop)))
+        Ok(inspect(&endpoint, self.peer, || endpoint.ping(self.peer, vec![0; bytes]).wait().map(drop)))
     }
 }
 

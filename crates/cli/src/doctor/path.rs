@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanebreak::internal::{BuilderExt, EndpointExt, Inspection, Path, Tuning};
+use lanebreak::diagnosis::{Inspection, inspect, paths};
 use lanebreak::{CallError, Failure, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor};
@@ -61,7 +61,7 @@ pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
             break;
         }
     }
-    let Inspection { ours, theirs } = endpoint.inspect(peer, ping)?;
+    let Inspection { ours, theirs } = inspect(&endpoint, peer, ping)?;
     let headers = if peer.ip().to_canonical().is_ipv4() { 28 } else { 48 };
     let used = ours.bulk.largest_payload.min(theirs.bulk.largest_payload) as usize + headers;
     let text = format!("Packets of {used} bytes pass both ways.");
@@ -75,12 +75,11 @@ pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
 /// Keeps to each path in turn, and sees whether a call gets through in both lanes.
 pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
     let mut working = 1;
-    for path in Path::all().skip(1) {
-        let tuning = Tuning { fixed_path: Some(path), ..Tuning::default() };
-        let endpoint = patient.endpoint(|builder| builder.tuning(tuning))?.with_timeout(PATH_TIMEOUT);
+    for on_path in paths().skip(1) {
+        let endpoint = patient.endpoint(on_path)?.with_timeout(PATH_TIMEOUT);
         working += usize::from(endpoint.ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok());
     }
-    let count = Path::COUNT;
+    let count = paths().count();
     Ok(if working == count {
         Good(format!("All {count} work: the peer answers each source port that was tried."))
     } else {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::Inspection;
+use lanebreak::diagnosis::Inspection;
 use lanebreak::{Bytes, Call, Method};
 
 use super::Finding::{self, Good, Poor, Unclear};

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use lanebreak::internal::{EndpointExt, HandlerExt};
 use lanebreak::{Bytes, Handler};
 use lanebreak_grpc_testbed::Ending;
 use tokio::time::sleep;

@@ -6,11 +6,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use lanebreak_proto::Path;
 
 pub(crate) use self::watch::Watch;
 use crate::builder::Settings;
 use crate::serve::Routes;
-use crate::{CallError, Endpoint, Failure, Fault, Handler, Method};
+use crate::{Builder, CallError, Endpoint, Failure, Fault, Handler, Method};
 
 const WATCH: Method = Method::named("lanebreak.watch");
 const REPORT: Method = Method::named("lanebreak.report");
@@ -60,8 +61,9 @@ pub struct Inspection {
     pub theirs: View,
 }
 
-/// Has `endpoint` and `peer` watch each other's packets while `traffic` runs.
-pub(crate) fn inspect(
+/// Has `endpoint` and `peer` watch each other's packets while `traffic` runs. It blocks.
+/// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
+pub fn inspect(
     endpoint: &Endpoint,
     peer: SocketAddr,
     traffic: impl FnOnce() -> Result<(), CallError>,
@@ -74,6 +76,16 @@ pub(crate) fn inspect(
     let both = ours.zip(View::parse(&theirs?)).map(|(ours, theirs)| Inspection { ours, theirs });
     let failure = Failure::Executed(Fault::Handler("another inspection took over; try again".into()));
     both.ok_or(CallError::new(Some(peer), failure))
+}
+
+/// One change of settings for each source port, with which an endpoint keeps to that port, and so to one path of the network.
+pub fn paths() -> impl Iterator<Item = impl FnOnce(Builder) -> Builder> {
+    Path::all().map(|path| {
+        move |mut builder: Builder| {
+            builder.settings.config.tuning.fixed_path = Some(path);
+            builder
+        }
+    })
 }
 
 pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {

@@ -23,9 +23,8 @@ pub struct Handler {
     pub(crate) kind: Kind,
     /// It takes the calls that move streams, and no plain ones.
     pub(crate) serves_streams: bool,
-    /// It is given the shortest of those calls instead, however full the endpoint is.
-    pub(crate) heartbeats: Option<Kind>,
-    pub(crate) heartbeat_tag: Option<u8>,
+    /// Which calls are urgent, and who is given those, however full the endpoint is.
+    pub(crate) urgent: Option<(IsUrgent, Kind)>,
     /// Only a handler for withdrawals has this.
     pub(crate) retired: Option<Arc<AtomicBool>>,
     /// Takes the place of the policy's word on the method.
@@ -35,6 +34,7 @@ pub struct Handler {
 
 /// Judges a caller, its method and its request's body.
 type Permits = fn(&Access, Method, &[u8]) -> bool;
+type IsUrgent = fn(&[u8]) -> bool;
 
 #[derive(Clone)]
 pub(crate) enum Kind {
@@ -110,8 +110,7 @@ impl Handler {
         Self {
             kind,
             serves_streams: false,
-            heartbeats: None,
-            heartbeat_tag: None,
+            urgent: None,
             retired: None,
             permits: None,
             progress: WorkTracker::new(),

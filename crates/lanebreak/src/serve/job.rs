@@ -57,7 +57,7 @@ pub struct Job {
     pub(super) responder: Responder,
     pub(super) one_way: bool,
     /// It is answered at once and keeps nothing, so it needs no room.
-    pub(super) is_heartbeat: bool,
+    pub(super) is_urgent: bool,
     /// `None` for a job that starts at once, on the thread that read it.
     pub(super) place: Option<Place>,
 }
@@ -70,7 +70,7 @@ impl Job {
 
     /// The same, for a caller that has just read the clock.
     pub(super) fn start_at(self, now: Instant) -> Option<(Request, Responder)> {
-        let Self { request, mut responder, one_way, is_heartbeat, place } = self;
+        let Self { request, mut responder, one_way, is_urgent, place } = self;
         drop(place);
         if !responder.cancellation.claim() {
             // It has been refused already.
@@ -82,7 +82,7 @@ impl Job {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
         }
-        if !is_heartbeat && !responder.charge.may_start() {
+        if !is_urgent && !responder.charge.may_start() {
             responder.answer(Answer::Verdict(OVERLOADED));
             return None;
         }

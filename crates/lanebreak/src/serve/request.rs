@@ -56,7 +56,7 @@ pub struct Request {
     pub(super) deadline: Instant,
     pub(crate) start_by: Instant,
     pub(super) cancellation: Arc<Cancellation>,
-    /// Only a heartbeat has it, with the time of its arrival.
+    /// Only an urgent request has it, with the time of its arrival.
     pub(crate) ledger: Option<(Arc<Ledger>, Time)>,
 }
 

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use lanebreak_proto::{Failure, NewCall, Refusal, Timing};
 
@@ -72,12 +71,7 @@ impl Attempt {
         let (service, peer) = (self.choice.service.clone(), self.call.peer);
         let goes_on = match refusal {
             Draining | Unreachable | KeyMismatch | UnknownAddress | VersionMismatch { .. } => {
-                service.0.keeper.avoid(
-                    &service,
-                    peer,
-                    &refusal,
-                    Probe::after(Duration::ZERO, self.partition.clone()),
-                );
+                service.0.keeper.avoid(&service, peer, &refusal, Probe::new(self.partition.clone()));
                 true
             }
             // A step that its own caller has shed must stay shed.

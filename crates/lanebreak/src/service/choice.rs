@@ -4,7 +4,6 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use lanebreak_proto::{Failure, Refusal};
 
@@ -12,9 +11,6 @@ use super::keeper::Probe;
 use super::placement::KeySlot;
 use super::{Members, Service};
 use crate::{CallError, Endpoint, Peer, Target, ToPeer};
-
-/// A ping cannot tell when such a drain has ended, so a call has to try again after this long.
-const REPORTED_DRAIN: Duration = Duration::from_millis(100);
 
 /// A way to choose a member of a [`Service`]. It goes wherever a peer does, and chooses anew for each call.
 ///
@@ -91,11 +87,18 @@ impl Choice {
         }
     }
 
-    /// Tells the service that the member at `address` is draining, for a protocol whose servers say so in a response.
-    /// Calls avoid that member for a tenth of a second, and then until it answers a ping.
-    pub fn report_draining(&self, endpoint: &Endpoint, address: SocketAddr) {
-        let probe = Probe::after(REPORTED_DRAIN, endpoint.lanes().caller());
-        self.service.0.keeper.avoid(&self.service, address, &Refusal::Draining, probe);
+    /// Tells the service of a failure that it has not seen itself, as when a server says in a response that it is draining.
+    /// Calls avoid the error's peer for a tenth of a second, and then until it answers a ping from `endpoint`.
+    pub fn avoid(&self, endpoint: &Endpoint, error: &CallError) {
+        let Some(address) = error.peer else { return };
+        let is_draining = error.failure == Failure::NotExecuted(Refusal::Draining);
+        let reason = if is_draining { Refusal::Draining } else { Refusal::Unreachable };
+        self.service.0.keeper.avoid(
+            &self.service,
+            address,
+            &reason,
+            Probe::reported(endpoint.lanes().caller()),
+        );
     }
 
     pub(super) fn may_move(&self) -> bool {

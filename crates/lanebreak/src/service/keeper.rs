@@ -18,12 +18,14 @@ use crate::express::{Command, Partition};
 use crate::slot::{Ending, Slot};
 use crate::{Bytes, Call};
 
-/// How often waiting calls and open probes are looked at.
+/// How often waiting calls are checked.
 const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// A member that refuses a probe gets the next after a quarter of the time that it has been avoided, within these bounds.
 const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(400));
 /// Probing then stops, in case nobody calls the service any more. The next call to the member begins it again.
 const AVOID_FOR: Duration = Duration::from_secs(30);
+/// A ping cannot tell when a reported drain has ended, so a call has to try again after this long.
+const REPORTED_FOR: Duration = Duration::from_millis(100);
 /// Each has a thread, since the system's resolver blocks.
 const MAX_LOOKUPS: usize = 64;
 
@@ -38,6 +40,7 @@ pub(super) struct Keeper {
 pub(super) struct Probe {
     partition: Partition,
     began: Instant,
+    lasts: Duration,
     ping: Option<Call<()>>,
     next_ping_at: Instant,
 }
@@ -48,9 +51,13 @@ impl Keeper {
         let thread = service.repeat("lb-service", move |service| {
             let (keeper, now) = (&service.0.keeper, Instant::now());
             keeper.probe(service, &mut probes, now);
-            let is_busy = keeper.send_waiting(service) || !probes.is_empty();
+            let next_check = match keeper.send_waiting(service) {
+                true => CHECK_EVERY,
+                false if probes.is_empty() => Duration::MAX,
+                false => PROBE_INTERVALS.0,
+            };
             let next_lapse = service.roles().retire(|| service.read().addresses(), now);
-            start_lookups(service, now).min(next_lapse).min(if is_busy { CHECK_EVERY } else { Duration::MAX })
+            start_lookups(service, now).min(next_lapse).min(next_check)
         })?;
         let _ = service.0.keeper.thread.set(thread);
         Ok(())
@@ -96,7 +103,10 @@ impl Keeper {
 
     fn probe(&self, service: &Service, probes: &mut HashMap<SocketAddr, Probe>, now: Instant) {
         for (address, probe) in lock(&self.to_probe).drain() {
-            probes.entry(address).or_insert(probe);
+            probes
+                .entry(address)
+                .and_modify(|known| known.lasts = known.lasts.max(probe.lasts))
+                .or_insert(probe);
         }
         for (address, _) in probes.extract_if(|&address, probe| !probe.goes_on(service, address, now)) {
             service.write().avoid(address, None);
@@ -105,10 +115,15 @@ impl Keeper {
 }
 
 impl Probe {
-    /// Sends its first ping after `delay`, from `partition`.
-    pub fn after(delay: Duration, partition: Partition) -> Self {
+    /// Pings from `partition`.
+    pub fn new(partition: Partition) -> Self {
         let began = Instant::now();
-        Self { partition, began, ping: None, next_ping_at: began + delay }
+        Self { partition, began, lasts: AVOID_FOR, ping: None, next_ping_at: began }
+    }
+
+    /// It never lapses, since the service might not notice that failure again.
+    pub fn reported(partition: Partition) -> Self {
+        Self { lasts: Duration::MAX, next_ping_at: Instant::now() + REPORTED_FOR, ..Self::new(partition) }
     }
 
     fn goes_on(&mut self, service: &Service, address: SocketAddr, now: Instant) -> bool {
@@ -121,7 +136,7 @@ impl Probe {
             }
         }
         if self.ping.is_none() && now >= self.next_ping_at {
-            if now >= self.began + AVOID_FOR || !service.read().all.iter().any(|it| it.is_at(address)) {
+            if now - self.began >= self.lasts || !service.read().all.iter().any(|it| it.is_at(address)) {
                 return false;
             }
             self.next_ping_at = now + ((now - self.began) / 4).clamp(PROBE_INTERVALS.0, PROBE_INTERVALS.1);

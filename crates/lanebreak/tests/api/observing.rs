@@ -1,5 +1,5 @@
 use lanebreak::Metrics;
-use lanebreak::internal::EndpointExt;
+use lanebreak::diagnosis::inspect;
 
 use crate::*;
 
@@ -46,7 +46,7 @@ fn metrics_count_calls_by_size_and_outcome_and_drops_by_cause() {
 fn an_inspection_shows_how_each_end_sees_the_other() {
     let (server, client) = (bind(builder().mtu(1_200).without_offloads()), bind(builder().dscp([46; 8])));
     let peer = server.address();
-    let seen = client.inspect(peer, || client.ping(peer, payload(100_000)).wait().map(drop)).unwrap();
+    let seen = inspect(&client, peer, || client.ping(peer, payload(100_000)).wait().map(drop)).unwrap();
     assert_eq!((seen.theirs.express.dscps, seen.theirs.bulk.dscps), (1 << 46, 1 << 46));
     assert_eq!(
         (seen.theirs.mtu, seen.theirs.bulk.largest_batch, seen.theirs.bulk.sends_batches),
@@ -55,5 +55,5 @@ fn an_inspection_shows_how_each_end_sees_the_other() {
     assert!(seen.ours.express.dscps & 1 << 56 != 0 && seen.theirs.bulk.receive_buffer_bytes > 0);
 
     let rival = bind(builder());
-    client.inspect(peer, || rival.inspect(peer, || Ok(())).map(drop)).unwrap_err();
+    inspect(&client, peer, || inspect(&rival, peer, || Ok(())).map(drop)).unwrap_err();
 }

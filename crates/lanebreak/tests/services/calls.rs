@@ -158,13 +158,17 @@ fn a_call_ends_as_overloaded_if_no_other_member_is_left() {
     draining.drain().wait();
     let [alone, both] =
         [1, 2].map(|count| Service::new(&[full.address(), draining.address()][..count]).unwrap());
-    for (tries, choice) in (1..).zip([alone.any(), both.by_key(key_of(&both, draining.address())).or_next()])
-    {
-        let error = who(&caller(), choice).unwrap_err();
+    let ends_overloaded = |caller: &Endpoint, choice| {
+        let error = who(caller, choice).unwrap_err();
         assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Overloaded { .. })), "{error}");
         assert_eq!(error.peer, Some(full.address()));
-        eventually("each call was sent once", || full.stats().counters.dropped_for_room == tries);
-    }
+    };
+    ends_overloaded(&caller(), both.by_key(key_of(&both, draining.address())).or_next());
+    let caller = caller();
+    ends_overloaded(&caller, alone.any());
+    caller.ping(full.address(), "").wait().unwrap();
+    eventually("the later call is counted", || caller.stats().counters.calls_ok == 1);
+    assert_eq!(caller.stats().counters.calls_not_executed, 1);
 }
 
 #[test]

@@ -1,4 +1,3 @@
-use lanebreak::internal::HandlerExt;
 use lanebreak::{Endpoint, Handler, Key};
 
 use super::*;

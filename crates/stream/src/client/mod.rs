@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak::internal::EndpointExt;
 use lanebreak::{
     Call, CallError, Choice, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Method, Outcome, Peer, Refusal,
     Status, ToPeer,
@@ -165,8 +164,8 @@ impl Spare {
     }
 
     fn open_after(&self, error: &CallError, deadline: Deadline) -> Option<(Opened, Call)> {
-        let member = error.peer.filter(|_| error.failure == Failure::NotExecuted(Refusal::Draining))?;
-        self.choice.report_draining(&self.client.endpoint, member);
+        (error.failure == Failure::NotExecuted(Refusal::Draining))
+            .then(|| self.choice.avoid(&self.client.endpoint, error))?;
         let timeout = self.client.timeout.map(|_| deadline.time_left());
         let mut stream = Opened::new(Client { timeout, ..self.client.clone() });
         let call = stream.open(self.first.clone());

@@ -3,16 +3,15 @@
 //! Streams need pings when their application is not reading, or when their other calls are late. A call for each would then
 //! make those later still. And a task for each would wait its turn behind them all, several times for every ping.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::future::pending;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanebreak::internal::EndpointExt;
 use lanebreak::{Doubt, Failure, Method};
 use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, oneshot};
@@ -31,13 +30,11 @@ const REST_FOR_A_STREAM: Duration = Duration::from_micros(2);
 /// The longest such rest, by which a ping may be late.
 const MAX_REST: Duration = Duration::from_millis(30);
 
-/// A runtime, an endpoint, and a server.
-type Route = (runtime::Id, usize, Option<SocketAddr>, Method);
+/// A runtime, a thread, and a server.
+type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method);
 
-thread_local! {
-    /// A lock for the whole process could be held when it forks.
-    static PINGERS: RefCell<HashMap<Route, Weak<Pinger>>> = RefCell::default();
-}
+/// Those of one endpoint.
+type Pingers = Mutex<HashMap<Route, Weak<Pinger>>>;
 
 /// Its streams own it.
 struct Pinger {
@@ -84,20 +81,19 @@ pub async fn ping_for(client: &Client, id: StreamId, contact: &Arc<Contact>) -> 
 
 impl Pinger {
     fn of(client: &Client) -> Arc<Self> {
-        let route =
-            (Handle::current().id(), client.endpoint.identity(), client.peer.address(), client.method);
-        PINGERS.with_borrow_mut(|pingers| {
-            pingers.get(&route).and_then(Weak::upgrade).unwrap_or_else(|| {
-                if pingers.len() == pingers.capacity() {
-                    pingers.retain(|_, pinger| pinger.strong_count() > 0);
-                }
-                let streams = Arc::<Streams>::default();
-                // Otherwise it would go to the back of the queue after every 128 answers.
-                let task = Task::spawn(unconstrained(streams.clone().ping_when_due(client.clone())));
-                let pinger = Arc::new(Self { streams, _task: task });
-                pingers.insert(route, Arc::downgrade(&pinger));
-                pinger
-            })
+        let route = (Handle::current().id(), thread::current().id(), client.peer.address(), client.method);
+        let pingers = client.endpoint.extension::<Pingers>();
+        let mut pingers = pingers.lock().unwrap_or_else(PoisonError::into_inner);
+        pingers.get(&route).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if pingers.len() == pingers.capacity() {
+                pingers.retain(|_, pinger| pinger.strong_count() > 0);
+            }
+            let streams = Arc::<Streams>::default();
+            // Otherwise it would go to the back of the queue after every 128 answers.
+            let task = Task::spawn(unconstrained(streams.clone().ping_when_due(client.clone())));
+            let pinger = Arc::new(Self { streams, _task: task });
+            pingers.insert(route, Arc::downgrade(&pinger));
+            pinger
         })
     }
 }

@@ -1,5 +1,4 @@
 use bytes::Bytes;
-use lanebreak::internal::HandlerExt;
 use lanebreak::{Endpoint, Handler, Key};
 
 use super::*;

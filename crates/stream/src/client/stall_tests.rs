@@ -3,7 +3,6 @@
 use std::future::pending;
 
 use lanebreak::Handler;
-use lanebreak::internal::HandlerExt;
 use tokio::time::timeout;
 
 use super::*;

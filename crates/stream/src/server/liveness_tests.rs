@@ -4,7 +4,6 @@ use std::future::pending;
 
 use futures_util::future::{join_all, select_all};
 use lanebreak::Endpoint;
-use lanebreak::internal::EndpointExt;
 use lanebreak_test_support::{HELD_BYTES, hold_a_request};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};

@@ -18,7 +18,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak::internal::{HandlerExt, RequestExt};
 use lanebreak::{Access, Failure, Handler, HandlerError, Method, Refusal, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -28,7 +27,7 @@ use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
 use crate::timing::{Deadline, HOLD, SILENCE};
-use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE, PING};
+use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE};
 use crate::{Receiver, Sender};
 
 /// A stream keeps its metadata for as long as it lasts, where the endpoint no longer counts it.
@@ -122,10 +121,7 @@ impl Server {
     /// A `Ping` or a `Close` is answered where it is read, so that neither an overload nor a busy runtime ends a stream.
     fn for_streams(&self, handler: Handler) -> Handler {
         let table = self.table.clone();
-        handler
-            .for_streams()
-            .with_heartbeats(move |call| answer_heartbeat(&table, &call))
-            .with_heartbeat_tag(PING)
+        handler.for_streams().with_urgent(wire::is_heartbeat, move |call| answer_heartbeat(&table, &call))
     }
 
     /// Refuses new streams for good, and returns when those in progress have ended. It comes before

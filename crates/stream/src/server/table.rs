@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak::internal::{CallerId, RequestExt};
+use lanebreak::layers::CallerId;
 use lanebreak::{CallError, Failure, Fault, Request};
 use tokio::sync::{self, Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout};

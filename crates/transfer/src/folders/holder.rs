@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::{Handler, Request, Status};
+use lanebreak::{Handler, Request};
 
 use super::manifest::{Manifest, ManifestId, Part};
 use super::patience::Patience;
@@ -22,7 +22,7 @@ use crate::buffers::Buffers;
 use crate::error::ServerError;
 use crate::lock;
 use crate::quota::Quota;
-use crate::service::PULL;
+use crate::service::{PULL, answering};
 
 /// While several hosts ask, so many pieces are sent at once. More would only make each later, and with it every copy of it.
 const MAX_SENDS: usize = 2;
@@ -215,12 +215,6 @@ pub fn handlers(
         (methods.choose, for_pullers(Handler::inline(answering(choose)))),
         (methods.fetch, for_pullers(Handler::blocking(answering(fetch)))),
     ]
-}
-
-pub fn answering(
-    answer: impl Fn(&Request) -> Result<Bytes, ServerError> + Send + Sync + 'static,
-) -> impl Fn(Request) -> Result<Bytes, lanebreak::HandlerError> + Send + Sync + 'static {
-    move |request| Ok(answer(&request).map_err(Status::from)?)
 }
 
 pub fn for_pullers(handler: Handler) -> Handler {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use lanebreak::{Handler, Request};
 
 use super::catalog::Catalog;
-use super::holder::{self, answering, for_pullers};
+use super::holder::{self, for_pullers};
 use super::intake::Intake;
 use super::wire::{self, JOIN, LIST, MANIFEST, MANIFEST_PART_BYTES, OF_THE_SOURCE};
 use crate::Folder;
 use crate::error::ServerError;
 use crate::quota::Quota;
-use crate::service::PUSH;
+use crate::service::{PUSH, answering};
 
 /// Requests that hold a worker thread, of one peer and of all.
 const MAX_REQUESTS: (usize, usize) = (32, 256);

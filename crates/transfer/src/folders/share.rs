@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use atomic_waker::AtomicWaker;
 use lanebreak::Endpoint;
-use lanebreak::internal::{EndpointExt, PerProcess, block_for};
+use lanebreak::internal::block_for;
 
 use super::holder::{self, Holder};
 use super::members::JOIN_EVERY;
@@ -23,29 +23,20 @@ use crate::lock;
 const UNASKED_FOR: Duration = Duration::from_secs(2);
 const LINGER_AT_MOST: Duration = Duration::from_secs(60);
 
-/// A holder, after the identity of the endpoint that shares it.
-type Shared = (usize, Arc<Holder>);
-
-static SHARED: PerProcess<Mutex<Vec<Shared>>> = PerProcess::new();
+/// What one endpoint shares.
+type Shared = Mutex<Vec<Arc<Holder>>>;
 
 /// Serves a holder's pieces until it is dropped.
 pub struct Sharing {
-    /// Keeps its identity from passing to another.
     endpoint: Endpoint,
     holder: Arc<Holder>,
 }
 
 impl Sharing {
     pub fn begin(endpoint: &Endpoint, holder: &Arc<Holder>) -> Self {
-        let ours = endpoint.identity();
-        lock(SHARED.get()).push((ours, holder.clone()));
-        let find = move |id| {
-            let shared = lock(SHARED.get());
-            shared
-                .iter()
-                .rfind(|(owner, holder)| *owner == ours && holder.manifest.id == id)
-                .map(|(_, it)| it.clone())
-        };
+        let shared = endpoint.extension::<Shared>();
+        lock(&shared).push(holder.clone());
+        let find = move |id| lock(&shared).iter().rfind(|holder| holder.manifest.id == id).cloned();
         for (method, handler) in holder::handlers(OF_A_PULLER, find) {
             endpoint.handle(method, handler);
         }
@@ -78,7 +69,7 @@ impl Sharing {
 
 impl Drop for Sharing {
     fn drop(&mut self) {
-        lock(SHARED.get()).retain(|(_, holder)| !Arc::ptr_eq(holder, &self.holder));
+        lock(&self.endpoint.extension::<Shared>()).retain(|holder| !Arc::ptr_eq(holder, &self.holder));
     }
 }
 

@@ -1,0 +1,121 @@
+//! What a protocol that is built on calls needs, as streams and transfers are. An application needs none of it.
+//!
+//! | To | Use |
+//! |---|---|
+//! | Keep state with an endpoint | [`Endpoint::extension`] |
+//! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
+//! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
+//! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
+//! | Know a caller whose address changes | [`Request::caller`] |
+//! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
+//! | Reuse large buffers | [`BufferPool`] |
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
+
+pub use lanebreak_proto::{CallerId, Tally as BulkCounters};
+
+pub use crate::memory::{Block, BufferPool, Pooled};
+use crate::{Bytes, Endpoint, Handler, HandlerError, Request};
+
+/// The longest body that a handler takes as [urgent](Handler::with_urgent).
+pub const MAX_URGENT_BYTES: usize = 1 << 10;
+
+/// At most one value of each type.
+pub(crate) type Extensions = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
+
+impl Endpoint {
+    /// The one `T` that all clones of this endpoint share. A `T` that held one of those would keep the endpoint open.
+    pub fn extension<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let mut extensions = self.extensions().lock().unwrap_or_else(PoisonError::into_inner);
+        let known = extensions.iter().find(|it| it.is::<T>()).and_then(|it| it.clone().downcast().ok());
+        known.unwrap_or_else(|| {
+            let new = Arc::<T>::default();
+            extensions.push(new.clone());
+            new
+        })
+    }
+
+    /// The same endpoint, with calls that only a handler [for streams](Handler::for_streams) takes.
+    #[must_use]
+    pub fn for_streams(&self) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.is_for_streams = true;
+        endpoint
+    }
+
+    /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
+    /// Use it sparingly: much traffic that passed the congestion window would keep an overload going.
+    #[must_use]
+    pub fn urgent(&self) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.is_urgent = true;
+        endpoint
+    }
+
+    /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,
+    /// and for as long as it is asked again and again. `None` if too many peers are asked about.
+    pub fn bulk_counters(&self, peer: SocketAddr) -> Option<BulkCounters> {
+        let lanes = self.lanes();
+        lanes.bulk.ledger().tally(lanes.clock.now(), crate::lanes::dialled(peer))
+    }
+}
+
+impl Handler {
+    /// The same handler, which takes the calls of [`Endpoint::for_streams`] instead of plain ones.
+    #[must_use]
+    pub fn for_streams(mut self) -> Self {
+        self.serves_streams = true;
+        self
+    }
+
+    /// Gives `answer` the calls of at most [`MAX_URGENT_BYTES`] whose body `is_urgent`. Those are never refused for want of
+    /// memory or of a place in the queue, so `answer` must keep nothing. It runs [inline](Self::inline).
+    ///
+    /// `is_urgent` runs under the express lane's lock, so it must never block, panic or use the endpoint.
+    #[must_use]
+    pub fn with_urgent(
+        mut self,
+        is_urgent: fn(&[u8]) -> bool,
+        answer: impl Fn(Request) -> Result<Bytes, HandlerError> + Send + Sync + 'static,
+    ) -> Self {
+        self.urgent = Some((is_urgent, Self::inline(answer).kind));
+        self
+    }
+
+    /// For a handler that takes back what another call has begun. Its short calls without metadata pass a drain for as long
+    /// as that call could last. `retired` is set before they stop reaching it: then, at a close, or as another takes its method.
+    #[must_use]
+    pub fn for_withdrawals(mut self, retired: Arc<AtomicBool>) -> Self {
+        self.retired = Some(retired);
+        self
+    }
+}
+
+impl Request {
+    /// Names the calling endpoint, whose address may change.
+    pub fn caller(&self) -> CallerId {
+        self.caller
+    }
+
+    /// Until this instant the caller surely waits. Work that is passed on should not be started later.
+    pub fn start_by(&self) -> Instant {
+        self.start_by
+    }
+
+    /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,
+    /// rounded up to a power of two.
+    pub fn pinned_bytes(&self) -> usize {
+        /// The express lane has no smaller buffer.
+        const MIN_BUFFER_BYTES: usize = 256;
+        (self.envelope_bytes() + self.body().len()).max(MIN_BUFFER_BYTES).next_power_of_two()
+    }
+
+    /// [`Endpoint::bulk_counters`] for the caller. Only an [urgent](Handler::with_urgent) request has them.
+    pub fn bulk_counters(&self) -> Option<BulkCounters> {
+        self.ledger.as_ref().and_then(|(ledger, now)| ledger.tally(*now, self.peer()))
+    }
+}
