@@ -9,7 +9,7 @@ use memmap2::MmapMut;
 
 use crate::descriptors::busy_if_short;
 use crate::divided::{Divided, Window};
-use crate::error::{AttemptError, Displaced};
+use crate::error::{AttemptError, Displaced, at_path};
 use crate::file_draft::FileDraft;
 use crate::link::{Link, Pending};
 use crate::message::hash;
@@ -155,10 +155,6 @@ impl File {
     pub fn close(&mut self) {
         self.draft = None;
     }
-
-    fn named(&self, error: &io::Error) -> io::Error {
-        io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
-    }
 }
 
 impl Destination for File {
@@ -166,9 +162,9 @@ impl Destination for File {
 
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
         self.close();
-        let place = self.place.as_ref().map_err(|error| self.named(error))?;
-        let draft =
-            FileDraft::open(place.clone(), length).map_err(|error| self.named(&busy_if_short(error)))?;
+        let place = self.place.as_ref().map_err(|error| at_path(&self.path, error))?;
+        let draft = FileDraft::open(place.clone(), length)
+            .map_err(|error| at_path(&self.path, &busy_if_short(error)))?;
         Ok(self.draft.insert(OnDisk(Box::new(draft))))
     }
 
@@ -176,9 +172,9 @@ impl Destination for File {
         let (decision, draft) = (link.controls.decision(), self.draft.take().expect(HAS_DRAFT).0);
         link.at_commit(&decision, || decision.commit(draft))?.map_err(|error| match decision.published() {
             Some(_) if Displaced::is(&error) => {
-                TransferError::Displaced { reason: self.named(&error).to_string() }.into()
+                TransferError::Displaced { reason: at_path(&self.path, &error).to_string() }.into()
             }
-            Some(_) => TransferError::Unsynced { reason: self.named(&error).to_string() }.into(),
+            Some(_) => TransferError::Unsynced { reason: at_path(&self.path, &error).to_string() }.into(),
             None if link.controls.is_cancelled() => TransferError::Cancelled.into(),
             None => AttemptError::of_draft(error),
         })

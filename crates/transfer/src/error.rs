@@ -182,3 +182,7 @@ impl From<io::Error> for AttemptError {
         })
     }
 }
+
+pub(crate) fn at_path(path: &std::path::Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

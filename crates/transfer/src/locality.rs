@@ -18,3 +18,9 @@ pub(crate) fn is_on_a_local_disk(file: impl AsFd) -> bool {
 pub(crate) fn is_local(file: impl AsFd) -> bool {
     is_on_a_local_disk(&file) || fcntl_get_seals(&file).is_ok()
 }
+
+/// 9P can pass for tmpfs here, so this may decide only what costs time.
+pub(crate) fn is_a_local_folder(folder: impl AsFd) -> bool {
+    is_on_a_local_disk(&folder)
+        || fstatfs(&folder).is_ok_and(|system| system.f_type as u32 == libc::TMPFS_MAGIC as u32)
+}

@@ -49,7 +49,7 @@ struct Listed {
 
 pub struct Offered {
     pub holder: Arc<Holder>,
-    survey: Survey,
+    survey: Mutex<Survey>,
     members: Mutex<Members>,
 }
 
@@ -88,7 +88,7 @@ impl Catalog {
     pub fn list(self: &Arc<Self>, request: &List<'_>) -> Result<Listing, ServerError> {
         let name = if request.name.is_empty() { ".".as_ref() } else { checked(request.name)? };
         self.root.refresh(name)?;
-        let path = self.root.folder()?.canonicalize(name)?;
+        let path = self.root.resolve(name)?;
         if !self.root.folder()?.is_dir(&path) {
             return Err(ServerError::Other("it is not a folder; copy it as a file".into()));
         }
@@ -106,7 +106,8 @@ impl Catalog {
             let listed = shelf.place_of(&path)?;
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
                 let manifest = &result.clone()?.holder.manifest;
-                return Ok(Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len() });
+                let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
+                return Ok(Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name });
             }
             if !listed.is_being_surveyed {
                 let (catalog, path, earlier) = (self.clone(), path.clone(), listed.offered().cloned());
@@ -147,14 +148,16 @@ impl Catalog {
         stop: super::parallel::Stop<'_>,
     ) -> io::Result<Arc<Offered>> {
         let tree = Tree { root: self.root.folder()?.try_clone()?, path };
-        if let Some(earlier) = earlier
-            && tree.is_still(&earlier.survey)?
-        {
+        if let Some(earlier) = earlier.clone().filter(|it| tree.is_still(&lock(&it.survey), stop)) {
             return Ok(earlier);
         }
         let survey = tree.survey(stop)?;
+        if let Some(earlier) = earlier.filter(|it| it.holder.manifest.id == survey.manifest.id) {
+            *lock(&earlier.survey) = survey;
+            return Ok(earlier);
+        }
         let holder = Arc::new(Holder::of_all(survey.manifest.clone(), tree));
-        Ok(Arc::new(Offered { holder, survey, members: Members::new(Instant::now()).into() }))
+        Ok(Arc::new(Offered { holder, survey: survey.into(), members: Members::new(Instant::now()).into() }))
     }
 }
 

@@ -2,16 +2,21 @@
 //!
 //! It lies in a private hidden folder beside its place, `.lanebreak-draft-NAME-VERSION-RANDOM/folder`, and one rename
 //! commits it. As with a file's [turn](crate::turn), the file system refuses that rename if a folder with anything in it has
-//! the name. No lock is needed, because:
+//! the name. Writers need not exclude each other, because:
 //!
 //! - Only checked blocks of one version are ever written to a draft, so two writers do no harm.
 //! - Its files are all made before it gets its name, and never again. So a block that was written cannot become a hole.
 //! - It is renamed before it is removed, so nobody can commit a part of it.
+//!
+//! Another version's draft may be a running copy's. It is removed if its lock shows that it is not, if it is the older and the
+//! disk is full, and once the name has been taken. So of two rivals at least one succeeds.
 
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
 
@@ -20,10 +25,11 @@ use super::manifest::{Manifest, Part};
 use super::parallel::{self, Stop};
 use super::reuse;
 use super::survey::Tree;
-use crate::commit::Decision;
+use crate::commit::{Decision, start_again};
 use crate::descriptors::patiently;
-use crate::drafts::Drafts;
+use crate::drafts::{Drafts, is_full};
 use crate::file_draft::sync;
+use crate::locality::is_a_local_folder;
 use crate::message::Ticket;
 use crate::place::Place;
 use crate::{TransferError, Version};
@@ -37,6 +43,22 @@ pub struct Draft {
     parent: Dir,
     /// `None` if this very version was in place already.
     hidden: Option<String>,
+    _in_use: Option<File>,
+    older: Arc<Older>,
+}
+
+/// The drafts for the same name that were there first.
+#[derive(Default)]
+struct Older {
+    names: Vec<String>,
+    has_made_room: OnceLock<bool>,
+}
+
+impl Older {
+    fn again_if_room_is_made(&self, parent: &Dir, error: io::Error) -> io::Error {
+        let make_room = || self.names.iter().filter(|name| discard(parent, name)).count() > 0;
+        if is_full(&error) && *self.has_made_room.get_or_init(make_room) { start_again() } else { error }
+    }
 }
 
 impl Draft {
@@ -45,38 +67,69 @@ impl Draft {
         let parent = place.fresh_folder()?;
         if place.occupant(&parent)?.is_some() {
             let holder = in_place(&parent, &place, manifest, stop)?;
-            return Ok(Self { holder, place, parent, hidden: None });
+            return Ok(Self { holder, place, parent, hidden: None, _in_use: None, older: Arc::default() });
         }
-        let of_name = Drafts { folder: &parent, place: &place }.path("") + "-";
-        let of_version = format!("{of_name}{}-", &blake3::Hash::from(manifest.id.0).to_hex()[..32]);
+        Self::make(place.clone(), parent.try_clone()?, manifest, may_reuse, stop).map_err(|error| {
+            if place.occupant(&parent).is_ok_and(|occupant| occupant.is_some()) {
+                start_again()
+            } else {
+                error
+            }
+        })
+    }
+
+    fn make(
+        place: Place,
+        parent: Dir,
+        manifest: Arc<Manifest>,
+        may_reuse: bool,
+        stop: Stop<'_>,
+    ) -> io::Result<Self> {
+        let of_version =
+            format!("{}{}-", prefix(&parent, &place), &blake3::Hash::from(manifest.id.0).to_hex()[..32]);
         let own = format!("{of_version}{:016x}", Ticket::random().0);
-        parent.create_dir_with(&own, DirBuilder::new().mode(0o700))?;
-        let mut others = drafts_of_the_same_owner(&parent, &of_name, &own)?;
-        let tree_in = |hidden: &str| parent.open_dir(format!("{hidden}/folder")).map(Tree::of);
-        let is_usable = |hidden: &String| {
-            hidden.starts_with(&of_version) && tree_in(hidden).is_ok_and(|tree| tree.has_shape_of(&manifest))
+        let (twins, names): (Vec<_>, _) =
+            drafts(&parent, &place).into_iter().partition(|it| it.starts_with(&of_version));
+        let older = Arc::new(Older { names, ..Older::default() });
+        let failed = |error| {
+            discard(&parent, &own);
+            older.again_if_room_is_made(&parent, error)
         };
-        let left_over = others.iter().position(is_usable).map(|found| others.remove(found));
+        parent.create_dir_with(&own, DirBuilder::new().mode(0o700)).map_err(failed)?;
+        // Another user's draft could be changed after it had been checked.
+        let owner = parent.symlink_metadata(&own)?.uid();
+        let is_ours = |name: &&String| parent.symlink_metadata(name).is_ok_and(|facts| facts.uid() == owner);
+        let tree_in = |hidden: &str| parent.open_dir(format!("{hidden}/folder")).map(Tree::of);
+        let left_over = twins
+            .iter()
+            .filter(is_ours)
+            .find(|it| tree_in(it).is_ok_and(|tree| tree.has_shape_of(&manifest)));
+        let hidden = left_over.unwrap_or(&own).clone();
+        let _in_use =
+            Some(parent.open(&hidden)?.into_std()).filter(|folder| folder.try_lock_shared().is_ok());
         match left_over {
             Some(_) => parent.remove_dir(&own)?,
-            None => make_files(&parent, &own, &manifest, stop).inspect_err(|_| discard(&parent, &own))?,
+            None => make_files(&parent, &own, &manifest, stop).map_err(failed)?,
         }
-        let hidden = left_over.clone().unwrap_or(own);
         let holder = Arc::new(Holder::of_nothing(manifest, tree_in(&hidden)?));
         if left_over.is_some() {
             reuse::find_what_is_there(&holder, stop)?;
         }
-        // One of this version may be a twin's, which began at the same moment.
-        others.retain(|other| !other.starts_with(&of_version));
+        let others = Vec::from_iter(older.names.iter().filter(is_ours));
         let mut earlier = Vec::from_iter(others.iter().filter_map(|other| tree_in(other).ok()));
         if may_reuse {
             earlier.extend(reuse::earlier_versions(&parent, &holder.manifest));
         }
-        let draft = Self { holder, place, parent, hidden: Some(hidden) };
+        let draft = Self { holder, place, parent, hidden: Some(hidden), _in_use, older: older.clone() };
         for tree in earlier {
             reuse::copy_from(&tree, &draft.holder, stop, |part, data| draft.write(part, data))?;
         }
-        others.iter().for_each(|other| discard(&draft.parent, other));
+        for other in others {
+            let folder = draft.parent.open(other).map(cap_std::fs::File::into_std);
+            if folder.is_ok_and(|folder| is_a_local_folder(&folder) && folder.try_lock().is_ok()) {
+                discard(&draft.parent, other);
+            }
+        }
         Ok(draft)
     }
 
@@ -86,9 +139,9 @@ impl Draft {
         let (Some(hidden), manifest) = (&self.hidden, &self.holder.manifest) else { return Ok(()) };
         for (block, place) in manifest.layout(part) {
             let path = format!("{hidden}/folder/{}", manifest.path_of(block));
-            let file = patiently(|| self.parent.open_with(&path, OpenOptions::new().write(true)))
-                .map_err(|it| self.explain(it))?;
-            file.into_std().write_all_at(&data[place], manifest.blocks[block].offset)?;
+            patiently(|| self.parent.open_with(&path, OpenOptions::new().write(true)))
+                .and_then(|file| file.into_std().write_all_at(&data[place], manifest.blocks[block].offset))
+                .map_err(|error| self.explain(error))?;
         }
         self.holder.add(part);
         Ok(())
@@ -124,9 +177,7 @@ impl Draft {
                 parent.rename(format!("{hidden}/folder"), &parent, &self.place.name).map(|()| Version(0))
             };
             decision.publish(|| rename().map_err(|error| self.explain(error)))?;
-            let of_name = Drafts { folder: &parent, place: &self.place }.path("") + "-";
-            let others = drafts_of_the_same_owner(&parent, &of_name, hidden).unwrap_or_default();
-            others.iter().chain([hidden]).for_each(|each| discard(&parent, each));
+            drafts(&parent, &self.place).iter().chain([hidden]).for_each(|each| _ = discard(&parent, each));
         }
         let synced = parent
             .open(".")
@@ -138,13 +189,13 @@ impl Draft {
     /// If something has taken the name meanwhile, a new attempt finds out whether that is this version.
     fn explain(&self, error: io::Error) -> io::Error {
         if self.place.occupant(&self.parent).is_ok_and(|occupant| occupant.is_some()) {
-            crate::commit::start_again()
+            start_again()
         } else if error.kind() == io::ErrorKind::NotFound {
             io::Error::other(
                 "its draft has been moved or removed, as by a copy of something else to the same path",
             )
         } else {
-            error
+            self.older.again_if_room_is_made(&self.parent, error)
         }
     }
 }
@@ -168,19 +219,18 @@ fn in_place(parent: &Dir, place: &Place, manifest: Arc<Manifest>, stop: Stop<'_>
     Err(io::Error::new(io::ErrorKind::AlreadyExists, reason))
 }
 
-/// Those other than `own`, in order. Another user's could be changed after it had been checked.
-fn drafts_of_the_same_owner(parent: &Dir, prefix: &str, own: &str) -> io::Result<Vec<String>> {
-    let owner = parent.symlink_metadata(own)?.uid();
-    let is_ours = |name: &String| {
-        parent.symlink_metadata(name).is_ok_and(|facts| facts.is_dir() && facts.uid() == owner)
-    };
-    // A folder may let us make names in it, and not list them.
+fn prefix(parent: &Dir, place: &Place) -> String {
+    Drafts { folder: parent, place }.path("") + "-"
+}
+
+/// In order. There are none in a folder that lets us make names, and not list them.
+fn drafts(parent: &Dir, place: &Place) -> BTreeSet<String> {
+    let prefix = prefix(parent, place);
     let names =
         parent.entries().into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-    let mut names =
-        Vec::from_iter(names.filter(|name| name.starts_with(prefix) && name != own).filter(is_ours));
-    names.sort();
-    Ok(names)
+    names
+        .filter(|name| name.starts_with(&prefix) && parent.symlink_metadata(name).is_ok_and(|it| it.is_dir()))
+        .collect()
 }
 
 fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -> io::Result<()> {
@@ -197,13 +247,13 @@ fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -
     hidden.rename("new", &hidden, "folder")
 }
 
-/// What cannot be removed stays, and does no harm.
-fn discard(parent: &Dir, hidden: &str) {
+/// What cannot be removed stays, and does no harm. Returns whether all has gone.
+fn discard(parent: &Dir, hidden: &str) -> bool {
     for name in ["new", "folder"] {
         let _ = parent.rename(format!("{hidden}/{name}"), parent, format!("{hidden}/discarded"));
     }
     let _ = parent.remove_dir_all(format!("{hidden}/discarded"));
-    let _ = parent.remove_dir(hidden);
+    parent.remove_dir(hidden).is_ok()
 }
 
 #[cfg(test)]

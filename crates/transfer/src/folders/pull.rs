@@ -10,7 +10,7 @@ use super::fetch::Fetch;
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
 use super::share::{Share, Sharing};
 use super::wire::{self, List, Listing};
-use crate::error::AttemptError;
+use crate::error::{AttemptError, at_path};
 use crate::link::Link;
 use crate::place::Place;
 use crate::{Progress, TransferError, lock};
@@ -20,13 +20,15 @@ pub(crate) struct Pull {
     /// Kept from one attempt to the next, so that a restart of the source costs no second look at what has come.
     draft: Option<(Draft, Sharing)>,
     doubted: Option<ManifestId>,
+    /// Where the name first led. The pull keeps to that folder for as long as it exists, though a link be switched.
+    resolved: Option<String>,
 }
 
 impl Pull {
     pub fn new(path: PathBuf) -> Self {
         // Without a `/` at its end, and wherever the process goes later.
         let path = std::path::absolute(&path).unwrap_or(path).components().collect();
-        Self { path, draft: None, doubted: None }
+        Self { path, draft: None, doubted: None, resolved: None }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<Share, TransferError> {
@@ -35,13 +37,14 @@ impl Pull {
         match result {
             Ok(has_company) => Ok(draft.expect("it was committed").1.linger(link, has_company)),
             Err(TransferError::Local(_)) if link.controls.is_cancelled() => Err(TransferError::Cancelled),
+            Err(TransferError::Local(error)) => Err(at_path(&self.path, &error).into()),
             Err(error) => Err(error),
         }
     }
 
     /// Returns whether other hosts may want pieces.
     fn attempt(&mut self, link: &mut Link<'_>) -> Result<bool, AttemptError> {
-        let (controls, (id, manifest_bytes)) = (link.controls, list(link, self.doubted.take())?);
+        let (controls, (id, manifest_bytes)) = (link.controls, self.list(link)?);
         let is_cancelled = || controls.is_cancelled();
         self.draft.take_if(|(draft, _)| draft.holder.manifest.id != id);
         if self.draft.is_none() {
@@ -76,14 +79,23 @@ impl Pull {
             }
         }
     }
-}
 
-fn list(link: &mut Link<'_>, doubted: Option<ManifestId>) -> Result<(ManifestId, usize), AttemptError> {
-    let mut request = List { name: link.name.trim_end_matches('/'), survey: None, doubted };
-    loop {
-        match wire::ask(link, wire::LIST, &wire::encode(&request))? {
-            Listing::Pending(survey) => (request.survey, request.doubted) = (Some(survey), None),
-            Listing::Ready { id, manifest_bytes } => return Ok((id, manifest_bytes)),
+    fn list(&mut self, link: &mut Link<'_>) -> Result<(ManifestId, usize), AttemptError> {
+        let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
+        let mut request = List { name, survey: None, doubted: self.doubted.take() };
+        loop {
+            match wire::ask(link, wire::LIST, &wire::encode(&request)) {
+                Ok(Listing::Pending(survey)) => (request.survey, request.doubted) = (Some(survey), None),
+                Ok(Listing::Ready { id, manifest_bytes, name }) => {
+                    self.resolved = name;
+                    return Ok((id, manifest_bytes));
+                }
+                Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.resolved.is_some() => {
+                    self.resolved = None;
+                    return Err(AttemptError::Stale);
+                }
+                Err(error) => return Err(error),
+            }
         }
     }
 }

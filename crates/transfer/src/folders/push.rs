@@ -26,17 +26,24 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) fn push(link: &mut Link<'_>, path: &Path) -> Result<(), TransferError> {
     let controls = link.controls;
-    let open = || {
-        let path = Path::new(".").join(path.canonicalize()?.strip_prefix("/").expect("it is absolute"));
-        io::Result::Ok(Tree { root: Dir::open_ambient_dir("/", cap_std::ambient_authority())?, path })
-    };
-    let surveyed = open().and_then(|tree| Ok((tree.survey(&|| controls.is_cancelled())?, tree)));
+    let surveyed = open(path).and_then(|tree| Ok((tree.survey(&|| controls.is_cancelled())?, tree)));
     let (survey, tree) = surveyed.map_err(|error| match controls.is_cancelled() {
         true => TransferError::Cancelled,
         false => io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into(),
     })?;
     link.is_push = true;
     link.persist(TransferError::Restarting { peer: link.peer }, |link| attempt(link, &tree, &survey.manifest))
+}
+
+/// No link may lead out of the folder, or a push could give away any file of the sender's. A model hub's cache keeps a folder
+/// as `snapshots/REVISION`, with links into `blobs`, so there the two count as one.
+fn open(path: &Path) -> io::Result<Tree> {
+    let path = path.canonicalize()?;
+    let snapshots =
+        path.ancestors().find(|it| it.ends_with("snapshots") && it.with_file_name("blobs").is_dir());
+    let root = snapshots.and_then(Path::parent).unwrap_or(&path);
+    let path = Path::new(".").join(path.strip_prefix(root).expect("the root is an ancestor"));
+    Ok(Tree { root: Dir::open_ambient_dir(root, cap_std::ambient_authority())?, path })
 }
 
 fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), AttemptError> {

@@ -47,8 +47,13 @@ impl Sharing {
     pub fn linger(self, link: &Link<'_>, has_company: bool) -> Share {
         let (share, source) = (Share(Arc::default()), link.peer);
         let end = End(share.0.clone());
+        let (began, request) = (Instant::now(), wire::encode(&(self.holder.manifest.id, false)));
+        if !has_company {
+            // Otherwise the next host to come would wait for this one.
+            self.endpoint.send(source, wire::JOIN, request);
+            return share;
+        }
         let serve = move || {
-            let (began, request) = (Instant::now(), wire::encode(&(self.holder.manifest.id, false)));
             let others_pulling = || {
                 let answer = self.endpoint.call(source, wire::JOIN, request.clone()).wait().ok()?;
                 Some(wire::decode::<Introductions>(&answer).ok()?.0.others_pulling)
@@ -59,10 +64,8 @@ impl Sharing {
             }
             drop((self, end));
         };
-        if has_company {
-            // Without a thread it stops now, which costs the others only time.
-            let _ = std::thread::Builder::new().name("lb-share".into()).spawn(serve);
-        }
+        // Without a thread it stops now, which costs the others only time.
+        let _ = std::thread::Builder::new().name("lb-share".into()).spawn(serve);
         share
     }
 }

@@ -1,19 +1,20 @@
 //! Makes the manifest of a folder that is here.
 //!
-//! The folder is walked before and after it is hashed. If both walks find the same files with the same times, then at one
-//! moment it held exactly what the manifest says.
+//! After it has been hashed, the folder must still have the same files in the same [versions](Source::ticket), or else the same
+//! hashes once more. Then at one moment it held exactly what the manifest says.
 
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use cap_std::fs::{Dir, MetadataExt, OpenOptions, OpenOptionsExt};
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large};
 use super::parallel::{self, Stop};
 use crate::descriptors::patiently;
 use crate::drafts::DRAFT_PREFIX;
+use crate::message::Ticket;
 use crate::{Source, lock};
 
 /// A folder that changes during so many surveys in a row is still being written.
@@ -27,18 +28,10 @@ pub struct Tree {
     pub path: PathBuf,
 }
 
-/// Changes whenever a file does: its device, inode and times.
-type Stamp = (u64, u64, [i64; 4]);
-
-#[derive(Default, PartialEq)]
-struct Walk {
-    entries: Vec<Entry>,
-    stamps: Vec<Stamp>,
-}
-
 pub struct Survey {
     pub manifest: Arc<Manifest>,
-    walk: Walk,
+    /// Of the file at each opening.
+    versions: Vec<Ticket>,
 }
 
 impl Tree {
@@ -62,11 +55,17 @@ impl Tree {
     }
 
     pub fn survey(&self, stop: Stop<'_>) -> io::Result<Survey> {
-        let mut walk = self.walk()?;
+        let mut last = None;
         for _ in 0..TRIES {
-            let hashes = self.hash(&walk.entries, stop);
-            if std::mem::replace(&mut walk, self.walk()?) == walk {
-                return Ok(Survey { manifest: Manifest::new(&walk.entries, &hashes?)?.into(), walk });
+            let entries = self.walk()?;
+            let hashes = Mutex::new(vec![Hash::default(); blocks_of(&entries)?.len()]);
+            let versions = self.scan(&entries, Some(&hashes), stop);
+            if self.walk()? == entries {
+                let survey =
+                    Survey { versions: versions?, manifest: Manifest::new(&entries, &lock(&hashes))?.into() };
+                if last.replace(survey.manifest.id) == last || self.is_still(&survey, stop) {
+                    return Ok(survey);
+                }
             }
         }
         Err(io::Error::new(
@@ -75,16 +74,17 @@ impl Tree {
         ))
     }
 
-    pub fn is_still(&self, survey: &Survey) -> io::Result<bool> {
-        Ok(self.walk()? == survey.walk)
+    pub fn is_still(&self, Survey { manifest, versions }: &Survey, stop: Stop<'_>) -> bool {
+        self.has_shape_of(manifest)
+            && self.scan(&manifest.entries, None, stop).is_ok_and(|now| now == *versions)
     }
 
     /// Whether it has the names and lengths of `manifest`, and no others.
     pub fn has_shape_of(&self, manifest: &Manifest) -> bool {
-        self.walk().is_ok_and(|walk| walk.entries == manifest.entries)
+        self.walk().is_ok_and(|walk| walk == manifest.entries)
     }
 
-    fn walk(&self) -> io::Result<Walk> {
+    fn walk(&self) -> io::Result<Vec<Entry>> {
         let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
         while let Some(folder) = folders.pop() {
             for item in patiently(|| self.root.read_dir(self.path.join(&folder))).map_err(naming(&folder))? {
@@ -95,47 +95,47 @@ impl Tree {
                 if name.starts_with(DRAFT_PREFIX) {
                     continue;
                 }
-                let (entry, stamp) = self.look_at(folder.clone() + &name)?;
+                let entry = self.look_at(folder.clone() + &name)?;
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
-                found.push((entry, stamp));
+                found.push(entry);
                 if found.len() > MAX_ENTRIES {
                     return Err(too_large());
                 }
             }
         }
-        found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
-        let (entries, stamps) = found.into_iter().unzip();
-        Ok(Walk { entries, stamps })
+        found.sort_by(|one, other| one.path.cmp(&other.path));
+        Ok(found)
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.
-    fn look_at(&self, path: String) -> io::Result<(Entry, Stamp)> {
+    fn look_at(&self, path: String) -> io::Result<Entry> {
         let whole_path = self.path.join(&path);
         let facts =
             patiently(|| self.root.metadata(&whole_path)).map_err(|error| self.explain(error, &whole_path));
         let facts = facts.map_err(naming(&path))?;
-        if facts.is_dir() {
-            return Ok((Entry { path, bytes: None }, Stamp::default()));
-        }
-        if !facts.is_file() {
+        if !facts.is_file() && !facts.is_dir() {
             return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
         }
-        let times = [facts.mtime(), facts.mtime_nsec(), facts.ctime(), facts.ctime_nsec()];
-        Ok((Entry { path, bytes: Some(facts.len()) }, (facts.dev(), facts.ino(), times)))
+        Ok(Entry { path, bytes: facts.is_file().then(|| facts.len()) })
     }
 
     fn explain(&self, error: io::Error, path: &Path) -> io::Error {
         if self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
             io::Error::other(format!(
-                "this link cannot be followed ({error}); a served folder must hold what its links lead to, as the top of a \
-                 model hub's cache does"
+                "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed"
             ))
         } else {
             error
         }
     }
 
-    fn hash(&self, entries: &[Entry], stop: Stop<'_>) -> io::Result<Vec<Hash>> {
+    /// Opens every file, gives its version at each opening, and fills any `hashes`.
+    fn scan(
+        &self,
+        entries: &[Entry],
+        hashes: Option<&Mutex<Vec<Hash>>>,
+        stop: Stop<'_>,
+    ) -> io::Result<Vec<Ticket>> {
         let blocks = Vec::from_iter(blocks_of(entries)?.into_iter().enumerate());
         let files = blocks.chunk_by(|(_, one), (_, next)| one.entry == next.entry);
         let tasks = files
@@ -145,19 +145,22 @@ impl Tree {
         let tasks = Vec::from_iter(
             tasks.chain(entries.iter().filter(|it| it.bytes == Some(0)).map(|it| (it, &[][..]))),
         );
-        let hashes = Mutex::new(vec![Hash::default(); blocks.len()]);
+        let versions = Mutex::new(vec![Ticket::default(); tasks.len()]);
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
             let (Entry { path, .. }, blocks) = tasks[task];
             let source = self.open(path).and_then(Source::of).map_err(naming(path))?;
+            source.keep_lease();
+            lock(&versions)[task] = source.ticket();
+            let Some(hashes) = hashes else { return Ok(()) };
             for &(number, block) in blocks {
                 let hash = source
                     .hash(&(block.offset..block.offset + u64::from(block.length)))
                     .map_err(naming(path))?;
-                lock(&hashes)[number].copy_from_slice(&hash);
+                lock(hashes)[number].copy_from_slice(&hash);
             }
             Ok(())
         })?;
-        Ok(std::mem::take(&mut lock(&hashes)))
+        Ok(std::mem::take(&mut lock(&versions)))
     }
 }
 

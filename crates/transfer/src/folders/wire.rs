@@ -51,6 +51,8 @@ pub enum Listing {
     Ready {
         id: ManifestId,
         manifest_bytes: usize,
+        /// The folder's name with no link in it.
+        name: Option<String>,
     },
 }
 

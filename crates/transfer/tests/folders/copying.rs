@@ -102,6 +102,7 @@ fn each_refusal_says_why() {
     memory.endpoint.serve(MemoryStore::new(1 << 20));
     read_only.endpoint.serve(Folder::open(&read_only.root).unwrap().read_only());
     for (result, why) in [
+        (finish(client.pull(&read_only, "", "absent/copy")), "absent/copy: No such file"),
         (pull("absent"), "has no object named"),
         (pull("busy/weights"), "not a folder"),
         (pull("busy"), "open to write"),
@@ -145,4 +146,26 @@ fn two_pulls_to_one_path_both_succeed() {
     assert!(finish(first).is_ok() && finish(second).is_ok());
     assert!(client.has("copy", &contents(&server.path("model"))));
     assert_eq!(names(&client.path("")), ["copy"]);
+}
+
+#[test]
+fn a_push_follows_no_link_out_of_its_folder_or_its_model_in_a_hubs_cache() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    for name in ["secret", "plain/weights", "model/blobs/1f", "model/snapshots/main/config"] {
+        write(client.path(name), 10);
+    }
+    for (folder, inside, outside) in
+        [("plain", "weights", "../secret"), ("model/snapshots/main", "../../blobs/1f", "../../../secret")]
+    {
+        let link = client.path(folder).join("link");
+        for target in [outside.into(), client.path("secret")] {
+            symlink(target, &link).unwrap();
+            let error = finish(client.push(&server, folder, folder)).unwrap_err();
+            assert!(error.to_string().contains("stay within") && !server.path(folder).exists(), "{error}");
+            fs::remove_file(&link).unwrap();
+        }
+        symlink(inside, link).unwrap();
+        finish(client.push(&server, folder, folder)).unwrap();
+        assert!(server.has(folder, &contents(&client.path(folder))));
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::{FileExt, symlink};
 
+use lanebreak_test_support::in_own_network;
+
 use super::*;
 
 #[test]
@@ -117,4 +119,71 @@ fn a_push_whose_file_changes_or_that_is_cancelled_commits_nothing() {
     push.cancel();
     assert!(!push.may_have_committed() && matches!(finish(push), Err(TransferError::Cancelled)));
     assert!(names(&archive.path("")).iter().all(|name| name.starts_with(".lanebreak-draft-")));
+}
+
+#[test]
+fn a_pull_that_resumes_keeps_to_where_its_link_led_while_that_exists() {
+    for (is_pruned, expected) in [(false, "model"), (true, "next")] {
+        let (client, mut server) = (Host::client(), Host::slow_server());
+        write(server.path("next/shard-0"), 10);
+        symlink(server.path("model"), server.path("latest")).unwrap();
+        let pull = client.pull(&server, "latest", "copy");
+        has_begun(&pull);
+        fs::remove_file(server.path("latest")).unwrap();
+        symlink("next", server.path("latest")).unwrap();
+        if is_pruned {
+            fs::rename(server.path("model"), server.path("trash")).unwrap();
+        }
+        server.restart();
+        finish(pull).unwrap();
+        assert!(client.has("copy", &contents(&server.path(expected))));
+    }
+}
+
+#[test]
+fn a_pull_of_another_version_to_the_same_name_spoils_nothing() {
+    let (client, [server, other]) = (Host::client(), [(); 2].map(|()| Host::slow_server()));
+    let first = client.pull(&server, "model", "copy");
+    has_begun(&first);
+    let second = client.pull(&other, "model", "copy");
+    has_begun(&second);
+    second.cancel();
+    finish(first).unwrap();
+    assert!(finish(second).is_err() && client.has("copy", &contents(&server.path("model"))));
+    assert_eq!(names(&client.path("")), ["copy"]);
+}
+
+#[test]
+fn an_old_draft_makes_way_on_a_disk_that_has_room_for_one_copy() {
+    in_own_network(|| {
+        let (client, server) = (Host::client(), Host::slow_server());
+        let mount = ["-t", "tmpfs", "-o", "size=26m", "tmpfs"];
+        assert!(
+            std::process::Command::new("mount").args(mount).arg(client.path("")).status().unwrap().success()
+        );
+        let pull = client.pull(&server, "model", "copy");
+        eventually("most arrives", || pull.progress().done_bytes >= 16 * MIB as u64);
+        pull.cancel();
+        finish(pull).unwrap_err();
+        write(server.path("model/config"), 10);
+        finish(client.pull(&server, "model", "copy")).unwrap();
+        assert!(client.has("copy", &contents(&server.path("model"))));
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_change_in_shared_memory_that_moves_no_time_is_a_new_version() {
+    let (client, server) =
+        (Host::client(), Host { root: TempDir::new_in("/dev/shm").unwrap(), ..Host::client() });
+    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    write(server.path("model/weights"), MIB);
+    finish(client.pull(&server, "model", "old")).unwrap();
+    let file = fs::File::options().read(true).write(true).open(server.path("model/weights")).unwrap();
+    // SAFETY: nothing else uses the file meanwhile.
+    let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    map[0] = !std::hint::black_box(map[0]);
+    drop((map, file));
+    finish(client.pull(&server, "model", "new")).unwrap();
+    assert!(client.has("new", &contents(&server.path("model"))));
 }
