@@ -2,7 +2,6 @@
 //!
 //! None of this is part of the public API. It may change in any release.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -13,7 +12,6 @@ pub use lanebreak_proto::{Path, Tally, Tuning};
 pub use lanebreak_udp::Process;
 
 pub use crate::diagnosis::{Inspection, SocketView, View};
-pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::per_process::PerProcess;
 pub use crate::wait::block_for;
@@ -144,13 +142,6 @@ pub trait EndpointExt {
     /// One more than the last that any handle of this endpoint gave, or else `first()`.
     fn stream_number(&self, first: fn() -> u64) -> u64;
 
-    /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
-    /// on it to do so.
-    fn reply_reader(&self) -> io::Result<Reader>;
-
-    /// Lets the event loop or the threads behind a [`Handler::queued`](crate::Handler::queued) read the requests.
-    fn request_reader(&self) -> io::Result<Reader>;
-
     /// Has the thread that follows the key file read it now, and then `report`. Returns whether there is such a thread.
     fn reload_keys(&self, report: impl FnOnce(Result<(), BindError>) + Send + 'static) -> bool;
 
@@ -187,14 +178,6 @@ impl EndpointExt for Endpoint {
 
     fn stream_number(&self, first: fn() -> u64) -> u64 {
         self.next_stream().get_or_init(|| first().into()).fetch_add(1, std::sync::atomic::Ordering::Relaxed)
-    }
-
-    fn reply_reader(&self) -> io::Result<Reader> {
-        Reader::new(self.lanes().callers().collect())
-    }
-
-    fn request_reader(&self) -> io::Result<Reader> {
-        Reader::new(self.lanes().servers().collect())
     }
 
     fn reload_keys(&self, report: impl FnOnce(Result<(), BindError>) + Send + 'static) -> bool {

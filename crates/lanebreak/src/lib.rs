@@ -130,6 +130,7 @@ pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
+pub use self::express::Reader;
 pub use self::health::{Unfinished, WorkTracker};
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;
@@ -145,6 +146,14 @@ pub use self::slow_steps::{CallTimes, SlowStep};
 pub use self::stats::Stats;
 pub use self::step::Step;
 pub use self::step_call::StepCall;
+pub use self::wait::block_for;
+
+/// For state that a child of `fork` must not share with its parent, whose threads it lacks.
+pub mod fork {
+    pub use lanebreak_udp::Process;
+
+    pub use crate::per_process::PerProcess;
+}
 
 /// Runs the README's program as a test.
 #[cfg(doctest)]

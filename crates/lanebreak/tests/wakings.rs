@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::EndpointExt;
 use lanebreak::{Endpoint, Handler, Lane, Polling};
+use lanebreak_completion::Queue;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use tokio::runtime::Runtime;
@@ -51,7 +51,14 @@ struct Pair {
     client: Endpoint,
     server: Endpoint,
     threads: Threads,
+    requests: Arc<Queue<()>>,
     _runtime: Runtime,
+}
+
+impl Drop for Pair {
+    fn drop(&mut self) {
+        self.requests.close();
+    }
 }
 
 impl Pair {
@@ -70,15 +77,20 @@ impl Pair {
         let builder = || Endpoint::builder().without_keys();
         let server = builder().polling(Lane::Express, polling).on_thread_start(move |_| lanes.enlist());
         let server = server.handle("echo", echo).bind("127.0.0.1:0").unwrap();
+        let requests = Queue::new().unwrap();
         if matches!(reader, Reader::Thread | Reader::EventLoop) {
-            let requests = server.request_reader().unwrap();
-            let read = move || match reader {
-                Reader::Thread => requests.wait_and_read(),
-                _ => poll(&mut [PollFd::new(&requests, PollFlags::IN)], None).is_ok() && requests.read(),
+            requests.read_with(lanebreak::Reader::of_requests(&server).unwrap()).unwrap();
+            let requests = requests.clone();
+            let read = move || {
+                if let Reader::EventLoop = reader {
+                    let _ = poll(&mut [PollFd::new(&requests, PollFlags::IN)], None);
+                }
+                requests.drain(1, if let Reader::Thread = reader { Duration::MAX } else { Duration::ZERO });
+                !requests.has_ended()
             };
             thread::spawn(move || (others.enlist(), while read() {}));
         }
-        Self { client: builder().bind("127.0.0.1:0").unwrap(), server, threads, _runtime: runtime }
+        Self { client: builder().bind("127.0.0.1:0").unwrap(), server, threads, requests, _runtime: runtime }
     }
 
     fn call(&self, times: usize, gap: Duration) {

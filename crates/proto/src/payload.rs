@@ -62,12 +62,11 @@ impl Payload {
     }
 
     /// Says whether somebody waits for the lanes to drop it. If so, that must be quick and never block.
-    #[doc(hidden)]
     pub fn lent(self, is_lent: bool) -> Self {
         Self { is_lent, ..self }
     }
 
-    #[doc(hidden)]
+    /// Whether it is [lent](Self::lent).
     pub fn is_lent(&self) -> bool {
         self.is_lent
     }

@@ -26,9 +26,6 @@ AsyncHandler: TypeAlias = Callable[
     [Request], "Reply | Awaitable[Reply] | Iterator[Reply] | AsyncIterator[Reply]"
 ]
 
-# After this many requests, the loop's other work gets a turn.
-_REQUESTS_PER_TURN = 64
-
 
 def _awaited(
     start: "Callable[Concatenate[AsyncEndpoint, P], _native.Operation[T]]",
@@ -77,7 +74,6 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         fail_fast: bool = False,
         **settings: Unpack[Settings],
     ) -> None:
-        self._server: _Server | None = None
         self._reply_readers: weakref.WeakSet[Reactor] = weakref.WeakSet()
         super().__init__(address, handlers or {}, settings, fail_fast)
 
@@ -100,11 +96,6 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     stream = _as_they_arrive(_calls.stream)
     long_call = _awaited(_calls.long_call)
 
-    def close(self) -> None:
-        super().close()
-        if self._server:
-            self._server.stop()
-
     async def __aenter__(self) -> Self:
         return self
 
@@ -115,7 +106,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         if (reactor := Reactor.running()) not in self._reply_readers:
             # Without descriptors to spare, the endpoint's own thread reads.
             with contextlib.suppress(OSError):
-                reactor.read_with(self._native.reply_reader())
+                self._native.read_replies_on(reactor.queue)
             self._reply_readers.add(reactor)
 
     def _check(self, handler: AsyncHandler) -> None:
@@ -126,8 +117,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
             raise SetupError("handlers run on the running loop: give them from within a coroutine") from None
 
     def _serve(self) -> None:
-        Reactor.running().read_with(self._native.request_reader())
-        self._server = _Server(self._native.inbox(), self._handlers)
+        _Server(self._native.inbox(), self._handlers)
 
 
 class _Each(AsyncGenerator[T, None]):
@@ -164,21 +154,19 @@ class _Server:
     """Takes requests from the inbox to their handlers, on the running loop."""
 
     def __init__(self, inbox: _native.Inbox, handlers: dict[int, tuple[Method, AsyncHandler]]) -> None:
-        self._inbox, self._handlers = inbox, handlers
+        self._handlers = handlers
         self._reactor = Reactor.running()
-        self._token = self._reactor.token()
-        self._reactor.listen(self._token, self._take_requests)
-        self._reactor.bell.ring(self._token)
+        # This is what keeps the server alive, until the endpoint or the loop closes.
+        self._reactor.loop.add_reader(inbox.fileno(), self._take_requests, inbox)
 
-    def stop(self) -> None:
-        self._reactor.forget(self._token)
-
-    def _take_requests(self) -> None:
-        for _ in range(_REQUESTS_PER_TURN):
-            if not (polled := self._inbox.poll(self._reactor.bell, self._token)):
-                return
-            self._dispatch(*polled)
-        self._reactor.bell.ring(self._token)
+    def _take_requests(self, inbox: _native.Inbox) -> None:
+        if (requests := inbox.drain()) is None:
+            self._reactor.loop.remove_reader(inbox.fileno())
+        try:
+            for number, taken in requests or ():
+                self._dispatch(number, taken)
+        finally:
+            requests = None  # A signal's traceback must not keep their callers waiting.
 
     def _dispatch(self, number: int, taken: _native.Taken) -> None:
         """A task may begin long after it was made, or never. So it starts its request itself."""
@@ -227,14 +215,11 @@ class _Server:
                 except Exception as error:
                     report(method, error, responder)
 
-        def cancel_if_given_up() -> None:
-            if responder.poll_cancelled(self._reactor.bell, token):
-                task.cancel()
-                self._reactor.forget(token)
+        def cancel() -> None:
+            task.cancel()
+            self._reactor.forget(token)
 
-        # Through the bell even if it is cancelled already: the handler counts as run, so it must begin.
+        # Through the queue even if it is cancelled already: the handler counts as run, so it must begin.
         token = self._reactor.token()
-        self._reactor.listen(token, cancel_if_given_up)
         task.add_done_callback(answer)
-        if responder.poll_cancelled(self._reactor.bell, token):
-            self._reactor.bell.ring(token)
+        self._reactor.submit(token, responder.cancelled(), cancel)

@@ -86,7 +86,6 @@ class Endpoint(BaseEndpoint[Handler]):
             raise TypeError(f"{handler!r} is a coroutine function: serve it with an AsyncEndpoint")
 
     def _serve(self) -> None:
-        self._native.serve_on_threads()
         # The threads hold no reference to this object, so that forgetting it closes it.
         work = (self._native.inbox(), self._handlers)
         for _ in range(self._handler_threads):

@@ -1,10 +1,10 @@
-"""How an event loop hears of packets: readers, one bell for each loop, and a callback for each token."""
+"""How an event loop hears of packets: one completion queue for each loop, and a callback for each token."""
 
 import asyncio
 import itertools
 import weakref
 from collections.abc import Callable
-from typing import ClassVar, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from . import _native
 
@@ -20,11 +20,11 @@ class Reactor:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
-        self.bell = _native.Bell()
+        self.queue = _native.Queue()
         self._tokens = itertools.count(_EVERY_TOKEN + 1)
-        self._callbacks: dict[int, Callable[[], object]] = {}
+        self._submitted: dict[int, tuple[_native.Operation[Any], Callable[[], object]]] = {}
         # This is what keeps the reactor alive, until the loop closes.
-        loop.add_reader(self.bell.fileno(), self._answer, self.bell.collect)
+        loop.add_reader(self.queue.fileno(), self._drain)
 
     @classmethod
     def running(cls) -> "Reactor":
@@ -39,33 +39,26 @@ class Reactor:
     def token(self) -> int:
         return next(self._tokens)
 
-    def listen(self, token: int, callback: Callable[[], object]) -> None:
-        """Until `token` is forgotten, ringing the bell with it runs `callback`. So may a false alarm."""
-        self._callbacks[token] = callback
+    def submit(self, token: int, operation: "_native.Operation[Any]", callback: Callable[[], object]) -> bool:
+        """Runs `callback` at least once after `operation` has completed. Says whether it has already."""
+        self._submitted[token] = operation, callback
+        return self.queue.submit(token, operation)
 
     def forget(self, token: int) -> None:
-        self._callbacks.pop(token, None)
+        self._submitted.pop(token, None)
+        self.queue.forget(token)
 
-    def read_with(self, reader: _native.Reader) -> None:
-        """Has the loop read packets itself, until either it or the endpoint closes."""
-
-        def read() -> list[int]:
-            tokens, is_open = reader.read(self.bell)
-            if not is_open:
-                self.loop.remove_reader(reader.fileno())
-            return tokens
-
-        self.loop.add_reader(reader.fileno(), self._answer, read)
-
-    def _answer(self, collect: Callable[[], list[int]]) -> None:
+    def _drain(self) -> None:
         try:
-            tokens = collect()
-            for token in list(self._callbacks) if _EVERY_TOKEN in tokens else tokens:
-                if callback := self._callbacks.get(token):
-                    callback()
+            for token in self.queue.drain():
+                if submitted := self._submitted.get(token):
+                    submitted[1]()
+                elif token == _EVERY_TOKEN:
+                    for lost, (operation, _) in list(self._submitted.items()):
+                        self.queue.submit(lost, operation)
         except BaseException:
             # A signal's handler can raise anywhere, and each token that it loses may be some call's only wake-up.
-            self.bell.ring(_EVERY_TOKEN)
+            self.queue.post(_EVERY_TOKEN)
             raise
 
 
@@ -78,15 +71,15 @@ async def wait(
     reactor = Reactor.running()
     ended: asyncio.Future[bool] = future or reactor.loop.create_future()
 
-    def check(is_late: bool = False) -> None:
-        if not ended.done() and ((has_ended := operation.poll(reactor.bell, token)) or is_late):
+    def end(has_ended: bool = True) -> None:
+        if not ended.done():
             ended.set_result(has_ended)
 
     token = reactor.token()
-    timer = None if seconds is None else reactor.loop.call_later(seconds, check, True)
+    timer = None if seconds is None else reactor.loop.call_later(seconds, end, False)
     try:
-        reactor.listen(token, check)
-        check()
+        if reactor.submit(token, operation, end):
+            end()
         return await ended
     finally:
         reactor.forget(token)

@@ -22,7 +22,6 @@ from ._cache import ErrorLog, connect
 from ._log import contained, log
 from ._settings import Settings
 from ._typing import Unpack
-from .errors import ForkError
 
 Completion: TypeAlias = tuple[int, bool, str, list[bool]]
 """A batch's number, whether it succeeded, its first error or "", and a result for each key."""
@@ -57,7 +56,7 @@ class Connector:
     ) -> None:
         self._client, self._errors = connect(servers, timeout, streams, settings), ErrorLog()
         self._tag, self._own_tag, self._has_warned = tag, secrets.token_hex(16), False
-        self._bell, self._process = _native.Bell(), _native.this_process()
+        self._queue = _native.Queue()
         self._numbers = itertools.count(1)
         self._lock = threading.Lock()
         # Each with whether an error for one key fails it. If not, that key is only a miss.
@@ -65,7 +64,7 @@ class Connector:
 
     def event_fd(self) -> int:
         """Readable when it is time to call `drain_completions`, which may then find none complete."""
-        return self._bell.fileno()
+        return self._queue.fileno()
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         return self._submit(self._client.exists(self._named(keys)))
@@ -82,13 +81,10 @@ class Connector:
         return self._submit(self._client.delete(self._named(keys)))
 
     def drain_completions(self) -> list[Completion]:
-        # A child shares the bell's descriptor, and would take its parent's wake-up.
-        if _native.this_process() != self._process:
-            raise ForkError(f"this was made in process {self._process[0]}: make a new connector in the child")
         completions = []
         with self._lock:
-            for number in self._bell.collect():
-                if number in self._batches and self._batches[number][0].poll(self._bell, number):
+            for number in self._queue.drain():
+                if number in self._batches:
                     batch, all_or_failure = self._batches.pop(number)
                     results, error = batch.result()
                     completions.append((number, not (error and all_or_failure), error or "", results))
@@ -132,6 +128,5 @@ class Connector:
         with self._lock:
             number = next(self._numbers)
             self._batches[number] = batch, all_or_failure
-            if batch.poll(self._bell, number):
-                self._bell.ring(number)
+            self._queue.submit(number, batch)
         return number

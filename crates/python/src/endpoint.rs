@@ -1,11 +1,10 @@
 //! The endpoint. Each method that takes time starts it, and returns an [`Operation`] for Python to wait for.
 
 use std::net::UdpSocket;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanebreak::internal::EndpointExt;
-use lanebreak::{Bytes, Call, CallError, Failure, Handler, MAX_TIMEOUT, Refusal, Step};
+use lanebreak::{Bytes, Call, CallError, Failure, Handler, MAX_TIMEOUT, Reader, Refusal, Step};
 use lanebreak_stream::Client;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -13,12 +12,11 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyDict, PyString, PyTuple};
 
-use crate::bell::Reader;
 use crate::error::Name;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
-use crate::inbox::{Inbox, Queue};
-use crate::loan::Loans;
+use crate::inbox::{Inbox, Queue, Waiting};
+use crate::loan::{Loans, overlap};
 use crate::operation::Operation;
 use crate::peer::{Peer, Target};
 use crate::settings::{Settings, parse_keys};
@@ -26,7 +24,7 @@ use crate::slow_steps::SlowSteps;
 use crate::source::Source;
 use crate::stream::{self, Responses, Streams};
 use crate::transfer::Transfers;
-use crate::{error, message};
+use crate::{error, lock, message};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Calls<'py> = Vec<StepCall<'py>>;
@@ -39,15 +37,45 @@ pub struct Endpoint(ThisProcess<Running>);
 
 struct Running {
     endpoint: lanebreak::Endpoint,
-    queue: Arc<Queue>,
+    requests: Requests,
     streams: Streams,
     /// For the calls that do not say.
     fails_fast: bool,
 }
 
+/// The queue of an endpoint's requests, from its first handler until its close. The flag is set by the close.
+#[derive(Default)]
+struct Requests(Mutex<(Option<Arc<Queue>>, bool)>);
+
+impl Requests {
+    fn queue(&self) -> PyResult<Arc<Queue>> {
+        Ok(match &mut *lock(&self.0) {
+            (Some(queue), _) => queue.clone(),
+            (queue, false) => queue.insert(Queue::new()?).clone(),
+            (_, true) => Queue::new().inspect(|queue| queue.close())?,
+        })
+    }
+
+    /// Serves a method with Python's handler of this number.
+    fn handler(&self, number: u64, streams: Option<&Streams>) -> PyResult<Handler> {
+        let queue = Arc::downgrade(&self.queue()?);
+        match streams {
+            Some(streams) => streams.handler(queue, number),
+            None => Ok(Handler::queued(move |job| {
+                _ = queue.upgrade().map(|it| it.post(number, Waiting::Call(job)))
+            })),
+        }
+    }
+
+    fn close(&self) {
+        let (queue, _) = std::mem::replace(&mut *lock(&self.0), (None, true));
+        queue.inspect(|queue| queue.close());
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
-        self.queue.close();
+        self.requests.close();
     }
 }
 
@@ -62,13 +90,13 @@ impl Endpoint {
         settings: &Settings,
         fails_fast: bool,
     ) -> PyResult<Self> {
-        let (queue, streams, mut builder) = (Arc::<Queue>::default(), Streams::default(), settings.builder());
-        for (number, (method, is_stream)) in methods.into_iter().enumerate() {
-            builder = builder.handle(method.0, handler(&queue, &streams, number, is_stream)?);
+        let (requests, streams, mut builder) = (Requests::default(), Streams::default(), settings.builder());
+        for (number, (method, is_stream)) in (0..).zip(methods) {
+            builder = builder.handle(method.0, requests.handler(number, is_stream.then_some(&streams))?);
         }
         let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
-        queue.waiting_streams.get_or_init(|| endpoint.track_work());
-        Ok(Self(ThisProcess::new(Running { endpoint, queue, streams, fails_fast })))
+        streams.waiting.get_or_init(|| endpoint.track_work());
+        Ok(Self(ThisProcess::new(Running { endpoint, requests, streams, fails_fast })))
     }
 
     fn address(&self) -> PyResult<String> {
@@ -86,32 +114,24 @@ impl Endpoint {
         Ok(ours.to_string())
     }
 
+    /// Whoever takes from it reads the requests too.
     fn inbox(&self) -> PyResult<Inbox> {
-        Ok(Inbox(ThisProcess::new(self.0.get()?.queue.clone())))
+        let queue = self.0.get()?.requests.queue()?;
+        queue.read_with(Reader::of_requests(self.get()?)?)?;
+        Ok(Inbox(ThisProcess::new(queue)))
     }
 
-    fn reply_reader(&self) -> PyResult<Reader> {
-        Ok(Reader(ThisProcess::new(self.get()?.reply_reader()?)))
-    }
-
-    fn request_reader(&self) -> PyResult<Reader> {
-        Ok(Reader(ThisProcess::new(self.get()?.request_reader()?)))
-    }
-
-    /// Must come before the first [`Inbox::take`].
-    fn serve_on_threads(&self) -> PyResult<()> {
-        let Running { endpoint, queue, .. } = self.0.get()?;
-        queue.serve_on_threads(endpoint.request_reader()?);
-        Ok(())
+    fn read_replies_on(&self, queue: &crate::queue::Queue) -> PyResult<()> {
+        Ok(queue.0.get()?.read_with(Reader::of_replies(self.get()?)?)?)
     }
 
     fn transfers(&self) -> PyResult<Transfers> {
         Ok(Transfers(ThisProcess::new(self.get()?.clone())))
     }
 
-    fn handle(&self, method: Method, number: usize, is_stream: bool) -> PyResult<()> {
-        let Running { endpoint, queue, streams, .. } = self.0.get()?;
-        endpoint.handle(method.0, handler(queue, streams, number, is_stream)?);
+    fn handle(&self, method: Method, number: u64, is_stream: bool) -> PyResult<()> {
+        let Running { endpoint, requests, streams, .. } = self.0.get()?;
+        endpoint.handle(method.0, requests.handler(number, is_stream.then_some(streams))?);
         Ok(())
     }
 
@@ -168,7 +188,9 @@ impl Endpoint {
         let buffers =
             calls.iter().map(|(.., request, into)| Ok((loans.payload(request)?, loans.scatter(into)?)));
         let buffers = buffers.collect::<PyResult<Vec<_>>>()?;
-        buffers.iter().enumerate().try_for_each(|(own, (request, _))| loans.check_request(request, own))?;
+        for (own, (request, _)) in buffers.iter().enumerate() {
+            loans.0.check_request(request, Some(own)).map_err(overlap)?;
+        }
         let step: Step<_> = (calls.iter().zip(buffers))
             .map(|((peer, method, ..), (request, room))| endpoint.call_into(peer, method.0, request, room))
             .collect();
@@ -246,10 +268,10 @@ impl Endpoint {
 
     /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
     fn close(&self, py: Python<'_>) {
-        if let Ok(Running { endpoint, queue, streams, .. }) = self.0.get() {
+        if let Ok(Running { endpoint, requests, streams, .. }) = self.0.get() {
             py.detach(|| endpoint.close());
             streams.close();
-            queue.close();
+            requests.close();
         }
     }
 }
@@ -286,10 +308,6 @@ impl Endpoint {
         let step = endpoint.step(checked.collect::<PyResult<Vec<_>>>()?);
         Ok((step, loans, calls.into_iter().map(|call| call.method.1).collect()))
     }
-}
-
-fn handler(queue: &Arc<Queue>, streams: &Streams, number: usize, is_stream: bool) -> PyResult<Handler> {
-    if is_stream { streams.handler(queue, number) } else { Ok(queue.handler(number)) }
 }
 
 pub fn call_timeout(seconds: f64) -> PyResult<Duration> {

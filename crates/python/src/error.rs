@@ -4,7 +4,8 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
-use lanebreak::{CallError, Doubt, Failure, Fault, NoQuorum, Refusal};
+use lanebreak::{CallError, Failure, Fault, NoQuorum, Refusal};
+use lanebreak_completion::Kind;
 use lanebreak_transfer::TransferError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -30,7 +31,8 @@ pub fn call_as_result<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     let name = method.map(|name| name.bind(py).repr()).transpose()?;
     let subject = name.map(|name| format!(" (method {})", name.to_string_lossy())).unwrap_or_default();
-    let exception = exception(py, class_of(&error.failure), &format_args!("{error}{subject}"))?;
+    let exception =
+        exception(py, &format!("{:?}", Kind::from(&error.failure)), &format_args!("{error}{subject}"))?;
     exception.setattr("method", method)?;
     if let Failure::Executed(Fault::BufferTooSmall { response_bytes, .. }) = error.failure {
         exception.setattr("response_bytes", response_bytes)?;
@@ -83,37 +85,4 @@ pub fn file(error: io::Error, path: &Path) -> PyErr {
 
 fn exception<'py>(py: Python<'py>, class: &str, error: &impl Display) -> PyResult<Bound<'py, PyAny>> {
     py.import("lanebreak.errors")?.call_method1(class, (error.to_string(),))
-}
-
-fn class_of(failure: &Failure) -> &'static str {
-    match failure {
-        Failure::NotExecuted(refusal) => match refusal {
-            Refusal::Unresolved(_) => "Unresolved",
-            Refusal::Unreachable | Refusal::Blocked { .. } => "Unreachable",
-            Refusal::KeyMismatch => "KeyMismatch",
-            Refusal::UnknownAddress => "UnknownAddress",
-            Refusal::VersionMismatch { .. } => "VersionMismatch",
-            Refusal::TooLarge => "RequestTooLarge",
-            Refusal::Forbidden => "Forbidden",
-            Refusal::UnknownMethod => "UnknownMethod",
-            Refusal::Overloaded { .. } => "Overloaded",
-            Refusal::Draining => "Draining",
-            Refusal::Expired => "Expired",
-            Refusal::Closed => "Closed",
-            _ => "NotExecuted",
-        },
-        Failure::Executed(fault) => match fault {
-            Fault::Handler(_) | Fault::Panicked => "HandlerFailed",
-            Fault::Interrupted => "Interrupted",
-            Fault::ResponseRefused | Fault::ResponseBlocked { .. } => "ResponseRefused",
-            Fault::ResponseTooLarge | Fault::BufferTooSmall { .. } => "ResponseTooLarge",
-            _ => "Executed",
-        },
-        Failure::Unknown(doubt) => match doubt {
-            Doubt::TimedOut | Doubt::Stalled => "TimedOut",
-            Doubt::SessionLost => "SessionLost",
-            Doubt::Closed => "ClosedInFlight",
-            _ => "OutcomeUnknown",
-        },
-    }
 }

@@ -1,7 +1,7 @@
 //! What `fork` cannot copy. A child has its parent's memory but none of its lanes, so it must neither use an
 //! endpoint, which would hang, nor drop one, which would wait for threads and locks that will never move.
 
-use lanebreak::internal::Process;
+use lanebreak::fork::Process;
 use pyo3::prelude::*;
 
 pyo3::import_exception!(lanebreak.errors, ForkError);

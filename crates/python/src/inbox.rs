@@ -2,23 +2,26 @@
 //!
 //! A request starts only as its handler begins. Until then it is "not executed", and counts against `handler_queue`.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, Mutex, Weak};
-use std::task::Waker;
+use std::time::Duration;
 
-use lanebreak::internal::Reader;
-use lanebreak::{Handler, Job};
+use lanebreak::Job;
 use pyo3::prelude::*;
 
-use crate::bell::Bell;
 use crate::fork::ThisProcess;
 use crate::lock;
 use crate::request::{Request, Responder};
 use crate::stream::{Outlet, Pending};
 
+/// After this many requests, an event loop's other work gets a turn.
+const REQUESTS_PER_TURN: usize = 64;
+
+/// A request's token is the number of its handler.
+pub type Queue = lanebreak_completion::Queue<Waiting>;
+
 /// The number of its handler, the request, and the duty to answer it.
-type Started = (usize, Request, Duty);
+type Started = (u64, Request, Duty);
 
 #[derive(IntoPyObject)]
 enum Duty {
@@ -54,7 +57,7 @@ impl Waiting {
 pub struct Taken {
     waiting: ThisProcess<Mutex<Option<Waiting>>>,
     queue: Weak<Queue>,
-    number: usize,
+    number: u64,
 }
 
 impl Drop for Taken {
@@ -74,7 +77,7 @@ impl Taken {
     fn start(&self, py: Python<'_>) -> PyResult<Option<(Request, Duty)>> {
         let waiting = lock(self.waiting.get()?).take();
         // A stream hears of the close only later, on another thread.
-        let is_open = self.queue.upgrade().is_some_and(|queue| !lock(&queue.state).closed);
+        let is_open = self.queue.upgrade().is_some_and(|queue| !queue.is_closed());
         waiting.filter(|_| is_open).and_then(|waiting| waiting.start(py)).transpose()
     }
 
@@ -83,7 +86,7 @@ impl Taken {
     fn give_up(&self) {
         let waiting = self.waiting.get().ok().and_then(|waiting| lock(waiting).take());
         if let (Some(stream @ Waiting::Stream(_)), Some(queue)) = (waiting, self.queue.upgrade()) {
-            queue.put(self.number, stream);
+            queue.post(self.number, stream);
         }
     }
 }
@@ -91,102 +94,32 @@ impl Taken {
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Inbox(pub ThisProcess<Arc<Queue>>);
 
-#[derive(Default)]
-pub struct Queue {
-    /// The endpoint counts the calls that wait here, but takes a stream for served.
-    pub waiting_streams: std::sync::OnceLock<Arc<lanebreak::WorkTracker>>,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct State {
-    jobs: VecDeque<(usize, Waiting)>,
-    /// Of an event loop that found nothing.
-    waker: Option<Waker>,
-    /// What idle handler threads sleep in. The last of them to leave after the close frees its descriptors.
-    reader: Option<Arc<Reader>>,
-    closed: bool,
-}
-
-thread_local! {
-    /// The queue that this thread reads for, and will look at next.
-    static READS_FOR: Cell<*const Queue> = const { Cell::new(std::ptr::null()) };
-}
-
-impl Queue {
-    /// Serves a method with Python's handler of this number.
-    pub fn handler(self: &Arc<Self>, number: usize) -> Handler {
-        let queue = self.clone();
-        Handler::queued(move |job| queue.put(number, Waiting::Call(job)))
-    }
-
-    pub fn serve_on_threads(&self, reader: Reader) {
-        let mut state = lock(&self.state);
-        if !state.closed {
-            state.reader.get_or_insert_with(|| reader.into());
-        }
-    }
-
-    pub fn close(&self) {
-        let mut state = lock(&self.state);
-        state.closed = true;
-        state.jobs.clear();
-        state.reader.take().inspect(|reader| reader.wake());
-    }
-
-    pub fn put(&self, number: usize, job: Waiting) {
-        let mut state = lock(&self.state);
-        state.jobs.push_back((number, job));
-        let (is_first, waker) = (state.jobs.len() == 1, state.waker.take());
-        let reader = state.reader.as_ref().filter(|_| is_first && READS_FOR.get() != self).cloned();
-        drop(state);
-        reader.inspect(|reader| reader.wake());
-        waker.into_iter().for_each(Waker::wake);
-    }
-
-    /// A thread that leaves something for the others, a job or the news of the close, wakes the next.
-    fn wait(&self) -> Option<(usize, Waiting)> {
-        let (reader, mut is_open) = (lock(&self.state).reader.clone()?, true);
-        loop {
-            let mut state = lock(&self.state);
-            let (job, has_more, is_over) =
-                (state.jobs.pop_front(), !state.jobs.is_empty(), state.closed || !is_open);
-            drop(state);
-            if has_more || is_over {
-                reader.wake();
-            }
-            if job.is_some() || is_over {
-                return job;
-            }
-            READS_FOR.set(self);
-            is_open = reader.wait_and_read();
-            READS_FOR.set(std::ptr::null());
-        }
-    }
-}
-
 #[pymethods]
 impl Inbox {
-    /// Blocks until there is a request. `None` once the endpoint has closed.
+    fn fileno(&self) -> PyResult<RawFd> {
+        Ok(self.0.get()?.as_fd().as_raw_fd())
+    }
+
+    /// Blocks until there is a request whose caller has not given up. `None` once the endpoint has closed.
     fn take(&self, py: Python<'_>) -> PyResult<Option<Started>> {
         let queue = self.0.get()?;
-        start_first(py, || py.detach(|| queue.wait()))
+        while let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop()) {
+            if let Some((request, duty)) = waiting.start(py).transpose()? {
+                return Ok(Some((number, request, duty)));
+            }
+        }
+        Ok(None)
     }
 
-    /// A request and its handler's number, if there is one. If not, `bell` will be rung with `token` when there is.
-    fn poll(&self, bell: &Bell, token: u64) -> PyResult<Option<(usize, Taken)>> {
+    /// Some of the requests that wait, each with its handler's number. `None` once the endpoint has closed.
+    fn drain(&self) -> PyResult<Option<Vec<(u64, Taken)>>> {
         let queue = self.0.get()?;
-        let mut state = lock(&queue.state);
-        state.waker = state.jobs.is_empty().then(|| bell.waker(token));
-        Ok(state.jobs.pop_front().map(|(number, job)| {
-            let waiting = ThisProcess::new(Some(job).into());
-            (number, Taken { waiting, queue: Arc::downgrade(queue), number })
-        }))
+        let taken = queue.drain(REQUESTS_PER_TURN, Duration::ZERO).into_iter().map(|(number, waiting)| {
+            (
+                number,
+                Taken { waiting: ThisProcess::new(waiting.into()), queue: Arc::downgrade(queue), number },
+            )
+        });
+        Ok((!queue.is_closed()).then(|| taken.collect()))
     }
-}
-
-/// Passes over those whose callers have given up.
-fn start_first(py: Python<'_>, next: impl FnMut() -> Option<(usize, Waiting)>) -> PyResult<Option<Started>> {
-    let started = std::iter::from_fn(next).find_map(|(number, job)| Some((number, job.start(py)?)));
-    started.map(|(number, started)| started.map(|(request, duty)| (number, request, duty))).transpose()
 }

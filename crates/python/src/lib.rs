@@ -1,11 +1,10 @@
 //! `lanebreak._native`: the half of the Python package that touches the library. `../lanebreak` is the other.
 //!
 //! No lane or worker ever takes the GIL. They see Python's memory only as `loan`s, and reach Python only by
-//! waking an `operation`, filling an `inbox` or ringing a `bell`.
+//! completing an `operation` or filling an `inbox`.
 
 #![cfg(feature = "extension")]
 
-mod bell;
 mod cache;
 mod command;
 mod endpoint;
@@ -19,6 +18,7 @@ mod message;
 mod operation;
 mod pages;
 mod peer;
+mod queue;
 mod request;
 mod sequence;
 mod service;
@@ -34,7 +34,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 mod native {
     #[pymodule_export]
     use crate::{
-        bell::{Bell, Reader},
         cache::CacheClient,
         command::run_command,
         endpoint::Endpoint,
@@ -45,6 +44,7 @@ mod native {
         log::{collect_log, next_log_line},
         operation::Operation,
         pages::{Lent, Pages},
+        queue::Queue,
         request::{Request, Responder},
         service::{Choice, Service, WithBackup},
         settings::{RoleGuard, Settings, generate_key},

@@ -3,7 +3,7 @@
 use std::io;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use lanebreak::internal::PerProcess;
+use lanebreak::fork::PerProcess;
 use pyo3::prelude::*;
 use tracing::{Level, Metadata};
 use tracing_subscriber::filter::Targets;

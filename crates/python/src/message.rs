@@ -5,13 +5,13 @@
 use std::ffi::c_int;
 
 use lanebreak::Bytes;
+use lanebreak_completion::COPY_BYTES;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
 
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
-use crate::loan::COPY_BYTES;
 
 pub fn view(py: Python<'_>, message: Bytes) -> PyResult<Py<PyAny>> {
     let exporter = match message.len() {

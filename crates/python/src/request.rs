@@ -1,16 +1,17 @@
 //! What a handler is given, and how its answer goes back.
 
+use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::sync::Mutex;
-use std::task::Context;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Instant;
 
 use lanebreak::{Access, Bytes, Status};
 use pyo3::prelude::*;
 
-use crate::bell::Bell;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
+use crate::operation::Operation;
 use crate::stream::Ending;
 use crate::{lock, message};
 
@@ -101,11 +102,11 @@ impl Request {
 
 /// Only its first answer counts.
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Responder(ThisProcess<Mutex<Option<lanebreak::Responder>>>);
+pub struct Responder(ThisProcess<Arc<Mutex<Option<lanebreak::Responder>>>>);
 
 impl Responder {
     pub fn new(responder: lanebreak::Responder) -> Self {
-        Self(ThisProcess::new(Mutex::new(Some(responder))))
+        Self(ThisProcess::new(Arc::new(Some(responder).into())))
     }
 
     fn answer(&self, answer: impl FnOnce(lanebreak::Responder)) -> PyResult<()> {
@@ -133,12 +134,13 @@ impl Responder {
         Ok(())
     }
 
-    /// Whether the caller has given up. If not, `bell` will be rung with `token` when it does.
-    fn poll_cancelled(&self, bell: &Bell, token: u64) -> PyResult<bool> {
-        let waker = bell.waker(token);
-        let mut responder = lock(self.0.get()?);
-        Ok(responder
-            .as_mut()
-            .is_some_and(|duty| duty.poll_cancelled(&mut Context::from_waker(&waker)).is_ready()))
+    /// Ends when the caller gives up, unless it has been answered.
+    fn cancelled(&self) -> PyResult<Operation> {
+        let responder = Arc::downgrade(self.0.get()?);
+        let work = poll_fn(move |context| {
+            let polled = responder.upgrade().and_then(|it| Some(lock(&it).as_mut()?.poll_cancelled(context)));
+            polled.unwrap_or(Poll::Pending)
+        });
+        Ok(Operation::new(Loans::default(), work, crate::endpoint::nothing))
     }
 }

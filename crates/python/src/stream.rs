@@ -2,12 +2,12 @@
 //!
 //! A stream that a peer opens waits in the inbox like a request. Python then runs its generator into an [`Outlet`].
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use lanebreak::{Bytes, CallError, Handler, HandlerError, MAX_MESSAGE_BYTES, Status};
+use lanebreak::{Bytes, CallError, Handler, HandlerError, MAX_MESSAGE_BYTES, Status, WorkTracker};
 use lanebreak_stream::{Client, Exchange, Sender, Server};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
@@ -19,7 +19,7 @@ use crate::endpoint::nothing;
 use crate::error::Name;
 use crate::fork::ThisProcess;
 use crate::inbox::{Queue, Waiting};
-use crate::loan::Loans;
+use crate::loan::{Held, Loans};
 use crate::operation::Operation;
 use crate::request::{Opening, Request};
 use crate::source::Source;
@@ -56,23 +56,27 @@ impl Drop for Runtime {
     }
 }
 
+/// Counts the streams that wait in the inbox. The endpoint counts the calls that do, but takes a stream for served.
+type Tracker = Arc<OnceLock<Arc<WorkTracker>>>;
+
 /// What one endpoint's streams share.
 #[derive(Default)]
 pub struct Streams {
     serving: Mutex<Option<(Runtime, Vec<Server>)>>,
     /// It reads the endpoint's replies, which would cost plain calls a hand-over. So it hardly outlasts the streams.
     calling: Mutex<Weak<Runtime>>,
+    pub waiting: Tracker,
 }
 
 impl Streams {
     /// Serves a method with Python's generator of this number.
-    pub fn handler(&self, queue: &Arc<Queue>, number: usize) -> PyResult<Handler> {
-        let (queue, mut serving) = (queue.clone(), lock(&self.serving));
+    pub fn handler(&self, queue: Weak<Queue>, number: u64) -> PyResult<Handler> {
+        let (waiting, mut serving) = (self.waiting.clone(), lock(&self.serving));
         let (runtime, servers) = match &mut *serving {
             Some(serving) => serving,
             None => serving.insert((Runtime::start()?, Vec::new())),
         };
-        let server = Server::new(move |exchange| hand_over(exchange, queue.clone(), number));
+        let server = Server::new(move |exchange| hand_over(exchange, queue.clone(), number, waiting.clone()));
         servers.push(server.clone());
         Ok(server.handler_on(runtime.handle().clone()))
     }
@@ -128,7 +132,7 @@ pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
     let mut loans = Loans::of([message]);
     let payload = Some(loans.payload(message)?).filter(|payload| payload.len() <= MAX_MESSAGE_BYTES);
     let copy = payload.map(|payload| payload.pieces().concat().into());
-    loans.settle(message.py());
+    Held::returned(&loans.0).end(message.py());
     Ok(copy)
 }
 
@@ -178,7 +182,12 @@ impl Pending {
 }
 
 /// The handler of every stream: it passes the stream to Python, and waits for the result.
-async fn hand_over(exchange: Exchange, queue: Arc<Queue>, number: usize) -> Result<(), HandlerError> {
+async fn hand_over(
+    exchange: Exchange,
+    queue: Weak<Queue>,
+    number: u64,
+    waiting: Tracker,
+) -> Result<(), HandlerError> {
     let Exchange { peer, access, metadata, deadline, mut requests, responses, .. } = exchange;
     let (body, (ending, mut result)) = (requests.recv().await?.unwrap_or_default(), mpsc::channel(1));
     // The generator sees one request. If it ran on the start of an upload, its client would be told that all was taken.
@@ -186,8 +195,9 @@ async fn hand_over(exchange: Exchange, queue: Arc<Queue>, number: usize) -> Resu
         return Err("this method takes one request, and was sent more".into());
     }
     let opening = Opening { peer, access, metadata, deadline, ending };
-    let waiting = queue.waiting_streams.get().map(|streams| streams.begin());
-    queue.put(number, Waiting::Stream(Box::new(Pending { body, opening, responses, waiting })));
+    let waiting = waiting.get().map(|streams| streams.begin());
+    let pending = Box::new(Pending { body, opening, responses, waiting });
+    queue.upgrade().ok_or("the handler was stopped")?.post(number, Waiting::Stream(pending));
     match result.recv().await {
         Some(result) => Ok(result?),
         // It may never have begun, and an error would say that it had. Its timer is about to end it.

@@ -3,8 +3,9 @@
 //! It registers with each partition that it reads. Nothing depends on it: if it stops coming, the endpoint's
 //! [background thread](super::background) takes over as it does from a blocked runtime, and rings until the reader is back.
 
+use std::cell::Cell;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::{fmt, io, mem::MaybeUninit};
 
 use lanebreak_proto::driver::MAX_EXPRESS_PARTITIONS;
@@ -13,35 +14,55 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
 use super::partition::Partition;
+use crate::Endpoint;
 
 /// The doorbell's event has every partition's bit.
 const DOORBELL: u64 = u64::MAX;
 
+thread_local! {
+    /// Set within [`Reader::relied_on`].
+    pub(super) static IS_RELIED_ON: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Reads an endpoint's packets on an event loop or threads of your own, which saves waking a second thread for each.
 /// Tokio's workers and threads that [`wait`](crate::Call::wait) do so without one.
 ///
-/// An event loop calls [`read`](Self::read) whenever the [descriptor](AsFd) is readable. Threads call
-/// [`wait_and_read`](Self::wait_and_read), and a packet wakes one of them. If nobody comes, the endpoint's background
-/// thread takes over.
+/// Call [`read`](Self::read) whenever the [descriptor](AsFd) is readable. If nobody comes, the endpoint's background thread
+/// takes over. The crate `lanebreak-completion` builds a completion queue on this.
 pub struct Reader {
     partitions: Vec<Partition>,
-    /// Watches their sockets and the doorbell. It is edge-triggered, since a level would wake every thread.
+    /// Watches their sockets and the doorbell. It is edge-triggered, so that a packet is one thread's to read.
     epoll: OwnedFd,
     doorbell: Arc<Doorbell>,
-    /// Held by the one thread that polls.
-    spinning: Mutex<()>,
 }
 
 impl Reader {
-    pub(crate) fn new(partitions: Vec<Partition>) -> io::Result<Self> {
+    /// A reader of the replies to an endpoint's calls.
+    pub fn of_replies(endpoint: &Endpoint) -> io::Result<Self> {
+        Self::new(endpoint.lanes().callers().collect())
+    }
+
+    /// A reader of an endpoint's requests, for whoever is behind a [`Handler::queued`](crate::Handler::queued).
+    pub fn of_requests(endpoint: &Endpoint) -> io::Result<Self> {
+        Self::new(endpoint.lanes().servers().collect())
+    }
+
+    /// Runs `poll`. The calls that it polls leave their replies to their endpoint's reader, if there is one.
+    pub fn relied_on<T>(poll: impl FnOnce() -> T) -> T {
+        let before = IS_RELIED_ON.replace(true);
+        let output = poll();
+        IS_RELIED_ON.set(before);
+        output
+    }
+
+    fn new(partitions: Vec<Partition>) -> io::Result<Self> {
         let reader = Self {
             partitions,
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             doorbell: Doorbell::new()?.into(),
-            spinning: Mutex::default(),
         };
         // It begins rung, so that the first read makes itself known, or learns that the endpoint has closed.
-        reader.wake();
+        reader.doorbell.ring();
         let watch = |fd: BorrowedFd<'_>, key| {
             epoll::add(&reader.epoll, fd, EventData::new_u64(key), EventFlags::IN | EventFlags::ET)
         };
@@ -58,47 +79,24 @@ impl Reader {
     /// Reads a bounded amount, and never blocks. It wakes the calls that end, and starts or queues the requests that
     /// arrive. Returns `false` once the endpoint has closed.
     pub fn read(&self) -> bool {
-        let is_open = self.read_ready(self.ready(Some(&Timespec::default())));
-        // An event loop polls for as long as its descriptor stays readable.
-        if self.partitions[0].lanes().spin() {
-            self.wake();
-        }
-        is_open
-    }
-
-    /// Like [`read`](Self::read), but it first sleeps until there may be something to read.
-    pub fn wait_and_read(&self) -> bool {
-        let mut ready = 0;
-        if let Ok(_alone) = self.spinning.try_lock() {
-            while ready == 0 && self.partitions[0].lanes().spin() {
-                ready = self.ready(Some(&Timespec::default()));
-            }
-        }
-        self.read_ready(if ready == 0 { self.ready(None) } else { ready })
-    }
-
-    /// Ends one thread's wait, or else the next.
-    pub fn wake(&self) {
-        self.doorbell.ring();
-    }
-
-    /// A bit for each partition that may have something to read.
-    fn ready(&self, timeout: Option<&Timespec>) -> u64 {
         let mut events = [MaybeUninit::uninit(); 3 * MAX_EXPRESS_PARTITIONS + 1];
         // Only a signal makes it fail.
-        let events = epoll::wait(&self.epoll, &mut events, timeout).map_or(&[][..], |(events, _)| events);
-        events.iter().fold(0, |bits, event| bits | event.data.u64())
-    }
-
-    fn read_ready(&self, ready: u64) -> bool {
+        let events = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default()));
+        let ready =
+            events.map_or(0, |(events, _)| events.iter().fold(0, |bits, event| bits | event.data.u64()));
         let ready = self.to_read().enumerate().filter(|&(position, _)| ready & 1 << position != 0);
         let emptied = ready.fold(true, |emptied, (_, partition)| partition.attend() && emptied);
         let is_open = !self.partitions[0].lanes().is_closed();
         // No further edge may come for what was left. After closing, each thread that leaves wakes the next.
         if !(emptied && is_open) {
-            self.wake();
+            self.doorbell.ring();
         }
         is_open
+    }
+
+    /// Whether to look for packets again without sleeping, under [`Polling::Busy`](crate::Polling::Busy). If so, it has yielded.
+    pub fn spin(&self) -> bool {
+        self.partitions[0].lanes().spin()
     }
 
     /// A lane that polls does all of its own reading.

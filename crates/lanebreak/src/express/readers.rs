@@ -8,7 +8,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::thread::{self, ThreadId};
+use std::thread;
 
 use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
@@ -24,8 +24,7 @@ pub(super) struct Readers {
     doorbell: OnceLock<Closable<Doorbell>>,
     #[cfg(feature = "tokio")]
     pub task: super::registration::Registration,
-    /// Each with the thread that registered it. Calls that are polled there count on it.
-    event_loops: Mutex<Vec<(ThreadId, Arc<Doorbell>)>>,
+    event_loops: Mutex<Vec<Arc<Doorbell>>>,
     has_event_loops: AtomicBool,
     /// How many waiters rely on the background thread.
     pub summons: AtomicUsize,
@@ -53,18 +52,18 @@ impl Readers {
 
     pub fn add_event_loop(&self, doorbell: Arc<Doorbell>) {
         let mut event_loops = self.event_loops();
-        event_loops.push((thread::current().id(), doorbell));
+        event_loops.push(doorbell);
         self.has_event_loops.store(true, SeqCst);
     }
 
     pub fn remove_event_loop(&self, doorbell: &Arc<Doorbell>) {
         let mut event_loops = self.event_loops();
-        event_loops.retain(|(_, known)| !Arc::ptr_eq(known, doorbell));
+        event_loops.retain(|known| !Arc::ptr_eq(known, doorbell));
         self.has_event_loops.store(!event_loops.is_empty(), SeqCst);
     }
 
-    pub fn has_event_loop_on_this_thread(&self) -> bool {
-        self.event_loops().iter().any(|&(thread, _)| thread == thread::current().id())
+    pub fn has_event_loop(&self) -> bool {
+        self.has_event_loops.load(SeqCst)
     }
 
     /// Has the task and the event loops show that they are able to read. While the background thread empties the socket,
@@ -72,7 +71,7 @@ impl Readers {
     pub fn recall(&self) {
         #[cfg(feature = "tokio")]
         self.task.wake();
-        self.event_loops().iter().for_each(|(_, doorbell)| doorbell.ring());
+        self.event_loops().iter().for_each(|doorbell| doorbell.ring());
     }
 
     /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.
@@ -86,7 +85,7 @@ impl Readers {
         (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| thread::sleep(POLL_FOR));
     }
 
-    fn event_loops(&self) -> MutexGuard<'_, Vec<(ThreadId, Arc<Doorbell>)>> {
+    fn event_loops(&self) -> MutexGuard<'_, Vec<Arc<Doorbell>>> {
         self.event_loops.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

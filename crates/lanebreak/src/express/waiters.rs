@@ -38,9 +38,9 @@ pub(crate) fn end_polls(partition: &Partition, polls: &mut Polls) {
     partition.shared().readers.pollers.end(polls);
 }
 
-/// Whether this thread's event loop reads the partition.
+/// Whether an event loop polls this call, and reads the partition.
 pub(crate) fn has_event_loop(partition: &Partition) -> bool {
-    partition.shared().readers.has_event_loop_on_this_thread()
+    super::event_loops::IS_RELIED_ON.get() && partition.shared().readers.has_event_loop()
 }
 
 /// Has the background thread read a partition for as long as it is held.

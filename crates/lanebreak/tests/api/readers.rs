@@ -6,7 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, ThreadId};
 
-use lanebreak::internal::{EndpointExt, Reader};
+use lanebreak::Reader;
+use lanebreak_completion::Queue;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::*;
@@ -32,7 +33,9 @@ fn call_from_a_loop(client: &Endpoint, server: &Endpoint, reader: Option<&Reader
         (Waker::from(Arc::new(Witness(witness))), pin!(client.call(server.address(), "echo", "hi")));
     let mut woken_by = None;
     loop {
-        if let Poll::Ready(response) = call.as_mut().poll(&mut Context::from_waker(&waker)) {
+        if let Poll::Ready(response) =
+            Reader::relied_on(|| call.as_mut().poll(&mut Context::from_waker(&waker)))
+        {
             assert_eq!(response.unwrap(), "hi");
             return woken_by;
         }
@@ -50,7 +53,7 @@ fn call_from_a_loop(client: &Endpoint, server: &Endpoint, reader: Option<&Reader
 #[test]
 fn an_event_loop_reads_its_own_replies_and_gets_them_back_after_an_absence() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
-    let (reader, here) = (client.reply_reader().unwrap(), Some(thread::current().id()));
+    let (reader, here) = (Reader::of_replies(&client).unwrap(), Some(thread::current().id()));
     for _ in 0..3 {
         eventually("the loop reads ten replies in a row", || {
             (0..10).all(|_| call_from_a_loop(&client, &server, Some(&reader)) == here)
@@ -63,15 +66,17 @@ fn an_event_loop_reads_its_own_replies_and_gets_them_back_after_an_absence() {
 fn threads_read_their_own_requests_and_all_leave_when_the_endpoint_closes() {
     let name = Handler::inline(|_| Ok(thread::current().name().unwrap().to_owned().into()));
     let (server, client) = (bind(builder().handle("name", name)), bind(builder()));
-    let reader = server.request_reader().unwrap();
+    let reader = Reader::of_requests(&server).unwrap();
     let ask = || client.call(server.address(), "name", "").wait().unwrap();
     assert_eq!(ask(), "lb-express");
-    let pool = Arc::new(reader);
-    let threads = [(); 4].map(|()| pool.clone()).map(|reader| {
-        thread::Builder::new().name("pool".into()).spawn(move || while reader.wait_and_read() {}).unwrap()
+    let pool = Queue::<()>::new().unwrap();
+    pool.read_with(reader).unwrap();
+    let threads = [(); 4].map(|()| pool.clone()).map(|queue| {
+        thread::Builder::new().name("pool".into()).spawn(move || drop(queue.drain(1, Duration::MAX))).unwrap()
     });
     eventually("the pool reads ten requests in a row", || (0..10).all(|_| ask() == "pool"));
     server.close();
+    pool.close();
     threads.into_iter().for_each(|thread| thread.join().unwrap());
 }
 
@@ -80,7 +85,7 @@ fn a_reader_hears_of_the_close_and_does_not_keep_the_ports() {
     for polling in [lanebreak::Polling::Briefly, lanebreak::Polling::Yielding] {
         let endpoint =
             builder().polling(lanebreak::Lane::Express, polling).bind(address::own_address()).unwrap();
-        let reader = endpoint.request_reader().unwrap();
+        let reader = Reader::of_requests(&endpoint).unwrap();
         assert!(reader.read() && !becomes_readable(&reader, 0));
         endpoint.close();
         assert!(becomes_readable(&reader, 0) && !reader.read());

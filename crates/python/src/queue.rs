@@ -1,0 +1,43 @@
+//! The completion queue of an event loop. A completion is only a token: its result stays in its operation.
+
+use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+
+use crate::fork::ThisProcess;
+use crate::operation::Operation;
+
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Queue(pub ThisProcess<Arc<lanebreak_completion::Queue<()>>>);
+
+#[pymethods]
+impl Queue {
+    #[new]
+    fn new() -> PyResult<Self> {
+        Ok(Self(ThisProcess::new(lanebreak_completion::Queue::new()?)))
+    }
+
+    fn fileno(&self) -> PyResult<RawFd> {
+        Ok(self.0.get()?.as_fd().as_raw_fd())
+    }
+
+    /// Says whether the operation has completed already. Its token comes either way.
+    fn submit(&self, token: u64, operation: &Operation) -> PyResult<bool> {
+        Ok(self.0.get()?.submit(token, operation.completion()?))
+    }
+
+    fn post(&self, token: u64) -> PyResult<()> {
+        self.0.get().map(|queue| queue.post(token, ()))
+    }
+
+    fn forget(&self, token: u64) -> PyResult<()> {
+        self.0.get().map(|queue| queue.forget(token))
+    }
+
+    /// It keeps the GIL, since a drain is short and getting the GIL back may not be.
+    fn drain(&self) -> PyResult<Vec<u64>> {
+        Ok(self.0.get()?.drain(usize::MAX, Duration::ZERO).into_iter().map(|(token, _)| token).collect())
+    }
+}
