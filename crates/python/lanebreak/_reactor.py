@@ -42,7 +42,7 @@ class Reactor:
     def submit(self, token: int, operation: "_native.Operation[Any]", callback: Callable[[], object]) -> bool:
         """Runs `callback` at least once after `operation` has completed. Says whether it has already."""
         self._submitted[token] = operation, callback
-        return self.queue.submit(token, operation)
+        return operation.submit(self.queue, token)
 
     def forget(self, token: int) -> None:
         self._submitted.pop(token, None)
@@ -55,7 +55,7 @@ class Reactor:
                     submitted[1]()
                 elif token == _EVERY_TOKEN:
                     for lost, (operation, _) in list(self._submitted.items()):
-                        self.queue.submit(lost, operation)
+                        operation.submit(self.queue, lost)
         except BaseException:
             # A signal's handler can raise anywhere, and each token that it loses may be some call's only wake-up.
             self.queue.post(_EVERY_TOKEN)

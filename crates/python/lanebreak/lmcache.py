@@ -128,5 +128,5 @@ class Connector:
         with self._lock:
             number = next(self._numbers)
             self._batches[number] = batch, all_or_failure
-            self._queue.submit(number, batch)
+            batch.submit(self._queue, number)
         return number

@@ -7,7 +7,6 @@ use std::time::Duration;
 use pyo3::prelude::*;
 
 use crate::fork::ThisProcess;
-use crate::operation::Operation;
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Queue(pub ThisProcess<Arc<lanebreak_completion::Queue<()>>>);
@@ -21,11 +20,6 @@ impl Queue {
 
     fn fileno(&self) -> PyResult<RawFd> {
         Ok(self.0.get()?.as_fd().as_raw_fd())
-    }
-
-    /// Says whether the operation has completed already. Its token comes either way.
-    fn submit(&self, token: u64, operation: &Operation) -> PyResult<bool> {
-        Ok(self.0.get()?.submit(token, operation.completion()?))
     }
 
     fn post(&self, token: u64) -> PyResult<()> {

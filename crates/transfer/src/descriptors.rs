@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::PerProcess;
+use lanebreak::fork::PerProcess;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
 /// For commits, and for the sockets that an endpoint opens when it first needs them.
