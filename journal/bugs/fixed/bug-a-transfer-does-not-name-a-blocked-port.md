@@ -4,7 +4,7 @@ Found as: an independent audit
 
 ## How it showed
 
-In `lab/audit/programs/run --seed 4817 blocked`, both the push and the pull failed so. The guide says that long messages fail with an error that names the port (P137). Nothing was lost.
+In `lab/audit/run --seed 4817 blocked`, both the push and the pull failed so. The guide says that long messages fail with an error that names the port (P137). Nothing was lost.
 
 ## The cause
 

@@ -30,7 +30,7 @@ which is part of [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md)
 `crates/python/tests/test_proxies.py`: `test_a_finished_upload_that_is_cut_before_a_paused_server_has_read_it_does_not_look_complete`. It is a race. Without their parts of the fix its three cases failed in 11 runs of 16, 5 of 8 and 3 of 8.
 
     scripts/test-python -k a_finished_upload
-    lab/audit/programs/run proxies
+    lab/audit/run proxies
 
 `a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall` now expects the offer to stand after the end of the request.
 

@@ -101,55 +101,56 @@ def describe(record):
     def is_clear(gap):
         return all(fault.action == "flood" for fault in record.outages_of(gap.hosts, gap.began, gap.t))
 
-    print("  sent:", dict(Counter(call.kind for call in record.calls)))
-    print("  outcomes:", dict(Counter(f"{call.outcome} {reason(call)}".strip() for call in record.calls)))
-    print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
-    print("  relay:", record.events["relayed"][0].counts)
-    print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
     long_calls = [
         call for call in errors.should_succeed(record) if errors.is_long_on_a_bad_link(record, call)
     ]
-    print("  long calls on bad links, not judged:", dict(Counter(map(errors.unplanned_error, long_calls))))
     lengths = {
         "gap": [gap.t - gap.began for gap, _ in moves.messages_move(record) if is_clear(gap)],
         "drain": [fault.held - fault.began for fault in record.outages if fault.action == "drain"],
         "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
     }
-    print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
+    figures = [
+        f"transfers resumed: {sum(bool(call.end and call.end.resumed) for call in record.calls)}",
+        f"long calls on bad links, not judged: {dict(Counter(map(errors.unplanned_error, long_calls)))}",
+        "longest " + ", ".join(f"{name} {max(all):.3f} s" for name, all in lengths.items() if all),
+    ]
     if shares := [f"{len(overload.finished(flood))}/{overload.fitting(flood)}" for flood in record.floods]:
-        print("  finished, of what fitted in each flood:", *shares)
+        figures.append(f"finished, of what fitted in each flood: {' '.join(shares)}")
     if shares := [
         f"{len(overload.refused_at_once(f))}/{overload.excess(f)}"
         for f in record.floods
         if overload.excess(f)
     ]:
-        print("  refused at once, of what could not fit:", *shares)
+        figures.append(f"refused at once, of what could not fit: {' '.join(shares)}")
+    return dict(
+        sent=Counter(f"relayed {call.kind}" for call in record.calls),
+        ended=Counter(f"{call.outcome} {reason(call)}".strip() for call in record.calls),
+        faults=Counter(fault.action for fault in record.events["fault"]),
+        relay=Counter(record.events["relayed"][0].counts),
+        figures=figures,
+    )
 
 
-def report(folder):
-    """Prints the verdicts, and returns whether all is well, and for each rule with something to judge whether it was broken."""
-    record, is_broken = Record(folder), {}
-    kept = any(
-        call.outcome == "ok" for call in record.calls
-    )  # A run in which nothing happened proves nothing.
-    print(folder)
-    describe(record)
+def tell(subject):
+    return {k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))}
+
+
+def judge(folder):
+    record, verdicts = Record(folder), {}
+    facts = describe(record)
+    flaws = (
+        []
+        if any(call.outcome == "ok" for call in record.calls)
+        else ["no call succeeded, so the run proves nothing"]
+    )
     for rule in RULES:
-        verdicts = list(rule(record))
-        complaints = [(subject, complaint) for subject, complaint in verdicts if complaint]
-        broken = [pair for pair in complaints if not isinstance(pair[1], Late)]
-        caught = catches_doctoring(record, rule, verdicts)
-        kept &= not broken and caught is not False
-        if verdicts:
-            is_broken[rule.__name__] = bool(broken)
-            doctored = {True: "caught", False: "MISSED", None: "not tried"}[caught]
-            counts = (
-                f"{len(verdicts):7} judged {len(broken):4} broken {len(complaints) - len(broken):4} late core"
-            )
-            print(f"  {rule.__name__:28}{counts}; doctoring {doctored}")
-        for subject, complaint in broken[:5]:
-            fields = {
-                k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))
-            }
-            print(f"      {complaint}: {fields}")
-    return kept, is_broken
+        if judged := list(rule(record)):
+            broken = [f"{it}: {tell(subject)}" for subject, it in judged if it and not isinstance(it, Late)]
+            caught = catches_doctoring(record, rule, judged)
+            verdicts[rule.__name__] = len(judged), broken, bool(caught)
+            flaws += [f"{rule.__name__} missed a doctored record"] * (caught is False)
+            if late := sum(isinstance(complaint, Late) for _, complaint in judged):
+                facts["figures"].append(f"a late core accounts for {late} misses of {rule.__name__}")
+    if flaws:
+        verdicts["the_run_is_sound"] = len(flaws), flaws, False
+    return facts, verdicts

@@ -5,17 +5,15 @@ import json
 import os
 import random
 import secrets
-import shutil
 import signal
 import subprocess
-import tempfile
 import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-WORK = HERE.parents[2] / "target/audit"
+WORK = Path(os.environ.get("AUDIT_WORK", ""))
 NATIVE, CLI = WORK / "build/release/lanebreak-blackbox", WORK / "build/release/lanebreak"
 PYTHON, CLIENTS = WORK / "venv/bin/python", HERE / "clients"
 STATED_LAYER = "stated-overload"  # The host that is flooded states its link's rate.
@@ -23,7 +21,6 @@ TUNED_LAYERS = ["tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tune
 PATHS_LAYER = "paths"  # Half of the hosts never have their first path, and that excuses nothing.
 NATIVE_LAYERS = ["rust", PATHS_LAYER, "overload", STATED_LAYER, *TUNED_LAYERS]
 HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
-LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
 WEATHER = {"lose": 0.05, "duplicate": 0.5, "reorder": 0.3, "replay": 0.3, "corrupt": 0.05, "truncate": 0.05}
 BYSTANDER = 99  # The number of a process that no fault is aimed at.
@@ -32,14 +29,12 @@ BYSTANDER = 99  # The number of a process that no fault is aimed at.
 class Cluster:
     def __init__(self, layer, seed, out):
         self.layer, self.seed, self.out, self.hosts = layer, seed, out, range(HOSTS[layer])
-        self.network = f"127.{100 + os.getpid() // 250 % 100}.{os.getpid() % 250}"
+        self.network = "127.100.0"
         self.own_hosts = layer not in ("grpc", "cache")  # Otherwise the hosts are `lanebreak` commands.
         self.numbers, self.processes, self.by_host, self.done = itertools.count(1), [], {}, False
 
     def __enter__(self):
-        shutil.rmtree(self.out, ignore_errors=True)
-        self.out.mkdir(parents=True)
-        self.scratch = Path(tempfile.mkdtemp(dir="/dev/shm"))
+        self.scratch = Path.cwd()
         self.record = open(self.out / "conductor.jsonl", "ab", buffering=0)
         self.key = secrets.token_hex(32)
         (self.scratch / "key").write_text(self.key)
@@ -50,7 +45,6 @@ class Cluster:
         for process in self.processes:
             process.kill()
             process.wait()
-        shutil.rmtree(self.scratch)
 
     def run(self, seconds):
         threading.Thread(target=self.watch_scheduler, daemon=True).start()

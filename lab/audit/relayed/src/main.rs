@@ -1,4 +1,4 @@
-//! The native processes of the audit. `lab/audit/relayed/run` starts them, and gives them orders on standard input.
+//! The native processes of the audit. `lab/audit/run` starts them, and gives them orders on standard input.
 
 mod callee;
 mod gauge;
@@ -24,7 +24,7 @@ fn main() -> anyhow::Result<()> {
         Some("host") => host::run(),
         Some("relay") => relay::run(),
         Some("scenes") => scenes::run(),
-        _ => anyhow::bail!("start this with lab/audit/relayed/run"),
+        _ => anyhow::bail!("start this with lab/audit/run"),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Promises of the Rust API that take a scene of their own.
 //!
 //! Each scene says what it saw, as an error if its promise was broken. It is played again `spoilt`, so that the promise
-//! cannot hold, and must then fail. They need a network namespace whose name server is 127.0.0.1, as `run.py` makes.
+//! cannot hold, and must then fail. They need a network namespace whose name server is 127.0.0.1, as `part.py` makes.
 
 mod drain;
 mod name_server;
