@@ -41,7 +41,7 @@ def promises(rule, scene):
 
 def judge(out):
     record, verdicts = Record.read(out), {}
-    work = record.of("push", "pull", "batch", "load", "ask", "step", "routed")
+    work = record.of("push", "pull", "copy", "batch", "load", "ask", "step", "routed", "attempt")
     zero = min(it.begin for it in work + record.of("fault", "exit", "offer"))
     for rule, (function, _) in RULES.items():
         if judged := list(function(record)):
@@ -57,7 +57,8 @@ def judge(out):
     facts = dict(
         sent=Counter(it.kind for it in work),
         succeeded=Counter(it.kind for it in work if it.ok),
-        faults=Counter(it.how for it in record.of("fault") if it.how != "end"),
+        faults=Counter(it.how for it in record.of("fault") if it.how != "end")
+        + Counter({"wrong piece": sum(it.wrong_pieces or 0 for it in work)}),
         figures=[f"a core was held up for at most {held:.2f} s", *(it.text for it in record.of("figure"))],
     )
     return facts, verdicts

@@ -84,6 +84,18 @@ TABLE = [
     ("P160", "service.once service.ends", "services"),
     ("P161 P163", "service.needless", "services"),
     ("P162", "service.placement", "services"),
+    ("P164", "check.members", "watching"),
+    ("P165", "check.slow", "watching"),
+    ("P180 P183", "role.seen", "roles"),
+    ("P181", "role.forbidden", "roles"),
+    ("P182", "role.expelled role.needless", "roles"),
+    ("P184", "check.ready", "watching"),
+    ("P185", "folder.right folder.whole check.durable check.refusal", "checkpoints trees"),
+    ("P185", "folder.needless", "trees"),
+    ("P186", "folder.needless check.shared process.hang process.lives", "checkpoints"),
+    ("P187", "check.confined", "trees"),
+    ("P230", "check.wakings", "watching"),
+    ("P231", "check.polling", "watching"),
 ]
 
 

@@ -72,6 +72,19 @@ def sample():
     lines[-1]["results"] = [f"member {routed}/0"]
     add("served", 5, 5, node="member", call=f"{routed}/0")
 
+    # A folder is published and pulled.
+    add("version", 1, 1, digest="F")
+    add("switch", 2, 2, digest="F")
+    add("copy", 3, 4, name="latest", needs=["source"], owed=True, ok=True, digest="F")
+    add("sight", 4, 4, name="latest", digest="F")
+
+    # A role's call is allowed, another is forbidden, and then its key is removed.
+    attempt = dict(needs=["guard"], role="router")
+    add("admitted", 1, 1, call=add("attempt", 1, 1.1, allowed=True, ok=True, **attempt), role="router")
+    add("attempt", 2, 2.1, allowed=False, ok=False, refused=True, **attempt)
+    add("removal", 3, 9, target="guard", caller="client")
+    add("attempt", 5, 5.3, allowed=True, ok=False, refused=True, **attempt)
+
     add("bound", 0, 0, target="cache", most_bytes=1 << 28)
     add("exit", 30, 30.1, node="stage", target="cache", asked="SIGTERM", status=0, peak_bytes=1 << 27)
     for subject in SUBJECTS:

@@ -59,7 +59,7 @@ def memory(record):
 @rule("process.hang", setting(end=math.inf))
 def hang(record):
     """No client is killed, so each of its requests has to end."""
-    for it in record.of("push", "pull", "batch", "load", "ask", "step"):
+    for it in record.of("push", "pull", "copy", "batch", "load", "ask", "step", "attempt"):
         yield it, it.end == math.inf and f"this {it.kind} never ended"
 
 
@@ -71,6 +71,6 @@ def checks(subject):
                 yield it, it.found != it.expected and f"{it.what}: {it.found}, and not {it.expected}"
 
 
-SUBJECTS = "bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor writer private unguarded".split()
+SUBJECTS = "bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor writer private unguarded refusal durable shared ready members slow wakings polling".split()
 for subject in SUBJECTS:
     checks(subject)

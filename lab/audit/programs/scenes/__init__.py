@@ -1,6 +1,6 @@
 """The scenes, by name, worst harm first. Each is a function that is given a `Stage`."""
 
-from scenes import caches, exchanges, operating, services, storage
+from scenes import caches, exchanges, folders, operating, services, storage
 
 SCENES = {
     scene.__name__: scene
@@ -16,6 +16,7 @@ SCENES = {
             storage.forks,
             storage.movers,
         ),
+        *(folders.checkpoints, folders.trees),
         *(caches.caches, caches.connector),
         *(
             exchanges.proxies,
@@ -25,7 +26,7 @@ SCENES = {
             exchanges.pages,
             exchanges.narrow,
         ),
-        operating.keys,
+        *(operating.keys, operating.roles, operating.watching),
         services.services,
     )
 }
