@@ -6,26 +6,34 @@
 
 | Command | Commit | Judged here |
 |---|---|---|
-| `lab/audit/run --seed 7311` | 7ca7af1e | Nothing. [Two runs were cut short](the-new-core-beside-the-first-release.md#the-audit), and the third had not ended |
+| `lab/audit/run --seed 7311` | 7ca7af1e | All 20 scenes, of which 17 held, with 1,856,608 calls. Of its 78 promises, P5, P21 and P22 were broken. [Two earlier runs were cut short](the-new-core-beside-the-first-release.md#the-audit) |
 | `lab/audit/programs/run --seed 7312` | f0061e73 | All 19 scenes, which held |
 | `lab/audit/relayed/run --seed 7313` | f0061e73 | 9 of 12 layers, of which 3 held. Its folder was moved during `python`, so that layer, `grpc` and `cache` have no verdict |
 
 | | Verdict |
 |---|---|
 | Whole, Once | Held where judged |
-| Ends | Held where judged. `suspect`, which broke it in [the last audit](audit-of-wire-version-3.md), is in the first part |
-| Fast | Not judged: `incast` is in the first part |
-| Moves | **Broken**, by needless errors and by floods. No message stalled |
+| Ends | Held, also in `suspect`, which broke it in [the last audit](audit-of-wire-version-3.md) |
+| Fast | Not judged, since TCP's own P99 was over 3 ms before the flood. Lanebreak's in the flood was 4.0 and 4.6 times its unloaded median |
+| Moves | **Broken**, by needless errors, by short calls that waited, and by floods. No long message stalled |
 
 ## What was broken
 
 | Promises | What happened | In the last audit |
 |---|---|---|
 | P5, P22 | 979 calls failed needlessly: 181 of 135,447 in `rust`, 318 of 125,443 in `paths` and 480 of 123,754 in `tuned-named` | Two calls, which ended as expired |
+| P5, P21, P22 | In `behind`, 2,588 of 26,066 calls failed, and 4,130 requests took over 500 ms | |
+| P5, P21 | Short requests to healthy peers took 0.55 to 1.2 s: 27 in `streams` and 2 in `calls` | |
 | P23 | Floods finished under 85% of what fitted: 7 of 10 in `overload`, 5 in `stated-overload` and 4 in `tuned-overload` | 4, 3 and 9 |
 
-The 15 needless errors that were printed are all short calls, refused as overloaded after 0.19 to 1.06 s. `lab/audit/relayed/run --seed 7313 rust paths tuned-named` plays those layers again.
-Builds and tests shared the cores during the first two layers, but had been stopped before `tuned-named`, so load is unlikely to be the whole cause. This is new, is not traced, and has no test.
+All but the floods are in the express lane. These accounts come from the records alone.
+
+| Scene | Fault | What the record shows |
+|---|---|---|
+| `rust`, `paths`, `tuned-named` | For 2.6 s, half of one host's packets are held for 0 to 3 s | Four bursts, each in the hold's last second or within 0.5 s after it. Every error is a caller's own shedding. In three bursts the held host is the caller. In the fourth a healthy caller sheds 137 calls, of which 75 are for healthy peers. No caller waited over 0.21 s for a core |
+| `behind` | A server of one core, with a handler of 400 us and 1,860 calls a second, is paused for 0.8 s | Afterwards it runs about 1,670 calls a second, where TCP's twin runs 2,220. So the backlog grows until calls expire. Only four runs were wasted, and the core was not taken away |
+| `streams` | One host goes deaf during 2% of loss | For 0.74 s, a caller's requests reach none of its three healthy peers. A second caller does the same |
+| `calls` | One host is cut off and another dead, during 2% of loss | Four requests of one step to a healthy peer arrive together after 1,194 ms, while later ones to it take under 240 ms |
 
 ## New promises that no scene covers
 

@@ -17,6 +17,7 @@ import lanebreak
 from nodes import listening
 
 ADMIN = "127.0.0.1:9400"
+EXPRESS_THREADS = "lb-express", "lb-stand-in", "lb-watchdog"
 # "Within 0.5 s", and as long again for a thread that is late.
 FOLLOW_SECONDS = 1.0
 
@@ -81,14 +82,15 @@ def members(seed):
         lanebreak.Endpoint("127.0.0.1:0", {"who": lambda _, name=name: name}) for name in (b"one", b"two")
     )
     client, file = lanebreak.Endpoint(), Path("listed")
-    service = lanebreak.Service("file:listed")
+    service = lanebreak.Service([])
 
     def expect(when, answer):
         time.sleep(FOLLOW_SECONDS)
         check("members", f"the answer {when}", answer, result_of(client.call, service.any(), "who"))
 
-    expect("before there is a file", "not executed")
+    expect("of a service with no members", "not executed")
     file.write_text(one.address)
+    service = lanebreak.Service("file:listed")
     expect("from a file with no last newline", "one")
     for what, contents in dict(empty=b"", garbled=b"\xff\xfe\0", portless=b"127.0.0.1\n").items():
         file.write_bytes(contents)
@@ -142,14 +144,14 @@ def echo(seed, address, polling):
 
 
 def usage(process, act, seconds):
-    """Repeats `act` for that long. Gives how often it ran, how often the library's threads in `process` woke, and its share of a core."""
+    """Repeats `act` for that long. Gives how often it ran, how often the express lane's threads in `process` woke, and its share of a core."""
 
     def read():
         wakings = busy = 0
         for task in Path(f"/proc/{process}/task").iterdir():
             with suppress(OSError):
                 busy += int((task / "schedstat").read_text().split()[0]) / 1e9
-                if (task / "comm").read_text().startswith("lb-"):
+                if (task / "comm").read_text().startswith(EXPRESS_THREADS):
                     wakings += int(
                         re.search(r"\nvoluntary_ctxt_switches:\s+(\d+)", (task / "status").read_text())[1]
                     )
