@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use atomic_waker::AtomicWaker;
 use lanebreak::Endpoint;
-use lanebreak::internal::block_for;
+use lanebreak::block_for;
 
 use super::holder::{self, Holder};
 use super::members::JOIN_EVERY;
