@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use lanebreak::MAX_TIMEOUT;
 
 use super::patience::Patience;
+use super::throughput::Throughput;
 use super::wire::Introductions;
 use crate::message::Ticket;
 
@@ -28,6 +29,7 @@ pub struct Crowd {
     /// When each piece that is on its way becomes late.
     coming: Vec<(usize, Instant)>,
     patience: Patience,
+    pub received: Throughput,
     random: fastrand::Rng,
 }
 
@@ -39,6 +41,7 @@ impl Crowd {
             resting: HashMap::new(),
             coming: Vec::new(),
             patience: Patience::default(),
+            received: Throughput::default(),
             random: fastrand::Rng::with_seed(Ticket::random().0),
         }
     }
@@ -76,6 +79,7 @@ impl Crowd {
     pub fn on_piece(&mut self, host: SocketAddr, took: Duration, now: Instant) {
         let patience = self.patience_with(host);
         self.patience.note(took);
+        self.received.on_piece(now);
         if took > patience {
             self.on_failure(host, now);
         } else if self.resting.get(&host).is_some_and(|&(until, _)| now >= until) {

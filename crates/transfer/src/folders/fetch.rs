@@ -27,7 +27,7 @@ use crate::link::Link;
 use crate::{TransferError, lock};
 
 /// How many pieces are on their way at once.
-pub const FETCHERS: usize = 8;
+pub const FETCHERS: usize = 16;
 /// Among peers, a piece that waits for this host's link keeps its sender from serving another.
 const FETCHERS_AMONG_PEERS: usize = 4;
 /// A fetcher that finds nobody with a piece to give waits this much longer each time, up to the second.
@@ -145,7 +145,10 @@ impl<'a> Fetch<'a> {
     fn fetch_until_ended(&self, number: usize) {
         let mut misses = 0;
         while !self.is_over() {
-            let is_wanted = number < FETCHERS_AMONG_PEERS || lock(&self.crowd).introduced.others_pulling == 0;
+            let crowd = lock(&self.crowd);
+            let is_wanted = number < FETCHERS_AMONG_PEERS + crowd.received.recent_pieces(Instant::now())
+                || crowd.introduced.others_pulling == 0;
+            drop(crowd);
             misses = if is_wanted && self.fetch_one().is_some() { 0 } else { misses + 1 };
             thread::sleep(BACK_OFF.1.min(BACK_OFF.0 * misses));
         }
@@ -169,9 +172,21 @@ impl<'a> Fetch<'a> {
             lock(&self.headway).has_met_load |= host == self.source;
             return None;
         };
-        let part = holder.missing_of(Part { piece, blocks: u64::MAX })?;
-        let (began, request) = (Instant::now(), wire::encode(&(holder.manifest.id, part)));
-        let claim = lock(&self.crowd).claim(piece, host, began)?;
+        let (began, mut crowd) = (Instant::now(), lock(&self.crowd));
+        let claimed = holder
+            .missing_of(Part { piece, blocks: u64::MAX })
+            .and_then(|part| Some((part, crowd.claim(piece, host, began)?)));
+        drop(crowd);
+        let Some((part, claim)) = claimed else {
+            // Another fetcher was offered the same piece at the same time.
+            self.endpoint.send(
+                host,
+                methods.fetch,
+                wire::encode(&(holder.manifest.id, Part { piece, blocks: 0 })),
+            );
+            return None;
+        };
+        let request = wire::encode(&(holder.manifest.id, part));
         let data = self.answer_of(host, self.endpoint.call(host, methods.fetch, request));
         let kept = data.and_then(|data| self.keep(host, part, &data, began.elapsed()));
         lock(&self.crowd).release(claim);

@@ -17,6 +17,7 @@ use lanebreak::{Handler, Request};
 use super::manifest::{Manifest, ManifestId, Part};
 use super::patience::Patience;
 use super::survey::Tree;
+use super::throughput::Throughput;
 use super::wire::{self, PieceMethods, Wanted};
 use crate::buffers::Buffers;
 use crate::error::ServerError;
@@ -51,6 +52,7 @@ struct State {
     asker: Option<SocketAddr>,
     contended_at: Option<Instant>,
     patience: Patience,
+    sent: Throughput,
     sending: Vec<Sending>,
 }
 
@@ -58,6 +60,12 @@ struct Sending {
     to: SocketAddr,
     piece: usize,
     since: Instant,
+}
+
+impl State {
+    fn stop_sending(&mut self, to: SocketAddr, piece: usize) -> Option<Sending> {
+        self.sending.extract_if(.., |it| (it.to, it.piece) == (to, piece)).next()
+    }
 }
 
 impl Holder {
@@ -71,6 +79,7 @@ impl Holder {
             asker: None,
             contended_at: None,
             patience: Patience::default(),
+            sent: Throughput::default(),
             sending: Vec::new(),
         }
         .into();
@@ -127,7 +136,7 @@ impl Holder {
     }
 
     fn choose(&self, to: SocketAddr, wanted: &Wanted, now: Instant) -> Option<usize> {
-        let State { missing, times_given, given_at, sending, asker, contended_at, patience, .. } =
+        let State { missing, times_given, given_at, sending, asker, contended_at, patience, sent, .. } =
             &mut *lock(&self.state);
         // A receiver that is late with a piece is slow or dead, and no longer keeps others out.
         let limit = patience.limit();
@@ -136,7 +145,8 @@ impl Holder {
             *contended_at = Some(now);
         }
         let is_contended = contended_at.is_some_and(|at| now < at + ALONE_AFTER);
-        if sending.len() >= if is_contended { MAX_SENDS } else { MAX_READS.0 } {
+        let most = if is_contended { MAX_SENDS + sent.recent_pieces(now) } else { MAX_READS.0 };
+        if sending.len() >= most {
             return None;
         }
         let useful =
@@ -154,6 +164,13 @@ impl Holder {
     }
 
     fn fetch(self: Arc<Self>, to: SocketAddr, part: Part, buffers: &Buffers) -> Result<Bytes, ServerError> {
+        if part.blocks == 0 {
+            let mut state = lock(&self.state);
+            if state.stop_sending(to, part.piece).is_some() {
+                state.times_given[part.piece] = state.times_given[part.piece].saturating_sub(1);
+            }
+            return Ok(Bytes::new());
+        }
         if self.missing_of(part).is_some() {
             return Err(ServerError::NotFound);
         }
@@ -188,9 +205,11 @@ impl AsRef<[u8]> for Leaving {
 
 impl Drop for Leaving {
     fn drop(&mut self) {
-        let State { sending, patience, .. } = &mut *lock(&self.holder.state);
-        let sent = sending.extract_if(.., |it| (it.to, it.piece) == (self.to, self.piece));
-        sent.for_each(|it| patience.note(it.since.elapsed()));
+        let mut state = lock(&self.holder.state);
+        if let Some(sent) = state.stop_sending(self.to, self.piece) {
+            state.patience.note(sent.since.elapsed());
+            state.sent.on_piece(Instant::now());
+        }
     }
 }
 

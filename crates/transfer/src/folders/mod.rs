@@ -21,6 +21,7 @@ mod reuse;
 mod service;
 mod share;
 mod survey;
+mod throughput;
 mod wire;
 
 pub(crate) use self::pull::Pull;

@@ -26,7 +26,7 @@ pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 pub struct PieceMethods {
     /// A manifest's id and a [`Wanted`] in, and an optional piece's number out.
     pub choose: &'static str,
-    /// A manifest's id and a [`Part`] in, and its bytes out.
+    /// A manifest's id and a [`Part`] in, and its bytes out. A part with no blocks declines the piece that was chosen.
     pub fetch: &'static str,
 }
 
