@@ -47,3 +47,23 @@ The last is `server/headroom.rs`. It relies on the kernel reusing freed pages fi
 beyond 1 GiB into an empty cache. A full cache needs none of it, since evicted values give their buffers to new ones.
 An arena of our own would be surer, but would strand memory when the sizes of values change. The benchmark now pauses
 before every run.
+
+## Beside Redis, before both lanes were rebuilt
+
+    scripts/check-lmcache --seconds 1.5     # needs redis-server, and installs about 7 GB
+
+It runs `lmcache bench l2` with eight values of 8 MiB, which verifies its data. Then it times lookups of eight keys through LMCache's
+adapter while two other clients load 8 MiB shards as fast as they can. Redis 7.0 runs without persistence. On loopback,
+on a 32-core VM, over three runs of three rounds, before both lanes were rebuilt:
+
+| | store, MB/s | load, MB/s | lookup P99 under load, ms | the others' load, MB/s |
+|---|---|---|---|---|
+| **Lanebreak** | 4,499 to 6,159 | 5,515 to 6,921 | 0.53 to 0.69 | 14,181 to 15,562 |
+| Redis | 1,433 to 1,530 | 862 to 1,092 | 112 to 133 | 1,005 to 1,087 |
+| Redis, 8 I/O threads | 1,358 to 1,624 | 988 to 1,077 | 109 to 123 | 1,157 to 1,219 |
+
+Redis answers only a hundred lookups in that test, so its P99 is nearly its worst. Lanebreak's lead in MB/s comes mostly from
+eight streams, and so from cores: on 16 that were busy with other work, stores were only 1.5 to 2.2 times as fast as Redis's.
+Across a link that either can fill, expect a lead in lookups alone.
+
+Last, the script kills one of three servers while shards are being loaded, and checks that the other two servers' shards still arrive byte-exact.
