@@ -150,7 +150,7 @@ It muted the server, and timed the failure from its last packet to get through. 
 | for 1.3 s, half of the packets were held for up to 3 s | 96 failed, after 0.39 to 1.70 s; 51 in under 1.5 s | 15 finished, and 9 failed |
 
 Five transfers met a store that hung, in opening or part of the way through. Each failed as stalled after 32.3 s, where "about 30 s" is promised. Two pushes whose commit hung were still waiting after 39 s,
-[as documented](../../docs/transfers.md#limits). One then ended when it was cancelled, and the other 1.70 s after its server was muted.
+[as documented](../../docs/transfers.md). One then ended when it was cancelled, and the other 1.70 s after its server was muted.
 
 ### Quiet gRPC calls
 
