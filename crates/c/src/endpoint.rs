@@ -1,0 +1,254 @@
+//! An endpoint with its one completion queue, from its opening until it is freed.
+
+use std::ffi::{CString, c_char, c_int};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd};
+use std::ptr;
+use std::sync::{Arc, Once};
+use std::time::{Duration, Instant};
+
+use lanebreak::fork::Process;
+use lanebreak::{Endpoint, Handler, Job, Reader};
+use lanebreak_completion::{Loans, Operation};
+
+use crate::arguments::{array, required, text};
+use crate::error::{self, Result, guard, invalid, lb_error, setup};
+use crate::grpc::{self, Grpc};
+use crate::requests::{Incoming, lb_request};
+use crate::settings::{self, Settings, lb_setting};
+
+/// cbindgen:ignore
+pub type Queue = lanebreak_completion::Queue<Event>;
+
+#[allow(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
+pub enum Event {
+    Done,
+    /// A lent response has been returned. It may have been a part of its request, which is kept until then.
+    Returned {
+        _request: Box<Incoming>,
+    },
+    /// Its token is the position of its method.
+    Call(Job),
+    Grpc(grpc::Request),
+}
+
+/// One UDP address that both calls and serves.
+pub struct lb_endpoint {
+    pub endpoint: Endpoint,
+    pub queue: Arc<Queue>,
+    pub grpc: Grpc,
+    address: CString,
+    methods: Vec<String>,
+    /// A program that only makes blocking calls never polls, so the queue reads no replies until the first submission.
+    reply_reader: Once,
+    owner: Owner,
+}
+
+impl lb_endpoint {
+    pub fn checked(this: Option<&Self>) -> Result<&Self> {
+        required(this, "endpoint").and_then(|this| this.owner.check().map(|()| this))
+    }
+
+    pub fn read_replies(&self) {
+        // Without descriptors to spare, the endpoint's own thread reads.
+        self.reply_reader
+            .call_once(|| _ = Reader::of_replies(&self.endpoint).and_then(|it| self.queue.read_with(it)));
+    }
+
+    fn open(address: &str, settings: Settings) -> Result<Self> {
+        let Settings { mut builder, methods, serves_grpc, fails_fast } = settings;
+        let (queue, mut grpc) = (Queue::new().map_err(setup)?, Grpc::default());
+        for (position, method) in (0..).zip(&methods) {
+            let queue = Arc::downgrade(&queue);
+            let enqueue = move |job| _ = queue.upgrade().map(|queue| queue.post(position, Event::Call(job)));
+            builder = builder.handle(method.as_str(), Handler::queued(enqueue));
+        }
+        if serves_grpc {
+            builder = builder.handle(lanebreak_grpc::METHOD, grpc.handler(Arc::downgrade(&queue))?);
+        }
+        let endpoint = builder.bind(address).map_err(setup)?;
+        if !methods.is_empty() {
+            Reader::of_requests(&endpoint).and_then(|reader| queue.read_with(reader)).map_err(setup)?;
+        }
+        let address = CString::new(endpoint.address().to_string()).map_err(setup)?;
+        let endpoint = if fails_fast { endpoint.fail_fast() } else { endpoint };
+        Ok(Self {
+            endpoint,
+            queue,
+            grpc,
+            address,
+            methods,
+            reply_reader: Once::new(),
+            owner: Owner::this_process(),
+        })
+    }
+
+    /// `None` for a request whose caller has given up.
+    fn complete(&self, token: u64, event: Option<Event>) -> Option<lb_completion> {
+        let request = match event {
+            Some(Event::Call(job)) => {
+                Incoming::of_call(&self.methods[token as usize], job.start()?, &self.queue)
+            }
+            Some(Event::Grpc(request)) if request.answer.is_closed() => return None,
+            Some(Event::Grpc(request)) => Incoming::of_grpc(request, &self.queue),
+            _ => return Some(lb_completion { token, request: ptr::null_mut() }),
+        };
+        Some(lb_completion { token: 0, request })
+    }
+
+    fn close(&self) {
+        self.endpoint.close();
+        self.grpc.close();
+        self.queue.close();
+    }
+}
+
+impl Drop for lb_endpoint {
+    fn drop(&mut self) {
+        self.close();
+        while !self.queue.has_ended() {
+            self.queue.drain(usize::MAX, Duration::MAX);
+        }
+    }
+}
+
+/// The process that made something. A child of `fork` lacks its threads, so it may neither use nor drop that.
+#[derive(Clone, Copy)]
+pub struct Owner(Process);
+
+impl Owner {
+    pub fn this_process() -> Self {
+        Self(Process::current())
+    }
+
+    pub fn check(self) -> Result<()> {
+        let mistake =
+            || invalid("this was made before a fork, and its threads are gone: make another in the child");
+        if self.0 == Process::current() { Ok(()) } else { Err(mistake()) }
+    }
+
+    pub fn free<T>(self, value: T) {
+        if self.check().is_ok() { error::free(value) } else { std::mem::forget(value) }
+    }
+}
+
+/// Either something that was submitted has completed, or a request has arrived.
+#[repr(C)]
+pub struct lb_completion {
+    /// As it was submitted. Its results are written, and all that it was lent is yours again.
+    pub token: u64,
+    /// If this is not NULL, the token means nothing. The request counts as executed from now on, and must be answered once.
+    pub request: *mut lb_request,
+}
+
+/// Starts an endpoint on `address`, "HOST:PORT", and the port after it. "0.0.0.0:0" suits one that only calls.
+/// Unless a setting says otherwise, its keys are in the file that LANEBREAK_KEY_FILE names.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_open(
+    address: *const c_char,
+    settings: *const lb_setting,
+    count: usize,
+    endpoint: Option<&mut MaybeUninit<Option<Box<lb_endpoint>>>>,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let place = required(endpoint, "endpoint")?.write(None);
+        // SAFETY: the caller's pointers are null or valid.
+        let (address, pairs) = unsafe {
+            let pair = |it: &lb_setting| {
+                Ok((text(it.name, "a setting's name")?, text(it.value, "a setting's value")?))
+            };
+            let pairs = (*array(settings, count, "settings")?).iter().map(pair);
+            (text(address, "address")?, pairs.collect::<Result<Vec<_>>>()?)
+        };
+        settings::start_log()?;
+        *place = Some(Box::new(lb_endpoint::open(address, Settings::parse(&pairs)?)?));
+        Ok(())
+    })
+}
+
+/// The address that the endpoint is bound to, which lasts until lb_free. NULL for NULL.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_address(endpoint: Option<&lb_endpoint>) -> *const c_char {
+    endpoint.map_or(ptr::null(), |endpoint| endpoint.address.as_ptr())
+}
+
+/// A descriptor that becomes readable when lb_poll may have something, for a level- or edge-triggered event loop.
+/// Do not read or close it. -1 for NULL.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_descriptor(endpoint: Option<&lb_endpoint>) -> c_int {
+    endpoint.map_or(-1, |endpoint| endpoint.queue.as_fd().as_raw_fd())
+}
+
+/// Reads packets, writes up to `capacity` completions, and sets `count`. If there is none it waits for `timeout_ms`, or with
+/// -1 for ever. Several threads may poll at once. It fails with LB_KIND_CLOSED after lb_close and the last completion.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_poll(
+    endpoint: Option<&lb_endpoint>,
+    completions: *mut lb_completion,
+    capacity: usize,
+    timeout_ms: c_int,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let (count, this) = (required(count, "count")?.write(0), lb_endpoint::checked(endpoint)?);
+        if array(completions, capacity, "completions")?.is_empty() {
+            return Err(invalid("capacity is 0: give room for a completion"));
+        }
+        let (began, timeout) =
+            (Instant::now(), timeout_ms.try_into().map_or(Duration::MAX, Duration::from_millis));
+        while *count == 0 {
+            let events = this.queue.drain(capacity, timeout.saturating_sub(began.elapsed()));
+            if events.is_empty() {
+                return if this.queue.has_ended() { Err(error::closed()) } else { Ok(()) };
+            }
+            for completion in events.into_iter().filter_map(|(token, event)| this.complete(token, event)) {
+                // SAFETY: the caller has room for `capacity`, and there are no more events than that.
+                unsafe { completions.add(*count).write(completion) };
+                *count += 1;
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Cancels whatever is under way with this token. It still completes, soon and without a word from any peer. Unless all of its
+/// calls had ended, each then has the error LB_KIND_CANCELLED.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_cancel(endpoint: Option<&lb_endpoint>, token: u64) -> Option<Box<lb_error>> {
+    guard(|| lb_endpoint::checked(endpoint).map(|this| this.queue.cancel(token)))
+}
+
+/// Answers new requests "not executed" from now on, and completes when those that had begun have been answered.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_drain(endpoint: Option<&lb_endpoint>, token: u64) -> Option<Box<lb_error>> {
+    guard(|| {
+        let this = lb_endpoint::checked(endpoint)?;
+        this.endpoint.set_ready(false);
+        // gRPC's streams need the endpoint to go on taking calls.
+        let (endpoint, grpc) = (this.endpoint.clone(), this.grpc.server.clone());
+        let draining = async move {
+            if let Some(server) = grpc {
+                server.drain().await;
+            }
+            endpoint.drain().await;
+            Event::Done
+        };
+        this.queue.submit(token, Operation::new(Loans::default(), draining));
+        Ok(())
+    })
+}
+
+/// Ends every call of ours, stops serving and frees the ports. What was submitted still completes. To be kind to callers, drain first.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_close(endpoint: Option<&lb_endpoint>) {
+    guard(|| lb_endpoint::checked(endpoint).map(lb_endpoint::close));
+}
+
+/// Closes the endpoint and frees it. No other thread may be using it. All results are then written, and all that was lent is
+/// yours again. NULL is ignored.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_free(endpoint: Option<Box<lb_endpoint>>) {
+    if let Some(endpoint) = endpoint {
+        endpoint.owner.free(endpoint);
+    }
+}

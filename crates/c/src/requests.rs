@@ -1,0 +1,224 @@
+//! A request from when C is given it until C answers it.
+
+use std::ffi::c_char;
+use std::net::SocketAddr;
+use std::ptr;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use lanebreak::{Bytes, Request, Responder, Status};
+use lanebreak_completion::{Loans, Operation};
+
+use crate::arguments::{lb_bytes, required};
+use crate::endpoint::{Event, Queue};
+use crate::error::{self, Result, guard, invalid, lb_error};
+use crate::grpc;
+
+/// A whole request. It lasts until it is answered, which any thread may do, but only one may use it at a time.
+/// Each way to answer frees it even if it fails, and the caller then learns that the handler gave no answer.
+#[repr(C)]
+pub struct lb_request {
+    pub method: *const c_char,
+    pub body: lb_bytes,
+    pub metadata: lb_bytes,
+    /// The address of the caller's endpoint.
+    pub peer: *const c_char,
+    /// The name that this endpoint's keys give to the caller's key, or "".
+    pub role: *const c_char,
+    /// For how long after lb_poll the caller still waits.
+    pub time_left_us: u64,
+    /// Only with the setting serve_grpc. The method is then a path, the metadata is the headers and the body a framed message, as
+    /// for lb_submit_grpc. The headers have any role and timeout.
+    pub is_grpc: bool,
+}
+
+/// C has a pointer to its first field.
+#[repr(C)]
+pub struct Incoming {
+    view: lb_request,
+    /// The view's text.
+    _text: String,
+    source: Source,
+    queue: Weak<Queue>,
+}
+
+#[allow(clippy::large_enum_variant, reason = "it lies in a box already")]
+enum Source {
+    Call(Request, Option<Responder>),
+    Grpc(grpc::Request),
+}
+
+impl Incoming {
+    pub fn of_call(
+        method: &str,
+        (request, responder): (Request, Responder),
+        queue: &Arc<Queue>,
+    ) -> *mut lb_request {
+        let left = request.deadline().saturating_duration_since(Instant::now());
+        let view = view(
+            method,
+            request.peer(),
+            request.role().unwrap_or(""),
+            [request.body(), request.metadata()],
+            Some(left),
+        );
+        Self::release(view, Source::Call(request, Some(responder)), queue)
+    }
+
+    pub fn of_grpc(request: grpc::Request, queue: &Arc<Queue>) -> *mut lb_request {
+        let view = view(&request.path, request.peer, "", [&request.body, &request.headers], None);
+        Self::release(view, Source::Grpc(request), queue)
+    }
+
+    fn release((view, _text): (lb_request, String), source: Source, queue: &Arc<Queue>) -> *mut lb_request {
+        Box::into_raw(Box::new(Self { view, _text, source, queue: Arc::downgrade(queue) })).cast()
+    }
+
+    unsafe fn take(request: *mut lb_request) -> Result<Box<Self>> {
+        // SAFETY: the caller's pointer is null, or comes from `release`.
+        Ok(unsafe { Box::from_raw(required(ptr::NonNull::new(request), "request")?.as_ptr().cast()) })
+    }
+
+    fn responder(&mut self) -> Result<Responder> {
+        let responder =
+            if let Source::Call(_, responder) = &mut self.source { responder.take() } else { None };
+        responder.ok_or_else(|| invalid("a request of gRPC is answered with lb_respond_grpc"))
+    }
+}
+
+fn view(
+    method: &str,
+    peer: SocketAddr,
+    role: &str,
+    bytes: [&[u8]; 2],
+    left: Option<Duration>,
+) -> (lb_request, String) {
+    let text = format!("{method}\0{role}\0{peer}\0");
+    let [method, role, peer] =
+        [0, method.len() + 1, method.len() + role.len() + 2].map(|at| text[at..].as_ptr().cast());
+    let ([body, metadata], time_left_us) =
+        (bytes.map(lb_bytes::of), left.unwrap_or_default().as_micros() as u64);
+    (lb_request { method, body, metadata, peer, role, time_left_us, is_grpc: left.is_none() }, text)
+}
+
+/// Answers with a copy of `response`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_respond(request: *mut lb_request, response: lb_bytes) -> Option<Box<lb_error>> {
+    guard(|| {
+        // SAFETY: the caller's pointers are null or valid.
+        let (mut request, response) = unsafe { (Incoming::take(request)?, response.slice("response")?) };
+        request.responder()?.respond(Ok(Bytes::copy_from_slice(response)));
+        Ok(())
+    })
+}
+
+/// Answers with no copy. Unless this fails, `response` is lent until lb_poll gives `token`. It may lie in the request's body.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_respond_lent(
+    request: *mut lb_request,
+    response: lb_bytes,
+    token: u64,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let mut loans = Loans::default();
+        // SAFETY: the caller's pointers are null or valid, and it leaves alone what it has lent.
+        let (mut request, response) =
+            unsafe { (Incoming::take(request)?, loans.payload(&[response.memory("response")?])) };
+        let queue = request.queue.upgrade().filter(|queue| !queue.is_closed()).ok_or_else(error::closed)?;
+        let responder = request.responder()?;
+        // It is submitted first, so that a close which comes in between waits for the loan.
+        queue.submit(token, Operation::new(loans, std::future::ready(Event::Returned { _request: request })));
+        responder.respond_gathered(response);
+        Ok(())
+    })
+}
+
+// SAFETY: the view points only into the other fields, which any thread may have.
+unsafe impl Send for Incoming {}
+
+/// Answers with an error. The meaning of `code` is your own, and 0 is none. The first 1,024 bytes of `message` travel.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_fail(
+    request: *mut lb_request,
+    code: u16,
+    message: *const c_char,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        // SAFETY: the caller's pointers are null or valid.
+        let (mut request, message) =
+            unsafe { (Incoming::take(request)?, crate::arguments::text(message, "message")?) };
+        request.responder()?.respond(Err(Status::new(code, message).into()));
+        Ok(())
+    })
+}
+
+/// Answers a request of gRPC, in the form of lb_submit_grpc's result.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_respond_grpc(
+    request: *mut lb_request,
+    headers: lb_bytes,
+    response: lb_bytes,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        // SAFETY: the caller's pointers are null or valid.
+        let (request, response) = unsafe {
+            (
+                Incoming::take(request)?,
+                grpc::response(headers.slice("headers")?, response.slice("response")?)?,
+            )
+        };
+        let Source::Grpc(request) = request.source else { return Err(invalid("the request is not of gRPC")) };
+        // It fails if the caller has given up.
+        let _ = request.answer.send(response);
+        Ok(())
+    })
+}
+
+/// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {
+    // SAFETY: the caller's pointer is null, or comes from `Incoming::release`.
+    unsafe { request.cast::<Incoming>().as_ref() }.is_some_and(|request| match &request.source {
+        Source::Call(request, _) => request.is_cancelled(),
+        Source::Grpc(request) => request.answer.is_closed(),
+    })
+}
+
+/// Has lb_poll give `token` if the caller gives up before the request is answered, and otherwise never. The request must still
+/// be answered. This replaces any earlier watch of it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Option<Box<lb_error>> {
+    guard(|| {
+        // SAFETY: the caller's pointer is null, or comes from `Incoming::release`.
+        let request = required(unsafe { request.cast::<Incoming>().as_mut() }, "request")?;
+        let waker = Waker::from(Arc::new(Watch {
+            queue: request.queue.clone(),
+            token,
+            once: std::sync::Once::new(),
+        }));
+        let context = &mut Context::from_waker(&waker);
+        let is_cancelled = match &mut request.source {
+            Source::Call(_, responder) => {
+                responder.as_mut().is_some_and(|it| it.poll_cancelled(context).is_ready())
+            }
+            Source::Grpc(request) => request.answer.poll_closed(context).is_ready(),
+        };
+        if is_cancelled {
+            waker.wake();
+        }
+        Ok(())
+    })
+}
+
+struct Watch {
+    queue: Weak<Queue>,
+    token: u64,
+    once: std::sync::Once,
+}
+
+impl Wake for Watch {
+    fn wake(self: Arc<Self>) {
+        self.once.call_once(|| _ = self.queue.upgrade().map(|queue| queue.post(self.token, Event::Done)));
+    }
+}

@@ -1,0 +1,56 @@
+//! Services.
+
+use std::ffi::c_char;
+use std::mem::MaybeUninit;
+
+use lanebreak::Service;
+
+use crate::arguments::{array, required, text};
+use crate::endpoint::Owner;
+use crate::error::{guard, lb_error, setup};
+
+/// A set of servers that are called as one.
+pub struct lb_service {
+    pub service: Service,
+    pub owner: Owner,
+}
+
+/// Makes a service of `members`: "dns:HOST:PORT", "file:PATH", or each "HOST:PORT" with commas between them.
+/// It blocks while names are looked up, for at most two seconds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_service_open(
+    members: *const c_char,
+    service: Option<&mut MaybeUninit<Option<Box<lb_service>>>>,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let place = required(service, "service")?.write(None);
+        // SAFETY: the caller's pointer is null or valid.
+        let service = unsafe { text(members, "members") }?.parse().map_err(setup)?;
+        *place = Some(Box::new(lb_service { service, owner: Owner::this_process() }));
+        Ok(())
+    })
+}
+
+/// Replaces the members of a service that was made from a list. Only the keys of those that come or go move.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_service_set_members(
+    service: Option<&lb_service>,
+    members: *const *const c_char,
+    count: usize,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let lb_service { service, owner } = required(service, "service")?;
+        owner.check()?;
+        // SAFETY: the caller's pointers are null or valid.
+        let members = unsafe { (*array(members, count, "members")?).iter().map(|&it| text(it, "a member")) };
+        service.set_members(members.collect::<Result<Vec<_>, _>>()?).map_err(setup)
+    })
+}
+
+/// Frees a service. Calls that are under way go on. NULL is ignored.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_service_free(service: Option<Box<lb_service>>) {
+    if let Some(service) = service {
+        service.owner.free(service);
+    }
+}

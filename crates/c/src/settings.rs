@@ -1,0 +1,114 @@
+//! An endpoint's settings. They are text, so that a new one changes no layout.
+
+use std::ffi::c_char;
+use std::str::FromStr;
+
+use lanebreak::{Builder, Keys, Lane, Polling};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::error::{Result, invalid, setup};
+
+/// One of the settings that docs/c.md lists, such as {"serve", "echo"} or {"key_file", "/etc/cluster.key"}.
+#[repr(C)]
+pub struct lb_setting {
+    pub name: *const c_char,
+    pub value: *const c_char,
+}
+
+pub struct Settings {
+    pub builder: Builder,
+    pub methods: Vec<String>,
+    pub serves_grpc: bool,
+    pub fails_fast: bool,
+}
+
+impl Settings {
+    pub fn parse(pairs: &[(&str, &str)]) -> Result<Self> {
+        if pairs
+            .iter()
+            .filter(|pair| matches!(pair, ("key" | "key_file", _) | ("without_keys", "true")))
+            .count()
+            > 1
+        {
+            return Err(invalid("give only one of key, key_file and without_keys"));
+        }
+        let (mut builder, mut methods) = (lanebreak::Endpoint::builder(), Vec::new());
+        let (mut serves_grpc, mut fails_fast) = (false, false);
+        for &(name, value) in pairs {
+            let given = Given { name, value };
+            match name {
+                "serve" => methods.push(value.to_owned()),
+                "serve_grpc" => serves_grpc = given.flag()?,
+                "fail_fast" => fails_fast = given.flag()?,
+                _ => builder = given.apply(builder)?,
+            }
+        }
+        Ok(Self { builder, methods, serves_grpc, fails_fast })
+    }
+}
+
+struct Given<'a> {
+    name: &'a str,
+    value: &'a str,
+}
+
+impl Given<'_> {
+    fn apply(&self, builder: Builder) -> Result<Builder> {
+        Ok(match (self.name, self.value) {
+            // The error does not repeat the value, which is a secret.
+            ("key", keys) => builder.keys(keys.parse::<Keys>().map_err(invalid)?),
+            ("key_file", path) => builder.key_file(path),
+            ("without_keys", _) if self.flag()? => builder.without_keys(),
+            ("without_keys", _) | ("polling", "briefly") => builder,
+            ("polling", "busy") => builder.polling(Lane::Express, Polling::Busy),
+            ("polling", _) => return self.refuse("briefly or busy"),
+            ("mtu", _) => builder.mtu(self.parse("a number of bytes")?),
+            ("link_gbps", _) => builder.link_gbps(self.parse("a number")?),
+            ("memory_bytes", _) => builder.memory_bytes(self.parse("a number of bytes")?),
+            ("handler_queue", _) => builder.handler_queue(self.parse("a number of requests")?),
+            ("alias", _) => builder.alias(self.parse("IP:PORT")?),
+            ("admin", _) => builder.admin(self.parse("IP:PORT")?),
+            ("dscp", table) => {
+                let table: Option<Vec<u8>> = table.split(',').map(|code| code.parse().ok()).collect();
+                builder.dscp(
+                    table
+                        .and_then(|it| it.try_into().ok())
+                        .map_or_else(|| self.refuse("eight codes with commas between them"), Ok)?,
+                )
+            }
+            // An empty policy is a policy too, and denies all.
+            ("allow", "") => builder.allow("*", Vec::<String>::new()),
+            ("allow", rule) => {
+                let (role, method) = rule.split_once('=').map_or_else(|| self.refuse("ROLE=METHOD"), Ok)?;
+                builder.allow(role, [method])
+            }
+            (name, _) => return Err(invalid(format!("there is no setting {name:?}: docs/c.md lists them"))),
+        })
+    }
+
+    fn flag(&self) -> Result<bool> {
+        self.parse("true or false")
+    }
+
+    fn parse<T: FromStr>(&self, wanted: &str) -> Result<T> {
+        self.value.parse().or_else(|_| self.refuse(wanted))
+    }
+
+    fn refuse<T>(&self, wanted: &str) -> Result<T> {
+        Err(invalid(format!("the setting {} cannot be {:?}: give {wanted}", self.name, self.value)))
+    }
+}
+
+/// Sends the library's warnings to standard error, or whatever `LANEBREAK_LOG` asks for.
+pub fn start_log() -> Result<()> {
+    // The resolver warns of every lookup that fails, and a service only of the first.
+    let wanted = std::env::var("LANEBREAK_LOG").unwrap_or_else(|_| "warn,hickory=error".into());
+    let filter: Targets = wanted
+        .parse()
+        .map_err(|why| setup(format!("cannot use LANEBREAK_LOG: {why}; try lanebreak=debug, or off")))?;
+    let format = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    // It fails for every endpoint but the first.
+    let _ = tracing_subscriber::registry().with(format).with(filter).try_init();
+    Ok(())
+}

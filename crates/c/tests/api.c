@@ -1,0 +1,332 @@
+// The C library's own tests. lab/languages runs them under AddressSanitizer, which also finds leaks.
+// That cannot see the library's reads and writes, so memory that was lent is made unusable as soon as it has been returned.
+#include <assert.h>
+#include <lanebreak.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { LONG = 8 << 20, PATIENCE_MS = 20000 };
+
+#define OK(returned) expect(returned, 0, __LINE__)
+#define FAILS(returned, kind) expect(returned, kind, __LINE__)
+#define INVALID(returned) FAILS(returned, LB_KIND_INVALID_ARGUMENT)
+
+static void expect(lb_error *error, unsigned kind, int line) {
+    if ((error ? error->kind : 0) != kind) {
+        fprintf(stderr, "line %d: %s\n", line, error ? error->message : "no error");
+        abort();
+    }
+    lb_error_free(error);
+}
+
+static lb_endpoint *server, *client;
+static lb_call call;
+
+static lb_endpoint *open_endpoint(void) {
+    lb_setting settings[] = {{"serve", "other"}, {"serve", "work"}};
+    lb_endpoint *endpoint;
+    OK(lb_open("127.0.0.1:0", settings, 2, &endpoint));
+    return endpoint;
+}
+
+static lb_completion next(lb_endpoint *endpoint) {
+    lb_completion completion;
+    size_t count;
+    OK(lb_poll(endpoint, &completion, 1, PATIENCE_MS, &count));
+    assert(count == 1);
+    return completion;
+}
+
+static void completes(lb_endpoint *endpoint, uint64_t token) {
+    lb_completion completion = next(endpoint);
+    assert(!completion.request && completion.token == token);
+}
+
+static char *map(char filling) {
+    char *memory = mmap(NULL, LONG, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    assert(memory != MAP_FAILED);
+    return memset(memory, filling, LONG);
+}
+
+static bool is(lb_bytes bytes, const char *text) {
+    return bytes.length == strlen(text) && memcmp(bytes.data, text, bytes.length) == 0;
+}
+
+// Answers each request with the endpoint's address if it is empty, and otherwise with itself.
+static void *serve(void *endpoint) {
+    lb_completion completion;
+    size_t count;
+    lb_error *error;
+    while (!(error = lb_poll(endpoint, &completion, 1, -1, &count))) {
+        if (!completion.request) continue;
+        lb_bytes address = {lb_address(endpoint), strlen(lb_address(endpoint))};
+        OK(lb_respond_lent(completion.request, completion.request->body.length ? completion.request->body : address, 0));
+    }
+    FAILS(error, LB_KIND_CLOSED);
+    return NULL;
+}
+
+static void a_handler_sees_its_whole_request_and_its_error_reaches_the_caller(void) {
+    lb_result result;
+    call.request = (lb_bytes){"body", 4};
+    call.metadata = (lb_bytes){"trace", 5};
+    OK(lb_submit(client, &call, &result, 1, 1500000, 7));
+    lb_request *request = next(server).request;
+    assert(is(request->body, "body") && is(request->metadata, "trace") && !lb_is_cancelled(request));
+    assert(!strcmp(request->method, "work") && !strcmp(request->peer, lb_address(client)) && !strcmp(request->role, "tester"));
+    assert(request->time_left_us > 0 && request->time_left_us <= 1500000 && !request->is_grpc);
+    OK(lb_fail(request, 404, "no such key"));
+    completes(client, 7);
+    assert(result.error->kind == LB_KIND_HANDLER_FAILED && result.error->outcome == LB_OUTCOME_EXECUTED);
+    assert(result.error->status_code == 404 && !strcmp(result.error->status_message, "no such key"));
+    lb_results_free(&result, 1);
+    lb_results_free(&result, 1);
+}
+
+static void a_step_mixes_buffers_and_failures_and_keeps_its_order(void) {
+    pthread_t pool[3];
+    for (int i = 0; i < 3; i++) pthread_create(&pool[i], NULL, serve, server);
+    char *request = map('r'), *room = map(0), small[3];
+    lb_call calls[5] = {call, call, call, call, call};
+    calls[0].request = calls[3].request = (lb_bytes){request, LONG};
+    calls[0].into = (lb_buffer){room, LONG};
+    calls[1].method = "absent";
+    calls[2].request = calls[4].request = (lb_bytes){"four", 4};
+    calls[2].into = (lb_buffer){small, sizeof small};
+    lb_result results[5];
+    OK(lb_step(client, calls, results, 5, 0));
+    assert(results[0].response.data == room && results[0].response.length == LONG && !memcmp(room, request, LONG));
+    assert(results[1].error->kind == LB_KIND_UNKNOWN_METHOD && results[1].error->outcome == LB_OUTCOME_NOT_EXECUTED);
+    assert(results[2].error->kind == LB_KIND_RESPONSE_TOO_LARGE && results[2].error->response_bytes == 4);
+    assert(results[3].response.length == LONG && !memcmp(results[3].response.data, request, LONG));
+    assert(is(results[4].response, "four"));
+    munmap(request, LONG);
+    munmap(room, LONG);
+    lb_results_free(results, 5);
+    OK(lb_step(client, NULL, NULL, 0, 0));
+    lb_close(server);
+    for (int i = 0; i < 3; i++) pthread_join(pool[i], NULL);
+}
+
+static void a_call_that_is_cancelled_at_any_moment_returns_its_buffers(void) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, serve, server);
+    int cancelled = 0, whole = 0;
+    for (unsigned wait_us = 0; whole < 3; wait_us += 100 + wait_us / 8) {
+        char *request = map('r'), *room = map(0);
+        call.request = (lb_bytes){request, LONG};
+        call.into = (lb_buffer){room, LONG};
+        lb_result result;
+        OK(lb_submit(client, &call, &result, 1, 0, wait_us));
+        usleep(wait_us);
+        OK(lb_cancel(client, wait_us));
+        completes(client, wait_us);
+        assert(result.error ? result.error->kind == LB_KIND_CANCELLED : !memcmp(room, request, LONG));
+        *(result.error ? &cancelled : &whole) += 1;
+        // The addresses stay taken, so that a late read or write cannot land in the next round's memory.
+        assert(!mprotect(request, LONG, PROT_NONE) && !mprotect(room, LONG, PROT_NONE));
+        lb_results_free(&result, 1);
+    }
+    assert(cancelled > 0);
+    lb_close(server);
+    pthread_join(thread, NULL);
+}
+
+static void a_watch_tells_a_handler_that_its_caller_has_given_up(void) {
+    lb_result result;
+    OK(lb_submit(client, &call, &result, 1, 0, 1));
+    lb_request *request = next(server).request;
+    OK(lb_watch(request, 2));
+    OK(lb_cancel(client, 1));
+    completes(client, 1);
+    assert(result.error->outcome == LB_OUTCOME_UNKNOWN);
+    completes(server, 2);
+    assert(lb_is_cancelled(request));
+    OK(lb_respond(request, (lb_bytes){0}));
+    lb_results_free(&result, 1);
+}
+
+static void a_drain_refuses_new_calls_and_waits_for_the_others(void) {
+    lb_result results[2];
+    OK(lb_submit(client, &call, &results[0], 1, 0, 1));
+    lb_request *request = next(server).request;
+    OK(lb_drain(server, 9));
+    OK(lb_step(client, &call, &results[1], 1, 0));
+    assert(results[1].error->kind == LB_KIND_DRAINING);
+    lb_completion completion;
+    size_t count;
+    OK(lb_poll(server, &completion, 1, 100, &count));
+    assert(count == 0);
+    OK(lb_respond(request, (lb_bytes){"last", 4}));
+    completes(server, 9);
+    completes(client, 1);
+    assert(is(results[0].response, "last"));
+    lb_results_free(results, 2);
+}
+
+static void freeing_an_endpoint_writes_its_results_and_spares_its_requests(void) {
+    lb_result result;
+    call.request = (lb_bytes){"kept", 4};
+    call.into = (lb_buffer){map(0), LONG};
+    OK(lb_submit(client, &call, &result, 1, 0, 1));
+    lb_request *request = next(server).request;
+    lb_free(client);
+    munmap(call.into.data, LONG);
+    assert(result.error->kind == LB_KIND_CLOSED_IN_FLIGHT);
+    lb_free(server);
+    server = client = NULL;
+    assert(is(request->body, "kept"));
+    FAILS(lb_respond_lent(request, request->body, 1), LB_KIND_CLOSED);
+    lb_results_free(&result, 1);
+}
+
+static void a_service_places_keys_and_follows_its_members(void) {
+    lb_endpoint *members[] = {server, open_endpoint()};
+    const char *names[] = {lb_address(members[0]), lb_address(members[1])};
+    pthread_t threads[2];
+    for (int i = 0; i < 2; i++) pthread_create(&threads[i], NULL, serve, members[i]);
+    lb_service *service;
+    OK(lb_service_open(names[0], &service));
+    OK(lb_service_set_members(service, names, 2));
+    enum { KEYS = 64, CALLS = 2 * KEYS + 1 };
+    int keys[KEYS], at_first = 0;
+    lb_call calls[CALLS] = {[CALLS - 1] = {.service = service, .method = "work", .peer = names[1]}};
+    lb_result results[CALLS];
+    for (int i = 0; i < KEYS; i++) {
+        keys[i] = i;
+        calls[i] = calls[KEYS + i] =
+            (lb_call){.service = service, .method = "work", .key = {&keys[i], sizeof i}, .flags = LB_BY_KEY};
+    }
+    OK(lb_step(client, calls, results, CALLS, 0));
+    for (int i = 0; i < KEYS; i++) {
+        bool is_first = is(results[i].response, names[0]);
+        assert(is(results[KEYS + i].response, names[!is_first]));
+        at_first += is_first;
+    }
+    assert(at_first > 0 && at_first < KEYS && is(results[CALLS - 1].response, names[1]));
+    lb_results_free(results, CALLS);
+    calls[0].flags = LB_OR_NEXT;
+    INVALID(lb_step(client, calls, results, 1, 0));
+    lb_service_free(service);
+    for (int i = 0; i < 2; i++) {
+        lb_close(members[i]);
+        pthread_join(threads[i], NULL);
+    }
+    lb_free(members[1]);
+}
+
+static void a_bad_call_stops_its_step_before_any_has_left(void) {
+    static char room[20000];
+    lb_call bad[10] = {call, call, call, call, call, call, call, call, call, call};
+    bad[0].peer = NULL;
+    bad[1].method = NULL;
+    bad[2].method = "\xff";
+    bad[3].request.length = 1;
+    bad[4].request = (lb_bytes){"", SIZE_MAX};
+    bad[5].flags = 64;
+    bad[6].into = (lb_buffer){room + 1, 1};
+    bad[7].request = (lb_bytes){room, sizeof room};
+    bad[8].into = (lb_buffer){room, 0};
+    bad[8].backup = call.peer;
+    bad[9].into.capacity = 1;
+    call.into = (lb_buffer){room, sizeof room};
+    lb_result results[2];
+    for (int i = 0; i < 10; i++) INVALID(lb_submit(client, (lb_call[]){call, bad[i]}, results, 2, 0, 1));
+    lb_completion completion;
+    size_t count;
+    OK(lb_poll(server, &completion, 1, 100, &count));
+    assert(count == 0);
+    OK(lb_poll(client, &completion, 1, 0, &count));
+    assert(count == 0);
+}
+
+static void every_function_refuses_what_it_cannot_use(void) {
+    lb_endpoint *endpoint = client;
+    lb_setting settings[] = {{"colour", "red"}, {"mtu", "-1"},   {"key", "short"}, {NULL, ""},
+                             {"serve", NULL},   {"dscp", "1,2"}, {"allow", "x"}};
+    for (size_t i = 0; i < sizeof settings / sizeof *settings; i++) INVALID(lb_open("127.0.0.1:0", &settings[i], 1, &endpoint));
+    assert(!endpoint && !lb_address(NULL) && lb_descriptor(NULL) == -1 && !lb_is_cancelled(NULL));
+    FAILS(lb_open(lb_address(server), NULL, 0, &endpoint), LB_KIND_SETUP);
+    INVALID(lb_open(NULL, NULL, 0, &endpoint));
+    INVALID(lb_open("127.0.0.1:0", NULL, 1, &endpoint));
+    INVALID(lb_open("127.0.0.1:0", NULL, 0, NULL));
+    lb_result result;
+    INVALID(lb_step(NULL, &call, &result, 1, 0));
+    INVALID(lb_step(client, NULL, &result, 1, 0));
+    INVALID(lb_step(client, &call, NULL, 1, 0));
+    INVALID(lb_step(client, &call, &result, SIZE_MAX, 0));
+    INVALID(lb_submit_grpc(client, NULL, &result, 1));
+    call.metadata = (lb_bytes){"no colon", 8};
+    INVALID(lb_submit_grpc(client, &call, &result, 1));
+    lb_completion completion;
+    size_t count;
+    INVALID(lb_poll(client, &completion, 0, -1, &count));
+    INVALID(lb_poll(client, NULL, 1, -1, &count));
+    INVALID(lb_poll(client, &completion, 1, -1, NULL));
+    INVALID(lb_cancel(NULL, 1));
+    INVALID(lb_drain(NULL, 1));
+    INVALID(lb_respond(NULL, call.request));
+    INVALID(lb_respond_lent(NULL, call.request, 1));
+    INVALID(lb_respond_grpc(NULL, call.request, call.request));
+    INVALID(lb_fail(NULL, 0, ""));
+    INVALID(lb_watch(NULL, 1));
+    lb_service *service;
+    INVALID(lb_service_open(NULL, &service));
+    FAILS(lb_service_open("no port", &service), LB_KIND_SETUP);
+    INVALID(lb_service_set_members(NULL, NULL, 0));
+    lb_service_free(NULL);
+    lb_results_free(NULL, 1);
+    lb_close(NULL);
+
+    OK(lb_submit(client, &call, &result, 1, UINT64_MAX, 1));
+    INVALID(lb_respond(next(server).request, (lb_bytes){NULL, 1}));
+    completes(client, 1);
+    assert(result.error->kind == LB_KIND_HANDLER_FAILED);
+    lb_results_free(&result, 1);
+}
+
+static void a_child_of_fork_is_refused_and_harms_nothing(void) {
+    lb_result result;
+    // AddressSanitizer may leave its allocator locked in the child, if a thread that has just started is in there.
+    usleep(200000);
+    pid_t child = fork();
+    if (!child) {
+        INVALID(lb_step(client, &call, &result, 1, 0));
+        lb_free(server);
+        _exit(0);
+    }
+    int status;
+    waitpid(child, &status, 0);
+    call.method = "lanebreak.ping";
+    OK(lb_step(client, &call, &result, 1, 0));
+    assert(status == 0 && !result.error);
+    lb_results_free(&result, 1);
+}
+
+int main(void) {
+    void (*tests[])(void) = {
+        a_handler_sees_its_whole_request_and_its_error_reaches_the_caller,
+        a_step_mixes_buffers_and_failures_and_keeps_its_order,
+        a_call_that_is_cancelled_at_any_moment_returns_its_buffers,
+        a_watch_tells_a_handler_that_its_caller_has_given_up,
+        a_drain_refuses_new_calls_and_waits_for_the_others,
+        freeing_an_endpoint_writes_its_results_and_spares_its_requests,
+        a_service_places_keys_and_follows_its_members,
+        a_bad_call_stops_its_step_before_any_has_left,
+        every_function_refuses_what_it_cannot_use,
+        a_child_of_fork_is_refused_and_harms_nothing,
+    };
+    for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
+        server = open_endpoint();
+        client = open_endpoint();
+        call = (lb_call){.peer = lb_address(server), .method = "work"};
+        tests[i]();
+        lb_free(server);
+        lb_free(client);
+    }
+}

@@ -1,0 +1,180 @@
+// Package lanebreak is an RPC transport over UDP in which short calls stay fast while large ones flood the same hosts.
+//
+// An [Endpoint] both calls and serves. Every call ends within two seconds, runs at most once, and delivers its messages
+// whole or not at all. An [Error] says whether the handler ran. The package stands on Lanebreak's C library, which
+// pkg-config must be able to find: see docs/go.md.
+package lanebreak
+
+// #cgo pkg-config: lanebreak-static
+// #include <lanebreak.h>
+import "C"
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// Config has an endpoint's settings. With the zero value it only calls, and its keys are in the file that
+// LANEBREAK_KEY_FILE names. docs/deploying.md explains the rest.
+type Config struct {
+	// Handlers serve the methods of these names.
+	Handlers map[string]Handler
+	// GRPC serves gRPC's unary calls. Package lbgrpc sets it.
+	GRPC GRPCHandler
+
+	// KeyFile names a file of keys, whose changes the endpoint follows. Give at most one of this, Key and WithoutKeys.
+	KeyFile string
+	// Key has the keys themselves, one on each line.
+	Key string
+	// WithoutKeys lets anyone who reaches the port call, and anyone on the path read and forge.
+	WithoutKeys bool
+	// Allow lists the methods that each role may call. Unless it is nil, all else is denied.
+	Allow map[string][]string
+
+	// FailFast ends a call to a suspect peer at once, not executed.
+	FailFast bool
+	// BusyPolling spends a core on lower latency while there is traffic.
+	BusyPolling bool
+	// Admin is the IP:PORT at which to serve /metrics, /healthz and /readyz.
+	Admin string
+	// Aliases are other IP:PORTs at which callers reach this endpoint.
+	Aliases []string
+	// DSCP has the code of each of the eight priorities.
+	DSCP []int
+	// LinkGbps is the link's rate.
+	LinkGbps float64
+	// MTU is the largest IP packet.
+	MTU int
+	// MemoryBytes is the memory for long messages that are arriving.
+	MemoryBytes int
+	// HandlerQueue is how many requests may wait for their handlers to start.
+	HandlerQueue int
+}
+
+// settings gives the names and values that the C library takes.
+func (c *Config) settings() (settings [][2]string) {
+	add := func(name, value string) { settings = append(settings, [2]string{name, value}) }
+	for name, value := range map[string]any{
+		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
+		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
+		"handler_queue": c.HandlerQueue, "serve_grpc": c.GRPC != nil,
+	} {
+		if value != "" && value != false && value != 0 && value != 0.0 {
+			add(name, fmt.Sprint(value))
+		}
+	}
+	if c.BusyPolling {
+		add("polling", "busy")
+	}
+	if c.DSCP != nil {
+		var codes []string
+		for _, code := range c.DSCP {
+			codes = append(codes, strconv.Itoa(code))
+		}
+		add("dscp", strings.Join(codes, ","))
+	}
+	for method := range c.Handlers {
+		add("serve", method)
+	}
+	for _, alias := range c.Aliases {
+		add("alias", alias)
+	}
+	if c.Allow != nil {
+		add("allow", "")
+	}
+	for role, methods := range c.Allow {
+		for _, method := range methods {
+			add("allow", role+"="+method)
+		}
+	}
+	return settings
+}
+
+// An Endpoint calls peers and serves their calls, on a UDP port and the next. Any number of goroutines may share it.
+type Endpoint struct {
+	address  string
+	handlers map[string]Handler
+	grpc     GRPCHandler
+
+	// life guards the two fields below. Whoever uses the handle holds it for reading, except for the goroutine that polls.
+	life   sync.RWMutex
+	handle *C.lb_endpoint
+	closed bool
+
+	waiters waiters
+	polling sync.WaitGroup
+	closing sync.Once
+}
+
+// Open starts an endpoint on address, which is HOST:PORT, and the port after it. "0.0.0.0:0" suits one that only calls.
+func Open(address string, config Config) (*Endpoint, error) {
+	for method, handler := range config.Handlers {
+		if handler == nil {
+			return nil, invalid(fmt.Sprintf("the handler of %q is nil", method))
+		}
+	}
+	if strings.HasPrefix(address, ":") {
+		address = "0.0.0.0" + address
+	}
+	var args arguments
+	defer args.Unpin()
+	var settings []C.lb_setting
+	for _, pair := range config.settings() {
+		settings = append(settings, C.lb_setting{name: args.text(pair[0]), value: args.text(pair[1])})
+	}
+	text := args.text(address)
+	if args.err != nil {
+		return nil, args.err
+	}
+	var handle *C.lb_endpoint
+	if err := takeError(C.lb_open(text, first(settings), C.size_t(len(settings)), &handle)); err != nil {
+		return nil, err
+	}
+	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), grpc: config.GRPC, handle: handle}
+	if err := e.startPolling(); err != nil {
+		C.lb_free(handle)
+		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}
+	}
+	return e, nil
+}
+
+// Address is the HOST:PORT that the endpoint is bound to.
+func (e *Endpoint) Address() string { return e.address }
+
+// Drain answers new requests [ErrDraining] from now on, and waits until those that had begun have been answered.
+func (e *Endpoint) Drain(ctx context.Context) error {
+	drained := make(chan struct{})
+	_, err := e.submit(func() { close(drained) }, func(token C.uint64_t) *C.lb_error { return C.lb_drain(e.handle, token) })
+	if err != nil {
+		return err
+	}
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close ends every call of ours, cancels the handlers' contexts and frees the ports. To be kind to callers, drain first.
+// Its error is always nil.
+func (e *Endpoint) Close() error {
+	e.closing.Do(func() {
+		e.life.Lock()
+		e.closed = true
+		e.life.Unlock()
+		C.lb_close(e.handle)
+		e.polling.Wait()
+		// Only the handlers still wait, for word of a cancellation.
+		e.waiters.wakeAll()
+		e.life.Lock()
+		defer e.life.Unlock()
+		C.lb_free(e.handle)
+		e.handle = nil
+	})
+	return nil
+}

@@ -1,0 +1,248 @@
+package lbgrpc_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	pb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"lanebreak"
+	"lanebreak/lbgrpc"
+)
+
+var plaintext = grpc.WithTransportCredentials(insecure.NewCredentials())
+
+// service answers EmptyCall with a function of the test's, and echoes everything else.
+type service struct {
+	pb.UnimplementedTestServiceServer
+	empty func(context.Context) error
+}
+
+func (s service) EmptyCall(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	return &pb.Empty{}, s.empty(ctx)
+}
+
+func (service) UnaryCall(ctx context.Context, request *pb.SimpleRequest) (*pb.SimpleResponse, error) {
+	md, _ := metadata.FromIncomingContext(ctx)
+	_, hasDeadline := ctx.Deadline()
+	if err := errors.Join(
+		grpc.SetHeader(ctx, metadata.MD{"text": md["text"], "deadline": {fmt.Sprint(hasDeadline)}}),
+		grpc.SetTrailer(ctx, metadata.MD{"raw-bin": md["raw-bin"]}),
+	); err != nil {
+		return nil, err
+	}
+	if wanted := request.ResponseStatus; wanted != nil {
+		detailed, _ := status.New(codes.Code(wanted.Code), wanted.Message).WithDetails(wanted)
+		if request.FillUsername {
+			return nil, detailed.Err()
+		}
+		return nil, status.Error(detailed.Code(), detailed.Message())
+	}
+	return &pb.SimpleResponse{Payload: request.Payload}, nil
+}
+
+func (service) StreamingOutputCall(_ *pb.StreamingOutputCallRequest, stream pb.TestService_StreamingOutputCallServer) error {
+	return stream.Send(&pb.StreamingOutputCallResponse{})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// freeAddress also gives the test a key, whose role is "tester".
+func freeAddress(t *testing.T) string {
+	file := filepath.Join(t.TempDir(), "cluster.key")
+	must(0, os.WriteFile(file, []byte("tester "+strings.Repeat("5a", 32)), 0o600))
+	t.Setenv("LANEBREAK_KEY_FILE", file)
+	endpoint := must(lanebreak.Open("127.0.0.1:0", lanebreak.Config{}))
+	defer endpoint.Close()
+	return endpoint.Address()
+}
+
+func serve(t *testing.T, server *lbgrpc.Server, address string, empty func(context.Context) error) {
+	pb.RegisterTestServiceServer(server, service{empty: empty})
+	listener, served := must(net.Listen("tcp", address)), make(chan error)
+	go func() { served <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		server.Stop()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func connect(t *testing.T, dial func(string, ...grpc.DialOption) (*grpc.ClientConn, error), address string, options ...grpc.DialOption) pb.TestServiceClient {
+	conn := must(dial(address, append(options, plaintext)...))
+	t.Cleanup(func() { conn.Close() })
+	return pb.NewTestServiceClient(conn)
+}
+
+// expect makes an EmptyCall, and checks its code and what it says of its outcome.
+func expect(ctx context.Context, t *testing.T, client pb.TestServiceClient, code codes.Code, outcome string, options ...grpc.CallOption) {
+	t.Helper()
+	var trailers metadata.MD
+	_, err := client.EmptyCall(ctx, &pb.Empty{}, append(options, grpc.Trailer(&trailers))...)
+	if status.Code(err) != code || strings.Join(trailers[lbgrpc.OutcomeKey], "") != outcome {
+		t.Errorf("wanted %v and %q, got %v and %v", code, outcome, err, trailers)
+	}
+}
+
+type token string
+
+func (t token) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"Text": string(t)}, nil
+}
+
+func (token) RequireTransportSecurity() bool { return false }
+
+func TestAUnaryCallLooksTheSameAsOverHTTP2(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(grpc.MaxRecvMsgSize(6<<20), grpc.ChainUnaryInterceptor(
+		func(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			if len(metadata.ValueFromIncomingContext(ctx, "deny")) > 0 {
+				return nil, status.Error(codes.Unauthenticated, info.FullMethod)
+			}
+			return next(ctx, request)
+		})), address, nil)
+	tag := grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, next grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			return next(metadata.AppendToOutgoingContext(ctx, "raw-bin", conn.Target()), method, in, out, conn, options...)
+		})
+	ours, theirs := connect(t, lbgrpc.NewClient, address, tag), connect(t, grpc.NewClient, address, tag)
+	sized := func(bytes int) *pb.SimpleRequest {
+		return &pb.SimpleRequest{Payload: &pb.Payload{Body: []byte(strings.Repeat("0123456", bytes/7))}}
+	}
+	failing := &pb.EchoStatus{Code: int32(codes.NotFound), Message: "100% gone+\n☺"}
+	for name, test := range map[string]struct {
+		code    codes.Code
+		request *pb.SimpleRequest
+		pairs   []string
+		timeout time.Duration
+		options []grpc.CallOption
+	}{
+		"empty":             {},
+		"metadata":          {pairs: []string{"text", "a: b", "text", "", "raw-bin", "\x00\n\xff"}},
+		"bad metadata":      {code: codes.Internal, pairs: []string{"text", "a\ndeny:b"}},
+		"credentials":       {options: []grpc.CallOption{grpc.PerRPCCredentials(token("secret"))}},
+		"far deadline":      {timeout: 100_000 * time.Hour},
+		"past deadline":     {code: codes.DeadlineExceeded, timeout: -1},
+		"status":            {code: codes.NotFound, request: &pb.SimpleRequest{ResponseStatus: failing}},
+		"details":           {code: codes.NotFound, request: &pb.SimpleRequest{ResponseStatus: failing, FillUsername: true}},
+		"denied":            {code: codes.Unauthenticated, pairs: []string{"deny", "yes"}},
+		"long":              {request: sized(5 << 20), options: []grpc.CallOption{grpc.MaxCallRecvMsgSize(6 << 20)}},
+		"too long to get":   {code: codes.ResourceExhausted, request: sized(5 << 20)},
+		"too long to serve": {code: codes.ResourceExhausted, request: sized(7 << 20)},
+		"too long to send":  {code: codes.ResourceExhausted, request: sized(99), options: []grpc.CallOption{grpc.MaxCallSendMsgSize(9)}},
+	} {
+		describe := func(client pb.TestServiceClient) string {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), test.pairs...)
+			if test.timeout != 0 {
+				var cancel func()
+				ctx, cancel = context.WithTimeout(ctx, test.timeout)
+				defer cancel()
+			}
+			var headers, trailers metadata.MD
+			response, err := client.UnaryCall(ctx, test.request, append(test.options, grpc.Header(&headers), grpc.Trailer(&trailers))...)
+			if status.Code(err) != test.code {
+				t.Errorf("%s: %v", name, err)
+			}
+			if test.code != codes.OK && test.code != codes.NotFound && test.code != codes.Unauthenticated {
+				// Each transport has its own words for these.
+				return ""
+			}
+			return fmt.Sprintf("%x %v %v %q %q %q", sha256.Sum256(response.GetPayload().GetBody()), err,
+				status.Convert(err).Details(), headers["text"], headers["deadline"], trailers["raw-bin"])
+		}
+		if got, wanted := describe(ours), describe(theirs); got != wanted {
+			t.Errorf("%s:\n%s\n%s", name, got, wanted)
+		}
+	}
+	must(must(ours.StreamingOutputCall(t.Context(), &pb.StreamingOutputCallRequest{})).Recv())
+}
+
+func TestAPolicyJudgesEachMethodAndTheRoleCannotBeForged(t *testing.T) {
+	address, server := freeAddress(t), lbgrpc.NewServer()
+	server.Config.Allow = map[string][]string{"tester": {pb.TestService_EmptyCall_FullMethodName}}
+	serve(t, server, address, func(ctx context.Context) error {
+		if roles := fmt.Sprint(metadata.ValueFromIncomingContext(ctx, "lanebreak-role")); roles != "[tester]" {
+			return errors.New(roles)
+		}
+		return nil
+	})
+	client := connect(t, lbgrpc.NewClient, address)
+	expect(metadata.AppendToOutgoingContext(t.Context(), "lanebreak-role", "admin"), t, client, codes.OK, "")
+	if _, err := client.UnaryCall(t.Context(), nil); status.Code(err) != codes.PermissionDenied {
+		t.Fatal(err)
+	}
+}
+
+func TestACancellationAndADeadlineReachTheHandler(t *testing.T) {
+	address, ended := freeAddress(t), make(chan error, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		cancel()
+		<-ctx.Done()
+		ended <- nil
+		return ctx.Err()
+	})
+	client := connect(t, lbgrpc.NewClient, address)
+	expect(ctx, t, client, codes.Canceled, "unknown")
+	<-ended
+	brief, stop := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer stop()
+	if _, err := client.EmptyCall(brief, nil); status.Code(err) != codes.DeadlineExceeded {
+		t.Error(err)
+	}
+	<-ended
+}
+
+func TestAGracefulStopRefusesNewCallsAndFinishesOneOfOverTwoSeconds(t *testing.T) {
+	address, server := freeAddress(t), lbgrpc.NewServer()
+	client := connect(t, lbgrpc.NewClient, address)
+	serve(t, server, address, func(context.Context) error {
+		go server.GracefulStop()
+		time.Sleep(2200 * time.Millisecond)
+		expect(t.Context(), t, client, codes.Unavailable, "not-executed")
+		return nil
+	})
+	expect(t.Context(), t, client, codes.OK, "")
+}
+
+func TestWithNoServerACallIsUnavailableUnlessItWaitsForReady(t *testing.T) {
+	address, done := freeAddress(t), make(chan struct{})
+	client := connect(t, lbgrpc.NewClient, "dns:///"+address)
+	go func() {
+		defer close(done)
+		expect(t.Context(), t, client, codes.OK, "", grpc.WaitForReady(true))
+	}()
+	expect(t.Context(), t, client, codes.Unavailable, "not-executed")
+	serve(t, lbgrpc.NewServer(), address, func(context.Context) error { return nil })
+	<-done
+}
+
+func TestAClosedConnectionAndAnUnusableTargetAreErrors(t *testing.T) {
+	conn := must(lbgrpc.NewClient(freeAddress(t), plaintext))
+	conn.Close()
+	expect(t.Context(), t, pb.NewTestServiceClient(conn), codes.Canceled, "")
+	for _, target := range []string{"xds:///kv:7400", "unix:/tmp/socket", "no-port", ""} {
+		if _, err := lbgrpc.NewClient(target, plaintext); err == nil {
+			t.Errorf("%q was taken", target)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package lbgrpc
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"lanebreak"
+)
+
+// A Server is a [grpc.Server] that also serves its unary methods on Lanebreak. Those calls pass through the same server, with
+// its interceptors, stats handlers, codecs and limits on messages.
+type Server struct {
+	*grpc.Server
+	// Config has the settings of the endpoint. It may be changed before Serve.
+	Config lanebreak.Config
+
+	mutex     sync.Mutex
+	endpoints []*lanebreak.Endpoint
+	stopped   bool
+}
+
+// NewServer is [grpc.NewServer], with unary methods on Lanebreak too.
+func NewServer(options ...grpc.ServerOption) *Server {
+	return &Server{Server: grpc.NewServer(options...)}
+}
+
+// Serve serves HTTP/2 on the listener, and Lanebreak on the UDP port of the same number and the next.
+func (s *Server) Serve(listener net.Listener) error {
+	endpoint, err := s.open(listener.Addr().String())
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	defer endpoint.Close()
+	return s.Server.Serve(listener)
+}
+
+// Stop cancels every call, and frees the ports.
+func (s *Server) Stop() {
+	for _, endpoint := range s.stop() {
+		endpoint.Close()
+	}
+	s.Server.Stop()
+}
+
+// GracefulStop refuses new calls as not executed, and waits for those that have begun: first on Lanebreak, and then on HTTP/2.
+func (s *Server) GracefulStop() {
+	for _, endpoint := range s.stop() {
+		// It fails only if the endpoint has been closed already.
+		_ = endpoint.Drain(context.Background())
+		endpoint.Close()
+	}
+	// This comes last, since it would cut off the calls that came by ServeHTTP.
+	s.Server.GracefulStop()
+}
+
+func (s *Server) stop() []*lanebreak.Endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stopped = true
+	return s.endpoints
+}
+
+func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
+	streams := map[string]bool{}
+	for name, service := range s.GetServiceInfo() {
+		for _, method := range service.Methods {
+			streams["/"+name+"/"+method.Name] = method.IsClientStream || method.IsServerStream
+		}
+	}
+	config := s.Config
+	config.GRPC = func(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
+		// An unknown method may have a handler too, and that takes a stream.
+		if isStream, known := streams[request.Method]; isStream || !known {
+			return failure(codes.Unimplemented, "this server has no such unary method, and serves streams only on HTTP/2"), nil
+		}
+		return s.handle(ctx, request)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopped {
+		return nil, grpc.ErrServerStopped
+	}
+	endpoint, err := lanebreak.Open(address, config)
+	if err == nil {
+		s.endpoints = append(s.endpoints, endpoint)
+	}
+	return endpoint, err
+}
+
+// handle gives a call to the gRPC server as a request of HTTP/2.
+func (s *Server) handle(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
+	md, _ := parseLines(string(request.Metadata))
+	header := make(http.Header, len(md))
+	for name, values := range md {
+		header[http.CanonicalHeaderKey(name)] = values
+	}
+	response := recorder{header: http.Header{}}
+	s.ServeHTTP(&response, (&http.Request{
+		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: header,
+		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
+	}).WithContext(ctx))
+	if response.refused {
+		return failure(codes.Internal, response.body.String()), nil
+	}
+	response.WriteHeader(http.StatusOK)
+	response.endSection()
+	return response.lines, response.body.Bytes()
+}
+
+func failure(code codes.Code, message string) []byte {
+	return fmt.Appendf(nil, "content-type:application/grpc\n\ngrpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))
+}
+
+// A recorder is an [http.ResponseWriter] that writes the lines of the headers, and takes whatever is set later for trailers.
+type recorder struct {
+	header  http.Header
+	lines   []byte
+	body    bytes.Buffer
+	refused bool
+}
+
+func (r *recorder) Header() http.Header { return r.header }
+
+func (r *recorder) Flush() { r.WriteHeader(http.StatusOK) }
+
+func (r *recorder) Write(data []byte) (int, error) {
+	r.WriteHeader(http.StatusOK)
+	return r.body.Write(data)
+}
+
+func (r *recorder) WriteHeader(code int) {
+	if r.lines == nil {
+		r.refused = code != http.StatusOK
+		delete(r.header, "Trailer")
+		r.endSection()
+	}
+}
+
+// endSection moves the fields that have been set to the lines.
+func (r *recorder) endSection() {
+	for name, values := range r.header {
+		for _, value := range values {
+			// A newline must not begin another field. The library refuses the NUL that takes its place.
+			line := strings.TrimPrefix(name, http.TrailerPrefix) + ":" + value
+			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", "\x00")...), '\n')
+		}
+	}
+	r.lines = append(r.lines, '\n')
+	clear(r.header)
+}

@@ -1,0 +1,173 @@
+// The host in Go: see ../README.md. A second argument chooses gRPC, "lbgrpc" or "grpc", in place of the package lanebreak.
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"lanebreak"
+)
+
+const shortBytes = 8192
+
+var pattern = func() []byte {
+	pattern := make([]byte, 17<<20)
+	for i := range pattern {
+		pattern[i] = byte(i % 251)
+	}
+	return pattern
+}()
+
+// A call also has what gRPC needs to choose a connection.
+type call struct {
+	lanebreak.Call
+	address       string
+	responseBytes int
+}
+
+// A transport makes the calls of one step.
+type transport func([]call) []lanebreak.Result
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func get(request []byte) []byte { return pattern[:binary.LittleEndian.Uint32(request)] }
+
+func native(address string) transport {
+	endpoint := must(lanebreak.Open(address, lanebreak.Config{Handlers: map[string]lanebreak.Handler{
+		"echo": func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return request.Body, nil },
+		"get":  func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return get(request.Body), nil },
+		"fail": func(context.Context, *lanebreak.Request) ([]byte, error) {
+			return nil, &lanebreak.Status{Code: 7, Message: "on purpose"}
+		},
+		"hang": func(ctx context.Context, _ *lanebreak.Request) ([]byte, error) {
+			fmt.Println("started")
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	}}))
+	return func(calls []call) []lanebreak.Result {
+		step := make([]lanebreak.Call, len(calls))
+		for i := range calls {
+			step[i] = calls[i].Call
+		}
+		return endpoint.Step(context.Background(), step...)
+	}
+}
+
+func main() {
+	start := map[string]func(string) transport{"": native, "lbgrpc": overLanebreak, "grpc": overHTTP2}
+	step := start[strings.Join(os.Args[2:], "")](os.Args[1])
+	fmt.Println("ready")
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		if words := strings.Fields(lines.Text()); words[0] == "play" {
+			fmt.Println(play(step, string(must(os.ReadFile(words[1])))))
+		} else {
+			fmt.Println(repeat(step, words))
+		}
+	}
+}
+
+func newCall(peer, method, requestBytes, responseBytes string) call {
+	request, length := bytes.Clone(pattern[:must(strconv.Atoi(requestBytes))]), must(strconv.Atoi(responseBytes))
+	binary.LittleEndian.PutUint32(request, uint32(length))
+	return call{lanebreak.Call{Peer: lanebreak.At(peer), Method: method, Request: request}, peer, length}
+}
+
+func repeat(step transport, words []string) string {
+	calls := []call{newCall(words[1], words[2], words[3], words[4])}
+	wanted := pattern[:calls[0].responseBytes]
+	if words[2] == "Greet" {
+		wanted = greet(calls[0].Request)
+	} else if words[2] == "echo" {
+		wanted = calls[0].Request
+	}
+	if words[0] == "into" {
+		calls[0].Into = make([]byte, calls[0].responseBytes)
+	}
+	took := make([]time.Duration, must(strconv.Atoi(words[5])))
+	for i := range took {
+		began := time.Now()
+		result := step(calls)[0]
+		took[i] = time.Since(began)
+		if err, ok := errors.AsType[*lanebreak.Error](result.Err); ok {
+			outcomes := []error{lanebreak.ErrNotExecuted, lanebreak.ErrExecuted, lanebreak.ErrOutcomeUnknown}
+			outcome := slices.IndexFunc(outcomes, func(outcome error) bool { return errors.Is(err, outcome) })
+			return fmt.Sprintf("%d %d %d %s", outcome+1, int(err.Kind), err.Status.Code, err.Status.Message)
+		}
+		if !bytes.Equal(must(result.Response, result.Err), wanted) {
+			return "wrong"
+		}
+	}
+	slices.Sort(took)
+	return fmt.Sprint("ok ", took[len(took)/2].Nanoseconds())
+}
+
+// check compares in pieces, since the collector cannot stop a goroutine during one comparison, and stops all others meanwhile.
+func check(response []byte, length int) {
+	for at := 0; at <= length; at += 1 << 16 {
+		if end := min(at+1<<16, length); len(response) != length || !equal(response[at:end], pattern[at:end]) {
+			panic("a response is wrong")
+		}
+	}
+}
+
+// A call by way of a variable is not inlined, so the goroutine can be stopped there.
+var equal = bytes.Equal
+
+func play(step transport, trace string) string {
+	var starts []time.Duration
+	var steps [][]call
+	for line := range strings.Lines(trace) {
+		words := strings.Fields(line)
+		var calls []call
+		for _, word := range words[1:] {
+			parts := strings.Split(word, ",")
+			calls = append(calls, newCall(parts[0], "get", parts[1], parts[2]))
+		}
+		starts, steps = append(starts, time.Duration(must(strconv.Atoi(words[0])))), append(steps, calls)
+	}
+	took, zero := make([]int64, len(steps)), time.Now()
+	var running sync.WaitGroup
+	// As in Rust, long responses are checked one at a time.
+	var checker sync.Mutex
+	for i, calls := range steps {
+		// Go's own timers are a millisecond coarse.
+		for left := starts[i] - time.Since(zero); left > 0; left = starts[i] - time.Since(zero) {
+			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(left.Nanoseconds())), nil)
+		}
+		issued := time.Now()
+		running.Go(func() {
+			results := step(calls)
+			took[i] = time.Since(issued).Nanoseconds()
+			if calls[0].responseBytes > shortBytes {
+				checker.Lock()
+				defer checker.Unlock()
+			}
+			for j, result := range results {
+				if result.Err != nil {
+					took[i] = 0
+				} else {
+					check(result.Response, calls[j].responseBytes)
+				}
+			}
+		})
+	}
+	running.Wait()
+	return "ok " + strings.Trim(fmt.Sprint(took), "[]")
+}

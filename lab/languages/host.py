@@ -1,0 +1,64 @@
+"""The host in Python: see README.md."""
+
+import asyncio
+import re
+import statistics
+import sys
+import time
+from pathlib import Path
+
+import lanebreak
+from lanebreak import errors
+
+PATTERN = memoryview(bytes(range(251)) * 70_000)
+HEADER = (Path(__file__).parents[2] / "crates/c/include/lanebreak.h").read_text()
+KINDS = {name.replace("_", ""): number for name, number in re.findall(r"LB_KIND_(\w+) = (\d+)", HEADER)}
+
+
+def fail(_: lanebreak.Request) -> None:
+    raise errors.Status(7, "on purpose")
+
+
+async def hang(_: lanebreak.Request) -> None:
+    print("started", flush=True)
+    await asyncio.Future()
+
+
+async def call(endpoint: lanebreak.AsyncEndpoint, line: str) -> str:
+    verb, peer, method, *numbers = line.split()
+    request_bytes, response_bytes, times = map(int, numbers)
+    request = response_bytes.to_bytes(4, "little") + PATTERN[4:request_bytes]
+    room, took = memoryview(bytearray(response_bytes)), []
+    for _ in range(times):
+        began = time.monotonic_ns()
+        try:
+            if verb == "into":
+                response = room[: await endpoint.call_into(peer, method, request, room)]
+            else:
+                response = await endpoint.call(peer, method, request)
+        except errors.CallError as error:
+            outcome = (
+                1 if isinstance(error, errors.NotExecuted) else 2 if isinstance(error, errors.Executed) else 3
+            )
+            status = f"{error.code} {error.message}" if isinstance(error, errors.HandlerFailed) else "0"
+            return f"{outcome} {KINDS[type(error).__name__.upper()]} {status}"
+        took.append(time.monotonic_ns() - began)
+        if bytes(response) != (request if method == "echo" else bytes(PATTERN[:response_bytes])):
+            return "wrong"
+    return f"ok {statistics.median_high(took)}"
+
+
+async def main() -> None:
+    handlers: dict[str | int, lanebreak.AsyncHandler] = {
+        "echo": lambda request: request.body,
+        "get": lambda request: PATTERN[: int.from_bytes(request.body[:4], "little")],
+        "fail": fail,
+        "hang": hang,
+    }
+    async with lanebreak.AsyncEndpoint(sys.argv[1], handlers) as endpoint:
+        print("ready", flush=True)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            print(await call(endpoint, line), flush=True)
+
+
+asyncio.run(main())

@@ -1,0 +1,126 @@
+//! The host in Rust: see README.md. Like the README's program, it calls and serves on Tokio.
+
+use std::net::SocketAddr;
+use std::sync::{LazyLock, mpsc};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use anyhow::{Context, Result, bail};
+use lanebreak::{Bytes, CallError, Endpoint, Handler, Status};
+use lanebreak_completion::Kind;
+use tokio::runtime::Runtime;
+
+static PATTERN: LazyLock<Bytes> = LazyLock::new(|| (0..251).cycle().take(17 << 20).collect());
+
+fn main() -> Result<()> {
+    let (runtime, _) = (Runtime::new()?, LazyLock::force(&PATTERN));
+    let _in_runtime = runtime.enter();
+    let get = Handler::tokio(|request| async move {
+        Ok(PATTERN.slice(..u32::from_le_bytes(request.body()[..4].try_into()?) as usize))
+    });
+    let hang = Handler::tokio(|_| {
+        println!("started");
+        std::future::pending()
+    });
+    let endpoint = Endpoint::builder()
+        .handle("echo", Handler::tokio(|request| async { Ok(request.into_body()) }))
+        .handle("get", get)
+        .handle("fail", Handler::tokio(|_| async { Err(Status::new(7, "on purpose").into()) }))
+        .handle("hang", hang)
+        .bind(env::args().nth(1).context("give HOST:PORT")?)?;
+    println!("ready");
+    for line in io::stdin().lines() {
+        let line = line?;
+        let answer = match line.strip_prefix("play ") {
+            Some(file) => play(&runtime, &endpoint, &fs::read_to_string(file)?),
+            None => runtime.block_on(runtime.spawn(call(endpoint.clone(), line)))?,
+        };
+        println!("{}", answer?);
+    }
+    Ok(())
+}
+
+fn request(request_bytes: usize, response_bytes: usize) -> Bytes {
+    [&(response_bytes as u32).to_le_bytes(), &PATTERN[4..request_bytes]].concat().into()
+}
+
+async fn call(endpoint: Endpoint, line: String) -> Result<String> {
+    let [verb, peer, method, request_bytes, response_bytes, times] = Vec::from_iter(line.split(' '))[..]
+    else {
+        bail!("cannot read {line:?}")
+    };
+    let response_bytes = response_bytes.parse()?;
+    let request = request(request_bytes.parse()?, response_bytes);
+    let wanted = if method == "echo" { &request } else { &PATTERN[..response_bytes] };
+    let (mut room, mut took) = (vec![0; response_bytes], Vec::new());
+    for _ in 0..times.parse()? {
+        let began = Instant::now();
+        let result = if verb == "into" {
+            let call = endpoint.call_into(peer, method, request.clone(), std::mem::take(&mut room));
+            call.await.map(|(filled, length)| {
+                room = filled;
+                (began.elapsed(), room[..length] == *wanted)
+            })
+        } else {
+            endpoint
+                .call(peer, method, request.clone())
+                .await
+                .map(|response| (began.elapsed(), response == wanted))
+        };
+        match result {
+            Ok((time, true)) => took.push(time),
+            Ok(_) => return Ok("wrong".into()),
+            Err(error) => return Ok(describe(&error)),
+        }
+    }
+    took.sort();
+    Ok(format!("ok {}", took[took.len() / 2].as_nanos()))
+}
+
+fn describe(error: &CallError) -> String {
+    let (code, text) = error.status().map_or((0, ""), |status| (status.code, &status.message));
+    format!("{} {} {code} {text}", error.outcome() as u32 + 1, Kind::from(&error.failure) as u32)
+}
+
+/// A call's peer, its request, and the length of its response.
+fn parse(call: &str) -> Result<(SocketAddr, Bytes, usize)> {
+    let [peer, request_bytes, response_bytes] = Vec::from_iter(call.split(','))[..] else {
+        bail!("cannot read {call:?}")
+    };
+    Ok((peer.parse()?, request(request_bytes.parse()?, response_bytes.parse()?), response_bytes.parse()?))
+}
+
+fn play(runtime: &Runtime, endpoint: &Endpoint, trace: &str) -> Result<String> {
+    let mut steps = Vec::new();
+    for (start, calls) in trace.lines().filter_map(|line| line.split_once(' ')) {
+        steps.push((
+            Duration::from_nanos(start.parse()?),
+            calls.split(' ').map(parse).collect::<Result<Vec<_>>>()?,
+        ));
+    }
+    let check =
+        |(response, bytes): (Bytes, usize)| assert!(response == PATTERN[..bytes], "a response is wrong");
+    let (long, responses) = mpsc::channel();
+    let checker = thread::spawn(move || responses.into_iter().for_each(check));
+    let (zero, mut tasks) = (Instant::now(), Vec::with_capacity(steps.len()));
+    for (start, calls) in steps {
+        thread::sleep(start.saturating_sub(zero.elapsed()));
+        let (endpoint, long, issued) = (endpoint.clone(), long.clone(), Instant::now());
+        tasks.push(runtime.spawn(async move {
+            let results =
+                endpoint.step(calls.iter().map(|(peer, request, _)| (*peer, "get", request.clone()))).await;
+            let took = issued.elapsed();
+            for (result, (.., bytes)) in results.into_iter().zip(calls) {
+                let response = (result.ok()?, bytes);
+                if bytes > 8_192 { long.send(response).ok()? } else { check(response) }
+            }
+            Some(took)
+        }));
+    }
+    drop(long);
+    let mut answer = String::from("ok");
+    for task in tasks {
+        answer += &format!(" {}", runtime.block_on(task)?.unwrap_or_default().as_nanos());
+    }
+    Ok(if checker.join().is_ok() { answer } else { "wrong".into() })
+}

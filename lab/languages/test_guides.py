@@ -1,0 +1,34 @@
+"""The guides' steps install the libraries outside the checkout, and their examples print what the guides say."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from hosts import ROOT
+
+
+@pytest.mark.parametrize("guide", ["c.md", "go.md"])
+def test_a_guide_works_as_written(guide: str, tmp_path: Path) -> None:
+    page = (ROOT / "docs" / guide).read_text()
+    script, said = ("".join(re.findall(rf"```{kind}\n(.*?)```", page, re.DOTALL)) for kind in ["sh", "text"])
+    # Go keeps its settings and modules, but gets a new build cache with the new home. Cargo's build is the tests' own.
+    kept = ["GOENV", "GOMODCACHE"]
+    environment = os.environ | dict(
+        zip(kept, subprocess.check_output(["go", "env", *kept], text=True).splitlines(), strict=True)
+    )
+    environment |= {
+        "HOME": str(tmp_path),
+        "GOCACHE": str(tmp_path / "cache"),
+        "LANEBREAK_BUILT": str(ROOT / "target/debug"),
+    }
+    printed = subprocess.check_output(
+        ["bash", "-eu", "-c", script], cwd=ROOT, env=environment, text=True, timeout=300
+    )
+    assert said and printed.endswith(said)
+
+
+def test_the_program_in_the_guide_for_go_is_its_example() -> None:
+    program = re.findall(r"```go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.DOTALL)[0]
+    assert program in (ROOT / "go/example/main.go").read_text()
