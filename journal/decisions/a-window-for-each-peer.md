@@ -13,6 +13,8 @@ Rules R6 and R7, in `express/caller/congestion/` and `admission.rs`. `Controller
 - A busy peer has a window of its own. The others share one, since a bottleneck in front of a hundred quiet peers shows at none of them.
 - The target delay grows with the caller's own wait, which an earlier prototype found. It makes callers share a backlog without talking.
 
+This file has the first attempt, whose faults [were then traced to needless retries](needless-retries.md). That entry has the second contest, with a server's credit, and the constants that changed.
+
 ## The contest
 
 All figures are simulated, unless said. Commit f3830776 has the rivals, a switch for each mechanism, and the bench (`lab/sim/examples/bench`). The earlier prototype is 548f499d.

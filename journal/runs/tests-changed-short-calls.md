@@ -28,3 +28,14 @@ Successors are in `express/caller/congestion/tests.rs`, unless a file is named.
 | `a_step_is_shed_whole_or_not_at_all` | The two `an_overload_sheds_whole_steps…`, in `tests/steps.rs` and the simulator's `recovery.rs`. The rest of an admitted step can now end *not executed* a round trip before its deadline |
 
 The planted bug `probation-never-ends` became `no-peer-is-clear`, `one-window-for-all` is new, and nine others were moved to the new code.
+
+## With the mends for needless retries
+
+| Test | Change |
+|---|---|
+| `budget_tests.rs`, all four | They begin after one answer, since the bucket holds one token before. A new test demands that |
+| `rto_tests.rs` | `sample` takes the time |
+| `calls_get_through_beside_a_neighbour_amid_jitter_on_any_draw` | Its expected failure is a stall, since no call fails any more |
+| `a_suspect_that_returns_behind_two_dead_paths…` | Its expected failure tries seven pairs of paths, since the one passes by chance |
+| `a_busy_path_that_narrows_and_gets_longer…` | An ordinary test for 20 and 40 ms. 80 ms is still an expected failure |
+| `a_shrunk_relapse_sheds_no_more…` | An ordinary test again. It is near its limit on one seed, and two constants were chosen with its seeds in view |

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Calls that fail though their load fits
 
-Users see: If a busy route moves into a tunnel that silently drops full packets and adds 40 ms or more to the round trip, most calls can fail for seconds after the packet size has been found.
+Users see: If a busy route moves into a tunnel that silently drops full packets and adds 160 ms to the round trip, thousands of calls can fail for seconds after the packet size has been found.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ how the window knows an overflowing queue (rule R6). At 80 ms, the eight rounds 
 An expected failure in `crates/proto/src/tests/false_alarms.rs`:
 
     cargo test -p lanebreak-proto --lib a_busy_path_that_narrows
+
+## Mended in part
+
+A path that proves narrow now reopens its peer's window, and a slow check of the size ends after three rounds. No call fails at 20 or 40 ms each way. At 80 ms, 6,550 of 15,000 still do.

@@ -38,7 +38,7 @@ That rise has not been traced.
 
 ## Test
 
-`lab/sim/tests/sim/scenarios.rs`: `a_shrunk_relapse_sheds_no_more_than_it_once_did` holds the twenty seeds to the figures of 416700f. It and `a_shrunk_relapse_fails_no_call` are expected failures.
+`lab/sim/tests/sim/scenarios.rs`: `a_shrunk_relapse_sheds_no_more_than_it_once_did` holds the twenty seeds to the figures of 416700f. It holds again, with [fewer needless retries](../../decisions/needless-retries.md). `a_shrunk_relapse_fails_no_call` is an expected failure.
 
     cargo test -p lanebreak-sim --test sim shrunk_relapse
 

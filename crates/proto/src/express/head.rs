@@ -21,8 +21,8 @@ use crate::wire::{Dropped, MIN_PACKET_BYTES, Parameters};
 const MAX_PIECES: usize = 64;
 /// So much of a head costs little more to send again than to ask after, so a timeout is reason enough (rule R2).
 pub(super) const CHEAP_BYTES: usize = 512;
-/// A copy, or a frame that can lead to one, has the top priority only once the first try is this old (rule M3). Passing
-/// first tries which are merely queued would hold those up, until every head was sent twice.
+/// A copy, or a frame that can lead to one, has the top priority only once the first try is this old, or has had a
+/// quarter of its time (rule M3). Passing first tries which are merely queued would hold those up, until every head was sent twice.
 const STARVED_AFTER: Duration = Duration::from_millis(40);
 
 /// A head that is kept until the other end is known to have it.
@@ -32,7 +32,7 @@ pub(super) struct Outgoing {
     /// Of the whole message.
     length: usize,
     chunk_bytes: u16,
-    left_at: Time,
+    starved_at: Time,
 }
 
 impl Outgoing {
@@ -45,10 +45,11 @@ impl Outgoing {
         channel: &Channel,
         shared: &mut Shared<T>,
     ) -> Self {
+        let starved_at = now + STARVED_AFTER.min((deadline - now) / 4);
         let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
         channel.prepare_for(length, &shared.config);
         if head_bytes == length {
-            return Self { data: message.joined(), length, chunk_bytes: 0, left_at: now };
+            return Self { data: message.joined(), length, chunk_bytes: 0, starved_at };
         }
         // A copy, so that this lane never holds the last reference to something large.
         let mut data = shared.pool.take(head_bytes);
@@ -57,7 +58,7 @@ impl Outgoing {
         let chunk_bytes = chunk_bytes_in(channel.packet_bytes()) as u16;
         let piece = Piece { length, offset: 0, chunk_bytes, again: false };
         shared.order(Order::Send(channel.long_message(seq, leg, piece, deadline), message));
-        Self { data: data.freeze(), length, chunk_bytes, left_at: now }
+        Self { data: data.freeze(), length, chunk_bytes, starved_at }
     }
 
     pub fn bytes(&self) -> usize {
@@ -103,7 +104,7 @@ impl Outgoing {
     }
 
     fn priority(&self, now: Time, channel: &Channel) -> Priority {
-        let may_be_starved = now >= self.left_at + STARVED_AFTER;
+        let may_be_starved = now >= self.starved_at;
         if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) }
     }
 }

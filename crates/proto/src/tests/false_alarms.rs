@@ -93,11 +93,14 @@ fn a_busy_path_that_narrows_or_gets_longer_costs_no_call() {
 /// A route that moves into a tunnel does both, so its losses come with what looks like a queue.
 #[test]
 fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
+    assert_eq!([20, 40].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 2]);
+}
+
+#[test]
+fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
     expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
-        for delay in [20 * MS, 40 * MS, 80 * MS] {
-            let failures = failures_after_a_move((Duration::ZERO, delay), 1_372);
-            assert!(failures == 0, "{failures} calls failed at {delay:?}");
-        }
+        let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
+        assert!(failures == 0, "{failures} calls failed");
     });
 }
 

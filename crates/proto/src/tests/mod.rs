@@ -11,6 +11,8 @@ mod bulk_lane;
 #[cfg(test)]
 mod calls;
 #[cfg(test)]
+mod churn;
+#[cfg(test)]
 mod copies;
 #[cfg(test)]
 mod deadlines;
@@ -23,6 +25,8 @@ mod false_alarms;
 pub mod hostile;
 #[cfg(test)]
 mod impostors;
+#[cfg(test)]
+mod late_threads;
 #[cfg(test)]
 mod later_releases;
 #[cfg(test)]

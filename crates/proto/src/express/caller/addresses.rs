@@ -35,10 +35,13 @@ impl<T> Caller<T> {
             return Err(Dropped::Replayed);
         }
         // A challenge that is a whole timeout late, and so on an earlier path, comes from a server that is catching up.
-        let has_lost_answers = tokens.is_empty() || number >= tokens.unanswered_from && path == channel.path;
+        let (is_first, is_prompt) =
+            (tokens.is_empty(), number >= tokens.unanswered_from && path == channel.path);
         self.paths.on_packet(path);
-        if self.take_token(now, (id, path), challenge.sighting, to) && has_lost_answers {
-            self.resume(now, id, path, shared);
+        match self.take_token(now, (id, path), challenge.sighting, to) {
+            true if is_first => self.resume(now, id, path, shared),
+            true if is_prompt => self.probe_calls(now, id, shared),
+            _ => {}
         }
         Ok(())
     }

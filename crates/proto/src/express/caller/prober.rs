@@ -59,6 +59,8 @@ pub(super) struct Prober {
     /// Names the latest round, and the first of this phase.
     pub round: u16,
     first_round: u16,
+    /// When this phase began.
+    began: Time,
     /// The tests of this phase that have had no answer.
     unanswered: Vec<Probe>,
     /// What the session's ends and this host's route allow.
@@ -84,6 +86,7 @@ impl Default for Prober {
             phase,
             round,
             first_round,
+            began: Time(0),
             unanswered,
             ceiling,
             check_at,
@@ -182,13 +185,18 @@ impl Prober {
             self.on_success(now, terms);
         } else if (round, probe) != (self.round, Probe::Control) {
             // Only the latest control shows a failure.
-        } else if rounds + 1 < limit.into() {
+        } else if rounds + 1 < limit.into() && !self.has_taken_too_long(now, rounds + 1) {
             self.send_round(now);
             // A lost control voids the rounds before it, and stuck calls would wait for the next check.
             self.outbox.extend((limit == ROUNDS_TO_FALL_BACK).then_some(Probe::Control));
         } else {
             self.on_failure(now, terms);
         }
+    }
+
+    /// Whether a check of the size has failed so many `rounds`, and more would use up the stuck calls' time on this long path.
+    fn has_taken_too_long(&self, now: Time, rounds: u16) -> bool {
+        rounds > u16::from(ROUNDS_TO_STAY) && now > self.began + CHECK_EVERY && !self.doubts_marks()
     }
 
     fn on_success(&mut self, now: Time, terms: &mut Terms) {
@@ -244,6 +252,7 @@ impl Prober {
     }
 
     fn begin(&mut self, now: Time, phase: Phase, tests: impl IntoIterator<Item = Probe>) {
+        self.began = now;
         (self.phase, self.first_round, self.unanswered) =
             (phase, self.round.wrapping_add(1), Vec::from_iter(tests));
         self.send_round(now);

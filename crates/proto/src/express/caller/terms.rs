@@ -218,6 +218,9 @@ impl<T> Caller<T> {
             self.doubts.on_finding(now);
         }
         session.send_probes(shared);
+        if has_shrunk && let Some(peer) = self.peers.find(session.channel.peer) {
+            self.congestion.on_narrow_path(peer);
+        }
         if has_shrunk || is_unmarked {
             // This also tells the server.
             self.probe_calls(now, id, shared);

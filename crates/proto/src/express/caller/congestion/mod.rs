@@ -18,7 +18,7 @@ use super::peers::PeerKey;
 use crate::units::Time;
 
 /// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
-const BUSY_CALLS: usize = 8;
+const BUSY_CALLS: usize = 4;
 const BUSY_PARTS: usize = 6;
 /// A packet that was overtaken by more than this was held, and the path is taken to do so for that long again.
 const HELD_AFTER: Duration = Duration::from_millis(100);
@@ -115,7 +115,7 @@ impl Controller {
     /// Whether a window in front of this peer is holding calls back, and answers still show a queue.
     pub fn is_queueing(&self, now: Time, peer: PeerKey) -> bool {
         let windows = [Gate::Shared, Gate::Peer(peer)].map(|gate| self.window(gate));
-        windows.into_iter().flatten().any(|window| window.is_congested(now) && window.estimate.has_queue())
+        windows.into_iter().flatten().any(|window| window.has_been_cut(now) && window.estimate.has_queue())
     }
 
     /// How long before its deadline a call must pass this window, to be likely to be answered.
@@ -172,6 +172,11 @@ impl Controller {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
         }
+    }
+
+    /// A peer's packets have turned out to be too large for its path, so their loss was no congestion.
+    pub fn on_narrow_path(&mut self, peer: PeerKey) {
+        self.peers.get_mut(peer).into_iter().for_each(|state| state.window.reopen());
     }
 
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {

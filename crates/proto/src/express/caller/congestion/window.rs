@@ -112,6 +112,11 @@ impl Window {
         now < self.tight_until.max(self.cut_until)
     }
 
+    /// Whether an overflow or a long queue has lately lowered the limit. Suspicious loss alone has not.
+    pub fn has_been_cut(&self, now: Time) -> bool {
+        now < self.cut_until || self.overflow.is_some_and(|(at, _)| now < at + TIGHT_FOR)
+    }
+
     /// A step leaves time for a repair too, and more of it after an overflow. The rest of an admitted step needs one round trip.
     pub fn time_needed(&self, now: Time, timeout: Duration, is_admitted: bool) -> Duration {
         let [rtt, held] = [self.estimate.rtt, self.estimate.held].map(Duration::from_secs_f32);

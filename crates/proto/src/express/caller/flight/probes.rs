@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{Flight, Reply};
 use crate::express::Shared;
-use crate::express::caller::rto::Rto;
+use crate::express::caller::rto::{MAX_RTO, Rto};
 use crate::express::caller::session::Session;
 use crate::express::head::CHEAP_BYTES;
 use crate::units::{Grid, Time};
@@ -32,6 +32,8 @@ impl Flight {
             return Time::NEVER;
         }
         let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
+        // A call with a short deadline still has time for one retry.
+        let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         if !self.is_parked() {
             return timeout_at;
@@ -39,6 +41,16 @@ impl Flight {
         // Thousands of long messages may be waiting, so the polls of one session share packets.
         let within = self.poll_within(session);
         timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + within))
+    }
+
+    /// When to work [`Self::probe_at`] out again. A timeout of over [`MAX_RTO`] may fall long before it has passed.
+    pub fn review_at(&self, rto: &Rto, session: &Session) -> Time {
+        let at = self.probe_at(rto, session);
+        if self.is_overdue || self.is_parked() {
+            at
+        } else {
+            at.min(self.active_at.max(self.reviewed_at) + MAX_RTO)
+        }
     }
 
     /// Among many in the bulk lane, most can leave it to others' polls to show a crash.
