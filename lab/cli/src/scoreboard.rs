@@ -99,7 +99,7 @@ fn replay(name: &Name, out: Option<&Path>) -> anyhow::Result<ExitCode> {
     for alike in faults.chunk_by(|a, b| a.action == b.action) {
         println!("{} like {:?}", alike.len(), alike[0]);
     }
-    let history = lanebreak_sim::simulate(&load.workload, load.options, |_| ())?;
+    let history = load.play()?;
     let exit_code = conclude(&dir, &load.workload, &history)?;
     println!("{name}: {}", Card::new(name, &load, &history));
     Ok(exit_code)

@@ -80,12 +80,15 @@ pub fn simulate(
     options: Options,
     progress: impl FnMut(usize),
 ) -> Result<History, ConfigError> {
-    let script = Script::new(workload, options);
+    play(&Script::new(workload, options), progress)
+}
+
+fn play(script: &Script, progress: impl FnMut(usize)) -> Result<History, ConfigError> {
     script.hosts[0].config.validate()?;
-    let mut world = World::new(&script);
+    let mut world = World::new(script);
     world.play(progress);
     let history = world.into_history().0;
-    std::env::var_os("FAILED_LOADS").inspect(|dir| keep_if_failed(Path::new(dir), workload, &history));
+    std::env::var_os("FAILED_LOADS").inspect(|dir| keep_if_failed(Path::new(dir), script.workload, &history));
     Ok(history)
 }
 

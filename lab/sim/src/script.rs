@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning, driver, partitions_for};
-use lanebreak_workload::{Action, Host, Setup, Topology, Workload};
+use lanebreak_workload::{Action, Host, SECOND, Setup, Topology, Workload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::host::link::SharedLink;
@@ -24,6 +24,7 @@ pub(crate) struct Script<'a> {
     /// By row. Most rows have none.
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
+    pub holds: Vec<Hold>,
     /// With any, every nonce is checked too.
     pub middleboxes: Vec<Middlebox>,
     pub replay: Option<Replay>,
@@ -68,6 +69,17 @@ pub(crate) struct OneWayCut {
     pub from: Host,
     pub to: Host,
     pub span_ns: Range<u64>,
+}
+
+/// Half of a host's packets, each way, are delayed by up to [`Hold::LONGEST_NS`]. The others pass them.
+#[derive(Clone, Debug)]
+pub(crate) struct Hold {
+    pub host: Host,
+    pub span_ns: Range<u64>,
+}
+
+impl Hold {
+    pub const LONGEST_NS: u64 = 3 * SECOND;
 }
 
 /// Something on a host's link that drops some packets in silence, both ways, from some time on.
@@ -125,6 +137,7 @@ impl<'a> Script<'a> {
             hosts: (0..topology.hosts()).map(host).collect(),
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
+            holds: Vec::new(),
             middleboxes: Vec::new(),
             replay: None,
             says_goodbye: false,

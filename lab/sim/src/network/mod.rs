@@ -30,7 +30,7 @@ use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::{SLOT_NS, StreamId};
 use self::nonces::Nonces;
 use crate::agenda::{Agenda, Event};
-use crate::script::{Drops, Script};
+use crate::script::{Drops, Hold, Script};
 
 slotmap::new_key_type! {
     /// A packet that was reordered, duplicated or saved for replay, that waits for its switch's forwarder, or that is
@@ -282,6 +282,7 @@ impl<'a> Network<'a> {
         };
         let jitter = &mut self.jitters[host][usize::from(port.0 == Hop::ToHost)];
         let delay_ns = delay_ns + jitter.delay_ns(agenda.now_ns(), &mut self.dice);
+        let delay_ns = delay_ns + self.held_ns(Host(port.1), agenda.now_ns());
         if let Some(flip) = flip {
             packet.cargo.damage(flip);
         }
@@ -293,6 +294,14 @@ impl<'a> Network<'a> {
         }
         self.hold(port, packet, delay_ns, agenda);
         None
+    }
+
+    /// For how long one of the script's holds delays a packet on this host's link.
+    fn held_ns(&mut self, host: Host, now_ns: u64) -> u64 {
+        let Some(zero_ns) = self.zero_ns else { return 0 };
+        let mut holds = self.script.holds.iter();
+        let applies = holds.any(|hold| hold.host == host && hold.span_ns.contains(&(now_ns - zero_ns)));
+        if applies && self.rng.bool() { self.rng.u64(..Hold::LONGEST_NS) } else { 0 }
     }
 
     fn hold(&mut self, port: PortId, packet: Packet, delay_ns: u64, agenda: &mut Agenda) {

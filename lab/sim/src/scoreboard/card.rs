@@ -58,7 +58,7 @@ impl Card {
     /// Simulates a load. A panic is not passed on, so that one load does not end a run of a thousand.
     pub fn play(name: &Name) -> Self {
         let load = name.load();
-        match std::panic::catch_unwind(|| crate::simulate(&load.workload, load.options, |_| ())) {
+        match std::panic::catch_unwind(|| load.play()) {
             Ok(Ok(history)) => Self::new(name, &load, &history),
             _ => Self { name: name.to_string(), is_rare: load.is_rare(), is_broken: true, ..Self::default() },
         }
@@ -114,7 +114,8 @@ fn steps(load: &Load, history: &History) -> Vec<Step> {
             Outcome::Ok => call.ended_ns.map_or(DEADLINE_NS, |ns| ns - row.start_ns),
             _ => DEADLINE_NS,
         };
-        let step = steps.entry(row.step.ok_or(number)).or_default();
+        let is_apart = load.exposed[number] && !load.sheds_whole_steps;
+        let step = steps.entry((row.step.ok_or(number), is_apart)).or_default();
         step.took_ns = step.took_ns.max(took_ns);
         step.bytes += u64::from(row.request_bytes + row.response_bytes);
         step.failed += u64::from(call.outcome.is_error());

@@ -6,6 +6,7 @@ use fastrand::Rng;
 use lanebreak_workload::{Action, Fault, Host, MS, Row, Target, Topology, US, Workload};
 
 use super::Load;
+use crate::script::{Hold, OneWayCut};
 use crate::{Hosts, Options};
 
 /// A fault that lasts this long outlasts every call.
@@ -19,6 +20,9 @@ pub(super) struct Draw {
     pub options: Options,
     /// Whether a call may fail.
     pub is_exposed: Box<dyn Fn(&Row) -> bool>,
+    pub sheds_whole_steps: bool,
+    pub one_way_cuts: Vec<OneWayCut>,
+    pub holds: Vec<Hold>,
 }
 
 /// Steps at random times, from any of `callers` to any of `servers`.
@@ -49,14 +53,18 @@ impl Draw {
             workload: Workload::new(Topology::new(1, 2, 10.0, 100.0)),
             options: Options { seed, hosts: Hosts::Plain, stand_ins: true, ..Options::default() },
             is_exposed: Box::new(|_| false),
+            sheds_whole_steps: true,
+            one_way_cuts: Vec::new(),
+            holds: Vec::new(),
         }
     }
 
     pub fn finish(self) -> Load {
-        let Self { mut workload, options, is_exposed, .. } = self;
+        let Self { mut workload, options, is_exposed, sheds_whole_steps, one_way_cuts, holds, .. } = self;
         workload.trace.sort_by_key(|row| row.start_ns);
         workload.faults.sort_by_key(|fault| fault.at_ns);
-        Load { exposed: workload.trace.iter().map(is_exposed).collect(), workload, options }
+        let exposed = workload.trace.iter().map(is_exposed).collect();
+        Load { workload, options, exposed, sheds_whole_steps, one_way_cuts, holds }
     }
 
     /// A number whose logarithm is uniform.

@@ -9,6 +9,7 @@ mod draw;
 mod long_messages;
 mod named;
 mod short_calls;
+mod storms;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -16,13 +17,15 @@ mod tests;
 use std::fmt;
 use std::str::FromStr;
 
+use lanebreak_proto::ConfigError;
 use lanebreak_workload::scenarios::RESERVED_SEEDS;
-use lanebreak_workload::{Action, MS, Row, Workload};
+use lanebreak_workload::{Action, History, MS, Row, Workload};
 
 pub use self::card::Card;
 use self::draw::Draw;
 pub use self::table::Table;
 use crate::Options;
+use crate::script::{Hold, OneWayCut, Script};
 
 /// A quick run has one in so many of a drawn family's loads.
 const QUICK_SHARE: u64 = 3;
@@ -75,6 +78,7 @@ pub const FAMILIES: &[Family] = &[
     drawn("fitting", EXPRESS, 150, short_calls::fitting, "one caller's steps amid distance, jitter, loss and a brief outage"),
     drawn("outages", EXPRESS, 60, short_calls::outages, "a server with many callers is paused, cut off or killed"),
     drawn("meshes", EXPRESS, 36, short_calls::meshes, "all call all across busy uplinks, through an outage"),
+    drawn("storms", EXPRESS, 30, storms::storms, "all call all, while each host has outages and weather of its own"),
     drawn("late-callers", EXPRESS, 60, short_calls::late_callers, "a mesh on busy cores, or with a CPU quota"),
     drawn("port-overloads", EXPRESS, 75, short_calls::port_overloads, "up to four times what one port carries, beside bystanders"),
     drawn("uplink-overloads", EXPRESS, 30, short_calls::uplink_overloads, "steps offer up to four times the uplinks, beside bystanders"),
@@ -188,9 +192,20 @@ pub struct Load {
     pub options: Options,
     /// By row: whether the call meets an overload or a dead peer, and so may fail.
     exposed: Vec<bool>,
+    /// Whether the rest of such a call's step may fail with it.
+    sheds_whole_steps: bool,
+    /// These two are faults that a workload's files cannot express.
+    one_way_cuts: Vec<OneWayCut>,
+    holds: Vec<Hold>,
 }
 
 impl Load {
+    /// Simulates the load.
+    pub fn play(&self) -> Result<History, ConfigError> {
+        let (one_way_cuts, holds) = (self.one_way_cuts.clone(), self.holds.clone());
+        crate::play(&Script { one_way_cuts, holds, ..Script::new(&self.workload, self.options) }, |_| ())
+    }
+
     /// Whether any of its conditions is beyond the ordinary ones of `docs/scoreboard.md`.
     fn is_rare(&self) -> bool {
         let Workload { topology, trace, faults, .. } = &self.workload;
