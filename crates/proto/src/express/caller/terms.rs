@@ -170,7 +170,7 @@ impl<T> Caller<T> {
             tokens.is_congested = self.doubts.is_congested(now);
         }
         if let Stage::Sent(flight) = &self.calls[call].stage
-            && flight.is_unanswered(now)
+            && flight.is_unanswered(now, self.peers[self.calls[call].peer].is_silent())
             && let Some(session) = self.sessions.get_mut(&flight.session)
             && now >= session.heard_at + TRUST_FOR
             && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
@@ -186,7 +186,7 @@ impl<T> Caller<T> {
         let id = SessionId(test.session.get());
         let session = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?;
         let is_unanswered =
-            |call| matches!(&self.calls[call].stage, Stage::Sent(flight) if flight.is_unanswered(now));
+            |call| matches!(&self.calls[call].stage, Stage::Sent(flight) if flight.is_unanswered(now, false));
         let has_unanswered =
             now >= session.heard_at + TRUST_FOR || session.calls().take(MAX_PROMPT_PROBES).any(is_unanswered);
         let (Some(prober), channel) = (&mut session.prober, &mut session.channel) else {
