@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use lanebreak_workload::read_events;
+use lanebreak_workload::{MS, read_events, recovery};
 
 use super::scenario::{ScaledScenario, conclude};
 
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// When you cut which hosts off, in the form of events.csv. Hosts note their own kills and pauses
     #[arg(long, value_name = "FILE")]
     cuts: Option<PathBuf>,
+    /// Say how soon service was back after a fault that ended so long after the trace's zero
+    #[arg(long, value_name = "MILLISECONDS")]
+    back_after: Option<u32>,
 }
 
 impl Arguments {
@@ -27,6 +30,12 @@ impl Arguments {
         let workload = self.scenario.load()?;
         let cuts = self.cuts.map(|path| read_events(&path, &workload)).transpose()?.unwrap_or_default();
         let history = lanebreak_runner::merge(&workload, self.scenario.seed, &self.records, &cuts)?;
+        if let Some(over_ms) = self.back_after {
+            match recovery::back_on_machines_ns(&workload, &history, u64::from(over_ms) * MS) {
+                Some(ns) => println!("Service was back in {} ms", ns / MS),
+                None => println!("Service was not back when the trace ended"),
+            }
+        }
         conclude(&self.out, &workload, &history)
     }
 }

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// When all hosts start to call, in seconds since 1970
     #[arg(long, value_name = "SECONDS", requires = "addresses")]
     start_at: Option<u32>,
+    /// Make the keys uneven: host N is called in proportion to (N + 1) to the power of minus this
+    #[arg(long, value_name = "EXPONENT", requires = "addresses", default_value_t = 0.0)]
+    skew: f64,
     /// Sum the reports that such hosts printed
     #[arg(long, value_name = "FILE", num_args = 1..)]
     sum: Vec<PathBuf>,
@@ -58,11 +61,14 @@ impl Arguments {
         };
         let addresses = lanebreak_runner::read_addresses(addresses)?;
         let hosts = u16::try_from(addresses.len()).context("a mesh has at most 65,535 hosts")?;
+        ensure!((0.0..=1.0).contains(&self.skew), "--skew must be from 0 to 1");
+        let weight = |server: u16| (1_000.0 * (f64::from(server) + 1.0).powf(-self.skew)).ceil() as usize;
+        let others = (0..hosts).filter(|&server| server != host);
         let plan = Plan {
             transport,
             addresses,
             host,
-            servers: (0..hosts).filter(|&server| server != host).collect(),
+            servers: others.flat_map(|server| std::iter::repeat_n(server, weight(server))).collect(),
             rate: f64::from(rate) / f64::from(hosts),
             step_calls: step_calls.into(),
             span: Duration::from_millis((*milliseconds).into()),

@@ -56,12 +56,15 @@ pub struct Records {
 }
 
 impl Records {
-    /// Opens the host's file in `dir` to go on writing in it, or makes one.
+    /// Opens the host's file in `dir` to go on writing in it, or makes one. If another process keeps the file, this
+    /// waits for that process to end.
     pub fn keep(dir: &Path, label: Label, ledger: &Ledger) -> anyhow::Result<Self> {
         let path = dir.join(format!("host-{}.{EXTENSION}", label.host));
         let open = || {
             fs::create_dir_all(dir)?;
             let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+            // The mapping keeps the lock until the process ends.
+            file.lock()?;
             if file.metadata()?.len() == 0 {
                 file.set_len(file_bytes(&ledger.pages[label.host as usize]))?;
                 Memory::map(&file)?.take::<Cover>(1)[0].label.write(&serde_json::to_vec(&label)?);

@@ -12,8 +12,16 @@ use rayon::prelude::*;
 
 /// Links, shards and call rates are shrunk by this, so that the table takes seconds.
 const SCALE: f64 = 0.05;
-/// These differ from `fleet-600` and `rack-loss` in size and speed alone.
-const LEFT_OUT: [&str; 5] = ["fleet", "fleet-light", "fleet-10k", "fleet-400g", "rack-loss-long"];
+/// These differ from `fleet-600`, `rack-loss` and `machines-mesh-51` in size and speed alone.
+const LEFT_OUT: [&str; 7] = [
+    "fleet",
+    "fleet-light",
+    "fleet-10k",
+    "fleet-400g",
+    "rack-loss-long",
+    "machines-mesh-200",
+    "machines-mesh-256",
+];
 
 fn line(cells: [&str; 9]) -> String {
     let [name, rest @ ..] = cells;

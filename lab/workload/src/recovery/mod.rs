@@ -77,6 +77,23 @@ pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> R
     Ok(Judgement { line, breaks_a_rule })
 }
 
+/// How long after `over_ns` service was back, between machines whose usual P99 is too noisy to judge by: when five slots in
+/// a row have no failed call, and a P90 within twice that of the trace's second second.
+pub fn back_on_machines_ns(workload: &Workload, history: &History, over_ns: u64) -> Option<u64> {
+    let calls = timed(workload, history);
+    let usual_us = percentile_us((between(&calls, SECOND, 2 * SECOND), 90));
+    let is_calm = |from_ns| {
+        let slot = between(&calls, from_ns, from_ns + SLOT_NS);
+        percentile_us((slot, 90)) <= 2 * usual_us && slot.iter().all(|call| call.1 != NEVER)
+    };
+    let slots = Vec::from_iter((over_ns..workload.span_ns()).step_by(SLOT_NS as usize).map(is_calm));
+    first_calm_stretch(&slots).map(|slot| slot as u64 * SLOT_NS)
+}
+
+fn first_calm_stretch(is_calm: &[bool]) -> Option<usize> {
+    is_calm.windows(5).position(|five| !five.contains(&false))
+}
+
 fn between<'a>(calls: &'a [Timed<'a>], from_ns: u64, to_ns: u64) -> &'a [Timed<'a>] {
     let [from, to] = [from_ns, to_ns].map(|ns| calls.partition_point(|(row, _)| row.start_ns < ns));
     &calls[from..to]
@@ -102,8 +119,7 @@ fn back(calls: &[Timed], over_ns: u64) -> Return {
     let p99_us = |slot, count| percentile_us((between(calls, slot * SLOT_NS, (slot + count) * SLOT_NS), 99));
     let usual_us = p99_us(if over_ns == 0 { slots - 10 } else { 10 }, 10);
     let is_calm = Vec::from_iter((over_ns / SLOT_NS..slots).map(|slot| p99_us(slot, 1) <= 2 * usual_us));
-    let first =
-        is_calm.windows(5).position(|five| !five.contains(&false)).filter(|_| usual_us <= HEALTHY_P99_US);
+    let first = first_calm_stretch(&is_calm).filter(|_| usual_us <= HEALTHY_P99_US);
     Return {
         usual_us,
         slots: first.map(|first| (first, is_calm[first..].iter().filter(|&&is_calm| !is_calm).count())),

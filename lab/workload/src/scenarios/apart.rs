@@ -38,6 +38,33 @@ pub(super) fn incast(builder: &mut Builder, direction: Direction) {
     }
 }
 
+/// The main job: the receiver runs steps over the other machines, and pulls a shard from each of them in every wave.
+pub(super) fn main_job(builder: &mut Builder) {
+    one_rack(builder, MACHINES);
+    let servers = Popularity::zipf(1..MACHINES, 1.0, &mut builder.rng);
+    for _ in 0..2 {
+        let quiet = builder.phase(Load::Quiet, 4 * SECOND);
+        let flood = builder.phase(Load::Flood, 10 * SECOND);
+        for start_ns in flood.clone().step_by(WAVE_GAP_NS) {
+            builder.wave(start_ns, Direction::Pull, (1..MACHINES).map(Host), SHARD_BYTES / 2);
+        }
+        for start_ns in builder.poisson(100.0, quiet.start..flood.end) {
+            builder.step(start_ns, RECEIVER, FAN_OUT, &servers);
+        }
+    }
+}
+
+/// Every machine makes 1,000 calls a second, in steps of 12, for their operator to inflict one fault on.
+pub(super) fn mesh(builder: &mut Builder, machines: u32) {
+    one_rack(builder, machines);
+    let servers = Popularity::zipf(0..machines, 0.25, &mut builder.rng);
+    let span = builder.phase(Load::Flood, 14 * SECOND);
+    for start_ns in builder.poisson(f64::from(machines) * 1_000.0 / 12.0, span) {
+        let src = Host(builder.rng.u32(..machines));
+        builder.step(start_ns, src, 12, &servers);
+    }
+}
+
 /// Every machine runs steps over all the others, at a rate that does not depend on how many there are.
 pub(super) fn steps(builder: &mut Builder, machines: u32) {
     one_rack(builder, machines);

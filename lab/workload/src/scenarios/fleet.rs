@@ -18,13 +18,36 @@ fn set_racks(builder: &mut Builder, racks: u32, link_gbps: f64) {
 
 pub(super) fn fleet(builder: &mut Builder, racks: u32, link_gbps: f64) {
     set_racks(builder, racks, link_gbps);
-    traffic(builder, PEAK_NS);
+    let flood = traffic(builder, PEAK_NS);
+    incasts(builder, flood);
+}
+
+/// The fleet at its worst: each incast converges on a machine with eight endpoints, and a rack dies as the rate doubles.
+pub(super) fn peak(builder: &mut Builder) {
+    const ENDPOINTS: u32 = 8;
+    set_racks(builder, 60, 100.0);
+    let topology = &mut builder.workload.topology;
+    topology.hosts_per_rack += ENDPOINTS - 1;
+    topology.endpoints_per_machine = vec![ENDPOINTS, 1];
+    let topology = topology.clone();
+    let flood = traffic(builder, PEAK_NS);
+    for (number, first) in (0..INCASTS).zip((0..).step_by(topology.hosts_per_rack as usize)) {
+        let (start_ns, direction) = incast_start(number, &flood);
+        for receiver in (first..first + ENDPOINTS).cycle().take(50) {
+            let sender = (first + builder.rng.u32(ENDPOINTS..topology.hosts())) % topology.hosts();
+            builder.shard(start_ns, direction, Host(sender), Host(receiver), SHARD_BYTES.start);
+        }
+    }
+    let kill = |Host(host)| Fault::outage(flood.start + PEAK_NS / 2, Action::Kill, host, 3 * SECOND);
+    builder.workload.faults.extend(topology.hosts_in(topology.racks - 1).map(kill));
 }
 
 /// The fleet's traffic spread over `length_ns`, with the hosts of one rack dead for `outage_ns` of it.
 pub(super) fn rack_loss(builder: &mut Builder, length_ns: u64, outage_ns: u64) {
     set_racks(builder, 60, 100.0);
-    let at_ns = traffic(builder, length_ns).start + length_ns / 4;
+    let flood = traffic(builder, length_ns);
+    incasts(builder, flood.clone());
+    let at_ns = flood.start + length_ns / 4;
     let hosts = builder.workload.topology.hosts_in(1);
     builder.workload.faults.extend(hosts.map(|host| Fault::outage(at_ns, Action::Kill, host.0, outage_ns)));
 }
@@ -66,7 +89,7 @@ pub(super) fn barrier(builder: &mut Builder) {
     (1..builder.workload.topology.hosts()).for_each(|src| builder.add(call(flood.start, Host(src))));
 }
 
-/// Appends a lone phase, and a flood that holds what the target brings in 20 ms. Returns the flood.
+/// Appends a lone phase, and a flood that holds what the target brings in 20 ms, but for the incasts. Returns the flood.
 fn traffic(builder: &mut Builder, length_ns: u64) -> Range<u64> {
     let hosts = builder.workload.topology.hosts();
     let popularity = Popularity::zipf(0..hosts, Popularity::skew_for(hosts, 10.0), &mut builder.rng);
@@ -88,7 +111,6 @@ fn traffic(builder: &mut Builder, length_ns: u64) -> Range<u64> {
         builder.step(start_ns, src, fan_out, &popularity);
     }
     background_shards(builder, busy_hosts, flood.clone());
-    incasts(builder, flood.clone());
     flood
 }
 
@@ -111,13 +133,18 @@ fn background_shards(builder: &mut Builder, busy_hosts: f64, span: Range<u64>) {
     }
 }
 
-/// 50-to-1 waves that begin one after another in the first half of `span`, every other one a pull.
+/// Incasts begin one after another in the first half of `span`, and every other one is a pull.
+fn incast_start(number: u64, span: &Range<u64>) -> (u64, Direction) {
+    let start_ns = whole_microseconds(span.start + (span.end - span.start) / 2 * number / INCASTS);
+    (start_ns, if number.is_multiple_of(2) { Direction::Push } else { Direction::Pull })
+}
+
+/// 50-to-1 waves between random hosts.
 fn incasts(builder: &mut Builder, span: Range<u64>) {
     let mut hosts: Vec<_> = (0..builder.workload.topology.hosts()).map(Host).collect();
     builder.rng.shuffle(&mut hosts);
     for (number, group) in (0..INCASTS).zip(hosts.chunks(51)) {
-        let start_ns = whole_microseconds(span.start + (span.end - span.start) / 2 * number / INCASTS);
-        let direction = if number % 2 == 0 { Direction::Push } else { Direction::Pull };
+        let (start_ns, direction) = incast_start(number, &span);
         for &sender in &group[1..] {
             builder.shard(start_ns, direction, sender, group[0], SHARD_BYTES.start);
         }

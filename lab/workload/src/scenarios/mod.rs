@@ -78,6 +78,7 @@ pub const ALL: &[Scenario] = &[
     scenario("fleet-10k", NoErrors, |b| fleet::fleet(b, 250, 100.0)),
     scenario("fleet-400g", NoErrors, |b| fleet::fleet(b, 60, 400.0)),
     scenario("fleet-light", ErrorsNearFaults, fleet::light),
+    scenario("fleet-peak", ErrorsNearFaults, fleet::peak),
     scenario("rack-loss", ErrorsNearFaults, |b| fleet::rack_loss(b, 20 * MS, 10 * MS)),
     scenario("rack-loss-long", ErrorsNearFaults, |b| fleet::rack_loss(b, 6 * SECOND, 3 * SECOND)),
     scenario("machines-incast", NoErrors, |b| apart::incast(b, Direction::Push)),
@@ -86,6 +87,10 @@ pub const ALL: &[Scenario] = &[
     scenario("machines-steps-16", NoErrors, |b| apart::steps(b, 16)),
     scenario("machines-steps-32", NoErrors, |b| apart::steps(b, 32)),
     scenario("machines-steps-51", NoErrors, |b| apart::steps(b, 51)),
+    scenario("machines-main", NoErrors, apart::main_job),
+    scenario("machines-mesh-51", ErrorsNearFaults, |b| apart::mesh(b, 51)),
+    scenario("machines-mesh-200", ErrorsNearFaults, |b| apart::mesh(b, 200)),
+    scenario("machines-mesh-256", ErrorsNearFaults, |b| apart::mesh(b, 256)),
     scenario("machines-endure", ErrorsNearFaults, apart::endure),
 ];
 
