@@ -38,7 +38,7 @@ fn a_server_on_a_fixed_port_of_the_ipv4_wildcard_is_not_open_to_ipv6() {
 #[test]
 fn the_first_call_by_name_takes_ipv6_if_ipv4_has_no_route() {
     in_own_network(|| {
-        name_both("10.77.0.1", "::1");
+        name_both("10.99.0.1", "::1");
         let _server = echo_builder().bind("[::1]:7400").unwrap();
         let caller = builder().bind("0.0.0.0:0").unwrap();
         assert_eq!(caller.call("both.test:7400", "echo", "first").wait().unwrap(), "first");

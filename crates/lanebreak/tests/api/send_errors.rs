@@ -14,7 +14,7 @@ const SOON: Duration = Duration::from_millis(300);
 fn a_call_with_no_route_says_so_and_a_call_to_a_dead_peer_does_not() {
     in_own_network(|| {
         let caller = builder().bind("0.0.0.0:0").unwrap().with_timeout(SOON);
-        let error = caller.call("10.77.0.1:7400", "echo", "").wait().unwrap_err();
+        let error = caller.call("10.99.0.1:7400", "echo", "").wait().unwrap_err();
         assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
         assert_eq!(error.send_error.unwrap().code, libc::ENETUNREACH);
         assert!(error.to_string().contains("this host has no route to the peer"), "{error}");

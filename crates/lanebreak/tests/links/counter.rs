@@ -35,7 +35,7 @@ struct Cable {
 impl Cable {
     fn new() -> Self {
         let [far, near] = pair(1_000, 1_500);
-        Self { near, server: far.bind(server(), "10.77.0.1:7400") }
+        Self { near, server: far.bind(server(), "10.99.0.1:7400") }
     }
 
     /// A new endpoint, which has pulled one long message.

@@ -102,13 +102,13 @@ impl Host {
     }
 }
 
-/// Two hosts on one cable, 10.77.0.1 and 10.77.0.2. The first sends at most `mbps`, through a queue as of a NIC.
+/// Two hosts on one cable, 10.99.0.1 and 10.99.0.2. The first sends at most `mbps`, through a queue as of a NIC.
 pub fn pair(mbps: usize, mtu: usize) -> [Host; 2] {
     LazyLock::force(&SHARD);
     let hosts = [Host::new(), Host::new()];
     hosts[0].sh(format!("ip link add wire type veth peer name wire netns {}", hosts[1].thread));
     for (host, number) in hosts.iter().zip(1..) {
-        host.sh(format!("ip addr add 10.77.0.{number}/16 dev wire; ip link set wire mtu {mtu} up"));
+        host.sh(format!("ip addr add 10.99.0.{number}/16 dev wire; ip link set wire mtu {mtu} up"));
     }
     hosts[0].shape("wire", mbps, 16 * MB);
     hosts
@@ -136,7 +136,7 @@ pub fn pull_by_tcp(stream: &mut TcpStream, bytes: usize) -> Duration {
     began.elapsed()
 }
 
-/// A host that owns a bridge, and a host on it for each of `addresses`, which end 10.77.
+/// A host that owns a bridge, and a host on it for each of `addresses`, which end 10.99.
 pub fn rack(addresses: &[&str]) -> (Host, Vec<Host>) {
     LazyLock::force(&SHARD);
     let switch = Host::new();
@@ -147,7 +147,7 @@ pub fn rack(addresses: &[&str]) -> (Host, Vec<Host>) {
             "ip link add port{port} type veth peer name wire netns {}; ip link set port{port} master rack up",
             host.thread
         ));
-        host.sh(format!("ip addr add 10.77.{address}/16 dev wire; ip link set wire up"));
+        host.sh(format!("ip addr add 10.99.{address}/16 dev wire; ip link set wire up"));
         host
     };
     let hosts = addresses.iter().enumerate().map(plug).collect();

@@ -46,8 +46,8 @@ fn a_full_socket_makes_no_packet_leave_twice_without_offloads() {
         return;
     }
     let [far, near] = pair(100, 1_450);
-    let server = far.bind(server().without_offloads().threads(Lane::Bulk, 8), "10.77.0.1:7400");
-    let (client, to) = (near.bind(builder().threads(Lane::Bulk, 8), "10.77.0.2:7400"), server.address());
+    let server = far.bind(server().without_offloads().threads(Lane::Bulk, 8), "10.99.0.1:7400");
+    let (client, to) = (near.bind(builder().threads(Lane::Bulk, 8), "10.99.0.2:7400"), server.address());
     let counters = near.run(move || {
         (0..4).for_each(|_| _ = client.step((0..16).map(|_| (to, "get", ask(300_000)))).wait());
         client.stats().counters
@@ -69,12 +69,12 @@ fn a_full_link_does_not_hold_up_messages_for_another() {
     let _server = hub.bind(server().threads(Lane::Bulk, 8), "0.0.0.0:7400");
     hub.serve_tcp("0.0.0.0:7000");
     let caller =
-        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.2:{}", 7400 + 16 * number));
+        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.99.0.2:{}", 7400 + 16 * number));
     let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
-    let [by_slow, by_fast] = ["10.77.0.1:7400", "10.78.0.1:7400"].map(|to| to.parse().unwrap());
+    let [by_slow, by_fast] = ["10.99.0.1:7400", "10.78.0.1:7400"].map(|to| to.parse().unwrap());
     let (by_tcp, came) = slow.run(move || {
         let steadily = |_| {
-            let mut stream = TcpStream::connect("10.77.0.1:7000").unwrap();
+            let mut stream = TcpStream::connect("10.99.0.1:7000").unwrap();
             move || _ = pull_by_tcp(&mut stream, 300_000)
         };
         let once = || pull_by_tcp(&mut TcpStream::connect("10.78.0.1:7000").unwrap(), 64 * MB);
@@ -99,11 +99,11 @@ fn senders_behind_a_full_link_do_not_hold_up_a_message_from_another() {
     fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
     let _server = hub.bind(builder().handle("put", Handler::inline(|_| Ok(Bytes::new()))), "0.0.0.0:7400");
     let caller =
-        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.1:{}", 7400 + 16 * number));
+        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.99.0.1:{}", 7400 + 16 * number));
     let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
     let put = |client: &Endpoint, to: &str, bytes| client.call(to, "put", SHARD.slice(..bytes)).wait();
     let (callers, once) = (&callers, || put(&client, "10.78.0.1:7400", 64 * MB));
-    let steadily = |caller: usize| move || _ = put(&callers[caller], "10.77.0.2:7400", 300_000);
+    let steadily = |caller: usize| move || _ = put(&callers[caller], "10.99.0.2:7400", 300_000);
     let result = beside(16, steadily, once);
     assert!(once().is_ok(), "CONTROL: it does not come even alone");
     assert!(result.is_ok(), "{result:?}");
@@ -116,7 +116,7 @@ fn the_kernel_tells_which_interface_leads_to_a_peer_and_which_neighbours_do_not_
     }
     let [host, _other] = pair(100, 1_500);
     let ip = |text: &str| text.parse::<std::net::IpAddr>().unwrap();
-    let mut subnets = vec!["10.77.0."];
+    let mut subnets = vec!["10.99.0."];
     if host.run(|| UdpSocket::bind("[::1]:0").is_ok()) {
         host.sh("ip addr add fd00::1/64 dev wire nodad");
         subnets.push("fd00::");
@@ -146,18 +146,18 @@ fn dead_neighbours_do_not_hold_up_calls_to_a_live_peer() {
         return;
     }
     let (switch, hosts) = rack(&["0.1", "0.2", "1.0"]);
-    hosts[2].sh("for n in $(seq 240); do ip addr add 10.77.1.$n/16 dev wire; done");
+    hosts[2].sh("for n in $(seq 240); do ip addr add 10.99.1.$n/16 dev wire; done");
     switch.sh("ip link set port2 down");
     let (server, client) =
-        (hosts[1].bind(server(), "10.77.0.2:7400"), hosts[0].bind(builder(), "10.77.0.1:7400"));
-    let (tcp, to) = (hosts[1].serve_tcp("10.77.0.2:7000"), server.address());
+        (hosts[1].bind(server(), "10.99.0.2:7400"), hosts[0].bind(builder(), "10.99.0.1:7400"));
+    let (tcp, to) = (hosts[1].serve_tcp("10.99.0.2:7000"), server.address());
     let (by_tcp, slowest, failed, refused_sends) = hosts[0].run(move || {
         let (mut stream, mut doomed, mut open) = (TcpStream::connect(tcp).unwrap(), vec![], vec![]);
         let (mut by_tcp, mut slowest, mut failed) = (Duration::ZERO, Duration::ZERO, 0);
         for tick in 0..450 {
             shrink_send_buffers();
             if tick < 250 {
-                let dead = (1..=240).map(|n| (SocketAddr::from(([10, 77, 1, n], 7400)), "get", ask(100)));
+                let dead = (1..=240).map(|n| (SocketAddr::from(([10, 99, 1, n], 7400)), "get", ask(100)));
                 doomed.extend((tick % 2 == 0).then(|| client.step(dead)));
                 open.push((Instant::now(), client.call(to, "get", ask(100))));
                 by_tcp = by_tcp.max(pull_by_tcp(&mut stream, 100));
