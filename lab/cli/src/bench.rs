@@ -38,7 +38,7 @@ enum Group {
     Bulk,
     Peers,
     HotHost,
-    /// Only if it is named, since it takes 45 s
+    /// Only if it is named, since it takes 90 s
     Fleet,
 }
 

@@ -5,6 +5,7 @@
 pub mod fleet;
 mod greeting;
 mod load;
+mod tcp_fleet;
 mod town;
 
 use std::net::SocketAddr;

@@ -16,7 +16,7 @@ use crate::tally::Tally;
 
 const MOST_STREETS: usize = 16;
 /// A call that takes this long has met more than a late thread.
-const SLOW: Duration = Duration::from_millis(50);
+pub(super) const SLOW: Duration = Duration::from_millis(50);
 const BATCHES_PER_TURN: usize = 8;
 
 pub struct Town {

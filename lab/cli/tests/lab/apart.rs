@@ -107,3 +107,19 @@ fn a_replaced_machine_needs_the_records_of_the_old_one_too() {
     fs::remove_file(machines.folders.root().join("disks/first/host-0.records")).unwrap();
     assert!(machines.merge(&["disks"], 1).contains("row 0 is ok with 0 executions"));
 }
+
+#[test]
+fn a_second_process_of_a_host_waits_for_the_first_to_end_and_then_takes_over() {
+    let machines = Machines::new(workload([call(0, 1, 0), call(4_000, 1, 0)]));
+    let mut hosts = machines.start_all();
+    machines.sleep_until_ms(500);
+    let mut second = machines.start(0, "first");
+    machines.sleep_until_ms(2_000);
+    assert!(second.try_wait().unwrap().is_none(), "it did not wait");
+    hosts[0].kill().unwrap();
+    hosts[0].wait().unwrap();
+    hosts[0] = second;
+
+    let executions = machines.finish(hosts).executions;
+    assert_eq!(Vec::from_iter(executions.iter().map(|execution| execution.incarnation)), [0, 1]);
+}

@@ -1,4 +1,5 @@
-use super::{Case, Figure, judge};
+use super::{Case, Figure, back_on_machines_ns, judge};
+use crate::example::{Example, short};
 use crate::{CallRecord, Execution, History, Host, MS, Outcome, Row, SECOND, Topology, Workload};
 
 #[test]
@@ -16,4 +17,17 @@ fn a_case_fails_exactly_if_its_line_says_that_it_broke_a_rule() {
         let judged = judge(&case, |_| Ok::<_, ()>(history.clone())).unwrap();
         assert_eq!((judged.breaks_a_rule, judged.line.contains("BROKE Ends")), (is_late, is_late));
     }
+}
+
+#[test]
+fn machines_are_back_once_calls_are_as_quick_as_before_and_none_fails() {
+    let mut run = Example::new();
+    for start_ms in 0..5_000 {
+        run.call(short(start_ms, 1), if (2_000..3_300).contains(&start_ms) { 50 * MS } else { MS });
+    }
+    assert_eq!(back_on_machines_ns(&run.workload, &run.history, 3 * SECOND), Some(300 * MS));
+    run.history.calls[3_650].outcome = Outcome::Unknown;
+    assert_eq!(back_on_machines_ns(&run.workload, &run.history, 3 * SECOND), Some(700 * MS));
+    run.history.calls.iter_mut().skip(3_000).step_by(400).for_each(|call| call.outcome = Outcome::Unknown);
+    assert_eq!(back_on_machines_ns(&run.workload, &run.history, 3 * SECOND), None);
 }
