@@ -86,7 +86,8 @@ impl SourcePorts {
 
     /// The port that `path` has now, if any.
     pub fn current(&self, path: Path) -> Option<Arc<SourcePort>> {
-        self.slots[path.index()].read().unwrap_or_else(PoisonError::into_inner).port.clone()
+        let slot = (path != Path::FIRST).then(|| &self.slots[path.index()])?;
+        slot.read().unwrap_or_else(PoisonError::into_inner).port.clone()
     }
 
     fn renew(&self, now: Time, path: Path) -> Option<Arc<SourcePort>> {

@@ -49,8 +49,10 @@ impl Socket {
     /// Makes sends fail with `WouldBlock` while about so many bytes have yet to leave this host. The socket is
     /// writable again when half of them have.
     pub fn limit_queue(&self, bytes: usize) {
-        // The kernel doubles what it is given. If it refuses, the old limit stands.
-        let _ = self.inner.set_send_buffer_size(bytes / 2);
+        if self.queue_limit.swap(bytes, Ordering::Relaxed) != bytes {
+            // The kernel doubles what it is given. If it refuses, the old limit stands.
+            let _ = self.inner.set_send_buffer_size(bytes / 2);
+        }
     }
 
     /// How much has been sent and has yet to leave this host, with the kernel's overhead.

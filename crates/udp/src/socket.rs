@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP};
 use socket2::{Domain, Type};
@@ -50,6 +50,8 @@ pub struct Socket {
     pub(crate) inner: socket2::Socket,
     /// Cleared for good once the path turns out not to take batches.
     pub(crate) gso: AtomicBool,
+    /// What was last given to `limit_queue`.
+    pub(crate) queue_limit: AtomicUsize,
     local: SocketAddr,
     pub(crate) fallbacks: Fallbacks,
 }
@@ -88,13 +90,13 @@ impl Socket {
         fallbacks.add_if(options.offloads && !(gso && gro), Fallback::NoOffloads);
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        Ok(Self { inner, gso: gso.into(), local, fallbacks })
+        Ok(Self { inner, gso: gso.into(), queue_limit: 0.into(), local, fallbacks })
     }
 
     /// Another descriptor for the same socket.
     pub(crate) fn duplicate(&self) -> io::Result<Self> {
         let (inner, gso) = (self.inner.try_clone()?, self.gso.load(Ordering::Relaxed).into());
-        Ok(Self { inner, gso, fallbacks: Fallbacks::default(), ..*self })
+        Ok(Self { inner, gso, queue_limit: 0.into(), fallbacks: Fallbacks::default(), ..*self })
     }
 
     /// Has the kernel note when each batch arrives, for [`Batch::arrived`](crate::Batch::arrived).

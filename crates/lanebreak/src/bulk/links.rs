@@ -6,6 +6,8 @@
 //!
 //! An endpoint owns the counter whose bytes it has locked, and the kernel frees that when the process dies. The file
 //! is never mapped, so truncating it raises no signal. Each exchange writes the whole counter, which mends any damage.
+//!
+//! Namespaces come and go, so an endpoint that opens a file in [`OWN_FOLDER`] removes those that nobody uses.
 
 use std::fs::{File, OpenOptions, Permissions};
 use std::io;
@@ -22,6 +24,8 @@ const SHARED_FOLDER: &str = "/run/lanebreak/links";
 const OWN_FOLDER: &str = "/dev/shm";
 const COUNTER_BYTES: usize = size_of::<u64>();
 const FILE_BYTES: u64 = size_of::<LinkCounts>() as u64;
+/// A file may be removed as unused between its opening and its locking. It is then opened again.
+const OPEN_TRIES: usize = 3;
 /// All routes are forgotten when there are so many.
 const MAX_ROUTES: usize = 16_384;
 
@@ -119,12 +123,44 @@ fn open_for_everyone(path: &Path) -> io::Result<File> {
     }
 }
 
-/// Anyone may write to the folder, so a file that another user has put there is refused.
+/// The file has a shared lock, which shows that it is in use.
 fn open_for_this_user(interface: &str) -> io::Result<File> {
     let (user, namespace) = (geteuid().as_raw(), std::fs::metadata("/proc/thread-self/ns/net")?.ino());
     let path = Path::new(OWN_FOLDER).join(format!("lanebreak-{user}-{namespace}-{interface}"));
-    let file = open_plain_file(options().create(true), &path)?;
-    if file.metadata()?.uid() == user { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+    for _ in 0..OPEN_TRIES {
+        let file = open_own_file(options().create(true), &path)?;
+        if file.try_lock_shared().is_ok() && file.metadata()?.nlink() > 0 {
+            remove_unused(&format!("lanebreak-{user}-"));
+            return Ok(file);
+        }
+        std::thread::yield_now();
+    }
+    Err(io::ErrorKind::ResourceBusy.into())
+}
+
+/// Removes the counters whose names have this `prefix`, unless an endpoint has locked them.
+fn remove_unused(prefix: &str) {
+    for entry in std::fs::read_dir(OWN_FOLDER).into_iter().flatten().flatten() {
+        if let Some((namespace, _)) =
+            entry.file_name().to_str().and_then(|it| it.strip_prefix(prefix)?.split_once('-'))
+            && namespace.parse::<u64>().is_ok()
+            && let Ok(file) = open_own_file(&options(), &entry.path())
+            && file.try_lock().is_ok()
+            && file.metadata().is_ok_and(|it| it.nlink() > 0)
+        {
+            let _ = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
+/// Anyone may write to the folder, so a file that another user has put there is refused.
+fn open_own_file(options: &OpenOptions, path: &Path) -> io::Result<File> {
+    let file = open_plain_file(options, path)?;
+    if file.metadata()?.uid() == geteuid().as_raw() {
+        Ok(file)
+    } else {
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
 }
 
 /// A link, or anything longer than the counters, may be somebody's data, and must not be written to.

@@ -57,6 +57,26 @@ fn a_link_or_a_file_with_data_in_the_counters_place_is_refused() {
 }
 
 #[test]
+fn counters_that_nobody_uses_are_removed_and_nothing_else_is() {
+    in_own_network(|| {
+        assert!(Command::new("mount").args(["-t", "tmpfs", "none", OWN_FOLDER]).status().unwrap().success());
+        let path = |name| Path::new(OWN_FOLDER).join(format!("lanebreak-{}-{name}", geteuid().as_raw()));
+        fs::write(path("7-of-a-dead-namespace"), [1; COUNTER_BYTES]).unwrap();
+        fs::write(path("7-long"), [1; FILE_BYTES as usize + 1]).unwrap();
+        fs::write(path("my-notes"), "data").unwrap();
+        let _used = Counter::open("used").unwrap();
+        drop(Counter::open("closed").unwrap());
+        let _new = Counter::open("new").unwrap();
+
+        let names =
+            fs::read_dir(OWN_FOLDER).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        let mut left = Vec::from_iter(names.map(|name| name.rsplit('-').next().unwrap().to_owned()));
+        left.sort();
+        assert_eq!(left, ["long", "new", "notes", "used"]);
+    });
+}
+
+#[test]
 fn endpoints_share_counters_for_each_interface_and_none_for_their_own_host() {
     in_own_network(|| {
         let script = "mount -t tmpfs none /dev/shm && ip link add one up type veth peer two && ip link set two up \

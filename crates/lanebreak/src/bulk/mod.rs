@@ -2,6 +2,7 @@
 //!
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
+mod backlog;
 mod links;
 mod mailbox;
 mod moderation;
@@ -16,8 +17,10 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread::{JoinHandle, ThreadId};
 
 use crossbeam_utils::CachePadded;
+use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{
-    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address,
+    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress,
+    bulk_address,
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
@@ -98,6 +101,8 @@ struct Shard {
     /// The port is free once the thread has ended.
     sockets: Weak<[Socket]>,
     data_sockets: Weak<DataSockets>,
+    /// The path by which it last sent data to each outlet.
+    latest_paths: [AtomicCell<Path>; MAX_OUTLETS],
     counters: Latest<Counters>,
 }
 
@@ -161,6 +166,7 @@ impl BulkLane {
                 parking: Parking::default(),
                 sockets: Arc::downgrade(sockets),
                 data_sockets: Arc::downgrade(data_sockets),
+                latest_paths: Default::default(),
                 counters: Latest::default(),
             })
         };
@@ -343,14 +349,6 @@ impl Shared {
             credit_cap_bytes: scheduler.cap_bytes(),
             ..Stats::default()
         });
-    }
-
-    /// Whether no thread has data waiting at an `outlet`.
-    fn is_link_idle(&self, outlet: usize) -> bool {
-        self.shards
-            .iter()
-            .filter_map(|shard| shard.data_sockets.upgrade())
-            .all(|sockets| sockets.queued_bytes(outlet) == 0)
     }
 
     fn close(&self) {

@@ -85,12 +85,4 @@ impl DataSockets {
     pub fn get(&self, outlet: usize) -> &Socket {
         self.own[outlet].get().unwrap_or(&self.receiving[0])
     }
-
-    pub fn queued_bytes(&self, outlet: usize) -> usize {
-        if outlet == 0 {
-            self.receiving[0].queued_bytes()
-        } else {
-            self.own[outlet].get().map_or(0, Socket::queued_bytes)
-        }
-    }
 }
