@@ -150,7 +150,7 @@ def test_a_push_is_cancelled_though_its_file_failed_after_it_had_asked_to_commit
         def __enter__(self):
             return self
 
-        def poll(self, *_):
+        def submit(self, *_):
             return self.is_cancelled
 
         def cancel(self):

@@ -12,8 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
-use lanebreak::internal::block_for;
-use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Peer};
+use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Peer, block_for};
 
 use crate::commit::Decision;
 use crate::link::Link;

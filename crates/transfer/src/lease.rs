@@ -13,7 +13,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::{PerProcess, Process};
+use lanebreak::fork::{PerProcess, Process};
 use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
 use crate::lock;
