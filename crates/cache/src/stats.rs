@@ -1,4 +1,4 @@
-//! A server's figures: on the wire, by name, and for Prometheus.
+//! A server's stats: on the wire, by name, and for Prometheus.
 
 use std::fmt;
 

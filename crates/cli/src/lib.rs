@@ -32,7 +32,7 @@ pub enum Command {
     Keygen(keys::Arguments),
     /// List the roles and fingerprints of a key file, as the metric lanebreak_key_info shows them
     Keys(keys::List),
-    /// Copy a file to or from a served folder. Run it again to resume
+    /// Copy a file or a folder to or from a served folder. Run it again to resume
     Cp(cp::Arguments),
     /// Serve a folder for `cp`
     Serve(serve::Arguments),

@@ -7,7 +7,6 @@ use anyhow::Context;
 use lanebreak::Service;
 use lanebreak_grpc::proxy::{Inlet, Upstream};
 use lanebreak_grpc::{Channel, METHOD, Server};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
@@ -55,7 +54,6 @@ pub struct Out {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        allow_all_descriptors();
         let runtime = Runtime::new()?;
         let _in_runtime = runtime.enter();
         match self {
@@ -64,13 +62,6 @@ impl Arguments {
         }
         Ok(ExitCode::SUCCESS)
     }
-}
-
-/// Each call at `proxy out` has a connection, and each client at `proxy in`. The usual soft limit of 1,024 is only there
-/// for programs that use `select`. If it cannot be raised, the proxies make do with it.
-fn allow_all_descriptors() {
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 impl In {

@@ -1,6 +1,6 @@
 //! Policy: whether pieces that run out of time were kept waiting, or were lost on their way.
 //!
-//! Even a message that is last in line is granted a chunk now and then. So the two ends' tallies show which it is.
+//! Even a message that is last in line is granted a chunk now and then. So the two ends' counters show which it is.
 
 use lanebreak::layers::BulkCounters;
 
@@ -8,9 +8,9 @@ use lanebreak::layers::BulkCounters;
 /// counted at one end and not yet at the other.
 const PROOF_MESSAGES: u64 = 4;
 
-/// The tallies that two ends keep of each other, at about one time.
+/// The counters that two ends keep of each other, at about one time.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tallies {
+pub(crate) struct PathCounters {
     pub sender: BulkCounters,
     pub receiver: BulkCounters,
 }
@@ -20,7 +20,7 @@ pub(crate) struct Tallies {
 pub(crate) enum Delivery {
     /// There were none.
     Unused,
-    /// They have hardly had a turn, at one end or the other.
+    /// They have hardly had a grant, at one end or the other.
     Untried,
     /// Most of what was sent has come.
     Sound,
@@ -32,7 +32,7 @@ pub(crate) enum Delivery {
     Broken,
 }
 
-impl Tallies {
+impl PathCounters {
     /// How much each count has grown. `None` if either end has begun anew.
     pub fn since(&self, before: &Self) -> Option<Self> {
         let growth = |now: BulkCounters, before: BulkCounters| {
@@ -64,7 +64,7 @@ impl Tallies {
 }
 
 /// In the order in which they travel.
-pub(crate) fn to_words(tally: BulkCounters) -> [u64; 8] {
+pub(crate) fn to_words(counters: BulkCounters) -> [u64; 8] {
     let BulkCounters {
         offered,
         granted,
@@ -74,7 +74,7 @@ pub(crate) fn to_words(tally: BulkCounters) -> [u64; 8] {
         grants_sent,
         chunks_received,
         finished,
-    } = tally;
+    } = counters;
     [offered, granted, served, chunks_sent, announced, grants_sent, chunks_received, finished]
 }
 

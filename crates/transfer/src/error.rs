@@ -123,18 +123,12 @@ impl From<ServerError> for Status {
 
 impl From<&Status> for ServerError {
     fn from(status: &Status) -> Self {
+        use ServerError::{Busy, Displaced, NotFound, Stale, Superseded, Unsynced};
         let reason = || status.message.clone();
-        [
-            Self::NotFound,
-            Self::Superseded,
-            Self::Stale,
-            Self::Busy,
-            Self::Unsynced(reason()),
-            Self::Displaced(reason()),
-        ]
-        .into_iter()
-        .find(|known| known.code() == status.code)
-        .unwrap_or_else(|| Self::Other(reason()))
+        [NotFound, Superseded, Stale, Busy, Unsynced(reason()), Displaced(reason())]
+            .into_iter()
+            .find(|known| known.code() == status.code)
+            .unwrap_or_else(|| Self::Other(reason()))
     }
 }
 

@@ -16,9 +16,9 @@ use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Peer, block_for};
 
 use crate::commit::Decision;
 use crate::link::Link;
-use crate::stand_in::{Principal, StandIn};
+use crate::watchdog::{Watchdog, Watched};
 use crate::withdrawal::AskedCommit;
-use crate::{TransferError, lock, park};
+use crate::{TransferError, lock};
 
 /// How far a transfer has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,14 +42,6 @@ pub struct Transfer<T> {
     failed: Option<bool>,
 }
 
-/// Where the object is on this host.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum End {
-    Memory,
-    File,
-    Folder,
-}
-
 type Work<T> = Box<dyn FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send>;
 
 struct Job<T> {
@@ -58,7 +50,8 @@ struct Job<T> {
     /// If the peer is a service: how to choose its member, and the address of the one that all runs keep to.
     member: Option<(Choice, OnceLock<String>)>,
     name: String,
-    end: End,
+    /// It then needs a watchdog.
+    is_file: bool,
     work: Mutex<Work<T>>,
     controls: Controls,
     result: Mutex<Option<Result<T, TransferError>>>,
@@ -101,7 +94,7 @@ impl<T: Send + 'static> Transfer<T> {
         endpoint: &Endpoint,
         peer: Peer<'_>,
         name: &str,
-        end: End,
+        is_file: bool,
         work: impl FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send + 'static,
     ) -> Self {
         let job = Arc::new(Job {
@@ -113,7 +106,7 @@ impl<T: Send + 'static> Transfer<T> {
                 None
             },
             name: name.into(),
-            end,
+            is_file,
             work: Mutex::new(Box::new(work)),
             controls: Controls::default(),
             result: Mutex::default(),
@@ -142,13 +135,7 @@ impl<T> Transfer<T> {
     ///
     /// If the result has been taken already, and the transfer not [resumed](Self::resume) since.
     pub fn wait(&mut self) -> Result<T, TransferError> {
-        let waker = park::waker();
-        loop {
-            match Pin::new(&mut *self).poll(&mut Context::from_waker(&waker)) {
-                Poll::Ready(result) => return result,
-                Poll::Pending => std::thread::park(),
-            }
-        }
+        block_for(Pin::new(self), Duration::MAX).expect("it has no timeout")
     }
 
     /// The result, once, if the transfer has ended.
@@ -187,9 +174,9 @@ impl<T: Send + 'static> Job<T> {
     fn spawn(self: &Arc<Self>) {
         let (job, span) = (self.clone(), tracing::info_span!("transfer", peer = self.peer, name = self.name));
         let run = move || {
-            let stand_in = (job.end == End::File).then(|| StandIn::start(job.clone()));
-            let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run(stand_in.clone()))));
-            if stand_in.is_some_and(|stand_in| stand_in.dismiss()) {
+            let watchdog = job.is_file.then(|| Watchdog::start(job.clone()));
+            let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run(watchdog.clone()))));
+            if watchdog.is_some_and(|watchdog| watchdog.dismiss()) {
                 return;
             }
             job.end(result.unwrap_or_else(|_| Err(io::Error::other("the transfer panicked").into())));
@@ -199,9 +186,9 @@ impl<T: Send + 'static> Job<T> {
         }
     }
 
-    fn run(&self, stand_in: Option<Arc<StandIn>>) -> Result<T, TransferError> {
+    fn run(&self, watchdog: Option<Arc<Watchdog>>) -> Result<T, TransferError> {
         let mut link = Link::new(&self.endpoint, self.peer()?, &self.name, &self.controls)?;
-        link.stand_in = stand_in;
+        link.watchdog = watchdog;
         // An earlier run may still be at the disk.
         let result = link.at_disk(|_| lock(&self.work))?(&mut link);
         let Progress { done_bytes, resumed_bytes, .. } = *self.controls.progress();
@@ -237,7 +224,7 @@ impl<T: Send + 'static> Job<T> {
     }
 }
 
-impl<T: Send + 'static> Principal for Job<T> {
+impl<T: Send + 'static> Watched for Job<T> {
     fn endpoint(&self) -> &Endpoint {
         &self.endpoint
     }

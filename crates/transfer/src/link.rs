@@ -25,11 +25,11 @@ use crate::divided::Window;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
 use crate::message::{
-    Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb,
+    Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
 };
 use crate::ping::{PING_TIMEOUT, Watch};
-use crate::stand_in::{Duty, StandIn};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
+use crate::watchdog::{Duty, Watchdog};
 
 /// A long message that does not get through is refused shortly before its deadline. So a refusal that has taken this
 /// long is a timeout, and no proof of load.
@@ -69,7 +69,7 @@ pub(crate) struct Link<'a> {
     pub controls: &'a Controls,
     waker: Waker,
     /// Only a transfer to or from a file has one.
-    pub stand_in: Option<Arc<StandIn>>,
+    pub watchdog: Option<Arc<Watchdog>>,
     watch: Watch,
     /// Since when every call has been lost. It moves on by the time that is spent on refusals.
     lost_since: Option<Instant>,
@@ -113,7 +113,7 @@ impl<'a> Link<'a> {
             is_push: false,
             controls,
             waker,
-            stand_in: None,
+            watchdog: None,
             lost_since: None,
             blocked_port: None,
             finished_at: Instant::now(),
@@ -202,7 +202,7 @@ impl<'a> Link<'a> {
         let spent = now - std::mem::replace(&mut self.finished_at, now);
         let inquire = |has_recovered| {
             let inquiry = Inquiry { has_recovered, name: NameHash::of(self.name) };
-            self.endpoint.urgent().call(self.peer, OUTLOOK_METHOD, inquiry.encode()).detached()
+            self.endpoint.urgent().call(self.peer, OUTLOOK_METHOD, encode(&inquiry)).detached()
         };
         match reply {
             Ok(Reply::Answer(_)) | Err(_) => {
@@ -240,32 +240,32 @@ impl<'a> Link<'a> {
         self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
     }
 
-    /// Runs `work`, which may wait for this host's disk, while the stand-in minds the peer and the application.
+    /// Runs `work`, which may wait for this host's disk, while the watchdog watches the peer and the application.
     pub fn at_disk<T>(&mut self, work: impl FnOnce(&Self) -> T) -> Result<T, TransferError> {
-        if self.stand_in.is_some() {
+        if self.watchdog.is_some() {
             self.check_ping()?;
         }
-        self.stand_aside(None, work)
+        self.under_watchdog(None, work)
     }
 
-    /// The same for a commit on this host, in which only the application is minded.
+    /// The same for a commit on this host, in which only the application is watched.
     pub fn at_commit<T>(
         &mut self,
         decision: &Arc<Decision>,
         work: impl FnOnce() -> T,
     ) -> Result<T, TransferError> {
-        self.stand_aside(Some(decision.clone()), |_| work())
+        self.under_watchdog(Some(decision.clone()), |_| work())
     }
 
-    fn stand_aside<T>(
+    fn under_watchdog<T>(
         &mut self,
         commit: Option<Arc<Decision>>,
         work: impl FnOnce(&Self) -> T,
     ) -> Result<T, TransferError> {
-        let Some(stand_in) = self.stand_in.clone() else { return Ok(work(self)) };
-        stand_in.take_over(Duty { watch: self.watch.clone(), commit });
+        let Some(watchdog) = self.watchdog.clone() else { return Ok(work(self)) };
+        watchdog.take_over(Duty { watch: self.watch.clone(), commit });
         let output = work(self);
-        stand_in.hand_back()?;
+        watchdog.hand_back()?;
         Ok(output)
     }
 
@@ -283,7 +283,7 @@ impl<'a> Link<'a> {
         self.refused("its answer is malformed; run the same version at both ends".into())
     }
 
-    /// Sleeps until `poll` is ready, while it minds the peer and the application.
+    /// Sleeps until `poll` is ready, while it watches the peer and the application.
     fn wait<T>(
         &mut self,
         wake_at: Option<Instant>,

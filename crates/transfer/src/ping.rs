@@ -21,7 +21,7 @@ pub(crate) const PING_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
 /// A call that cannot leave ends a little before its deadline.
 const RUNS_OUT_AFTER: Duration = PING_TIMEOUT.saturating_sub(PING_AFTER);
-/// The time between two looks at the pings counts as this much at most.
+/// The time between two polls of the pings counts as this much at most.
 const LONGEST_GAP: Duration = PING_AFTER.saturating_mul(2);
 /// With less than this counted, we were paused for most of a ping's time, and its answer may have waited for us.
 const LEAST_WATCHED: Duration = PING_TIMEOUT.checked_div(2).unwrap();
@@ -44,7 +44,7 @@ struct State {
     /// Those under way since then, each with when it was sent, in that order.
     pings: Vec<(Instant, Call)>,
     pinged_at: Instant,
-    looked_at: Instant,
+    polled_at: Instant,
     /// For how long we have run while they, and any that ran out before them, went unanswered.
     watched: Duration,
     /// When the last ping that counts against the peer was sent, and how it failed.
@@ -76,7 +76,7 @@ impl Watch {
     pub fn check(&self, endpoint: &Endpoint, waker: &Waker) -> Result<(), TransferError> {
         let (peer, mut state) = (self.peer, lock(&self.state));
         let now = Instant::now();
-        state.look(now, waker, || endpoint.suspects().contains(&peer));
+        state.poll(now, waker, || endpoint.suspects().contains(&peer));
         match &state.failed {
             Some((sent_at, failure)) if *sent_at > state.heard_at.max(self.began) => {
                 return Err(if is_silence(failure) {
@@ -104,7 +104,7 @@ impl Watch {
 impl State {
     fn new(now: Instant) -> Self {
         let (pings, watched) = Default::default();
-        Self { heard_at: now, pings, pinged_at: now, looked_at: now, watched, failed: None }
+        Self { heard_at: now, pings, pinged_at: now, polled_at: now, watched, failed: None }
     }
 
     fn due_at(&self) -> Instant {
@@ -117,8 +117,8 @@ impl State {
     }
 
     /// Takes the results of the pings that have ended.
-    fn look(&mut self, now: Instant, waker: &Waker, is_suspect: impl Fn() -> bool) {
-        let gap = now - std::mem::replace(&mut self.looked_at, now);
+    fn poll(&mut self, now: Instant, waker: &Waker, is_suspect: impl Fn() -> bool) {
+        let gap = now - std::mem::replace(&mut self.polled_at, now);
         if self.pinged_at > self.heard_at {
             self.watched += gap.min(LONGEST_GAP);
         }

@@ -27,6 +27,7 @@ impl Push {
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
+        link.is_push = true;
         let result = link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             let draft = match self.begin(link) {
                 Err(AttemptError::Failed(TransferError::Superseded)) if self.last_commit.is_some() => {

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 use lanebreak::layers::BulkCounters;
 use lanebreak::{Call, MAX_TIMEOUT};
 
-use crate::delivery::{Delivery, Tallies};
-use crate::message::{Counts, Outlook};
+use crate::delivery::{Delivery, PathCounters, from_words};
+use crate::message::{Counts, Outlook, decode};
 
 pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// A crowd can overflow a queue, but a path that loses most of a transfer's packets for this long is of no use.
@@ -28,7 +28,7 @@ pub(crate) const MAX_WAIT: Duration = Duration::from_secs(3_600);
 /// Well within the time after which a server forgets a push, since asking also reminds it.
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// What is left of [`STALLED_AFTER`] once the first tallies are in, which takes a call's time.
+/// What is left of [`STALLED_AFTER`] once the first counters are in, which takes a call's time.
 const BROKEN_FOR: Duration = STALLED_AFTER.saturating_sub(MAX_TIMEOUT);
 
 /// A time in which a transfer has had no answer.
@@ -41,11 +41,11 @@ pub(crate) struct Waiting {
     unmatched: u64,
     counts: Option<Counts>,
     span: Option<Span>,
-    /// Until when it is taken to wait for its first turns behind others.
+    /// Until when it is taken to wait for its first grants behind others.
     untried_until: Option<Instant>,
     /// When the peer was last seen to have served anybody, or to be crowded.
     served_at: Instant,
-    /// With our tally of the peer when it left.
+    /// With our counters of the peer when it left.
     inquiry: Option<(Call, Option<BulkCounters>)>,
     ask_at: Instant,
 }
@@ -54,8 +54,8 @@ pub(crate) struct Waiting {
 #[derive(Clone, Copy)]
 struct Span {
     began: Instant,
-    first: Tallies,
-    last: Tallies,
+    first: PathCounters,
+    last: PathCounters,
 }
 
 #[derive(Debug, PartialEq)]
@@ -63,7 +63,7 @@ pub(crate) enum Advice {
     GoOn,
     /// Load explains the calls that have run out of time so far.
     Crowded,
-    /// Load may explain them, since they have had too few turns to tell.
+    /// Load may explain them, since they have had too few grants to tell.
     Untried,
     GiveUp,
 }
@@ -106,15 +106,17 @@ impl Waiting {
         if self.inquiry.is_none() && now >= self.ask_at {
             (self.inquiry, self.ask_at) = (Some(ask()), now + ASK_EVERY);
         }
-        let answer = result.and_then(|(result, ours)| Some((Outlook::parse(&result.ok()?)?, ours)));
-        let tallies = answer.and_then(|((_, theirs), ours)| {
+        let answer = result
+            .and_then(|(result, ours)| Some((decode::<(Outlook, Option<_>)>(&result.ok()?).ok()?.0, ours)));
+        let counters = answer.and_then(|((_, theirs), ours)| {
+            let theirs = theirs.map(from_words);
             let (sender, receiver) = if self.is_push { (ours?, theirs?) } else { (theirs?, ours?) };
-            Some(Tallies { sender, receiver })
+            Some(PathCounters { sender, receiver })
         });
-        self.judge(answer.map(|((outlook, _), _)| outlook), tallies, now)
+        self.judge(answer.map(|((outlook, _), _)| outlook), counters, now)
     }
 
-    fn judge(&mut self, outlook: Option<Outlook>, tallies: Option<Tallies>, now: Instant) -> Advice {
+    fn judge(&mut self, outlook: Option<Outlook>, counters: Option<PathCounters>, now: Instant) -> Advice {
         match outlook {
             Some(Outlook::Stuck) if now > self.began + STALLED_AFTER => return Advice::GiveUp,
             Some(Outlook::Serving(counts)) => {
@@ -123,7 +125,7 @@ impl Waiting {
                     self.served_at = now;
                 }
                 let others_recover = counts.recoveries != before.recoveries;
-                if let Some(advice) = self.judge_path(others_recover, tallies.unwrap_or_default(), now) {
+                if let Some(advice) = self.judge_path(others_recover, counters.unwrap_or_default(), now) {
                     return advice;
                 }
             }
@@ -136,11 +138,11 @@ impl Waiting {
         }
     }
 
-    /// Takes the latest tallies, and whether another transfer has just recovered from lost calls.
-    fn judge_path(&mut self, others_recover: bool, tallies: Tallies, now: Instant) -> Option<Advice> {
-        let anew = Span { began: now, first: tallies, last: tallies };
-        let span = self.span.filter(|span| tallies.since(&span.last).is_some()).unwrap_or(anew);
-        let lately = tallies.since(&span.last)?;
+    /// Takes the latest counters, and whether another transfer has just recovered from lost calls.
+    fn judge_path(&mut self, others_recover: bool, counters: PathCounters, now: Instant) -> Option<Advice> {
+        let anew = Span { began: now, first: counters, last: counters };
+        let span = self.span.filter(|span| counters.since(&span.last).is_some()).unwrap_or(anew);
+        let lately = counters.since(&span.last)?;
         let finished = lately.sender.finished.max(lately.receiver.finished);
         let any_finish = finished > self.unmatched;
         self.unmatched = self.unmatched.saturating_sub(finished);
@@ -148,8 +150,8 @@ impl Waiting {
         // Pieces that arrive in vain finish too, and a busy link does not explain those.
         let others_move =
             if self.may_have_delivered { others_recover && may_wait } else { others_recover || any_finish };
-        let delivery = tallies.since(&span.first)?.delivery();
-        self.span = Some(if delivery == Delivery::Unused { anew } else { Span { last: tallies, ..span } });
+        let delivery = counters.since(&span.first)?.delivery();
+        self.span = Some(if delivery == Delivery::Unused { anew } else { Span { last: counters, ..span } });
         match delivery {
             Delivery::Sound if others_move => {}
             Delivery::Lossy if others_move && may_wait => {}

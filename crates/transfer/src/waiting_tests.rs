@@ -30,15 +30,19 @@ fn lost_calls_are_put_down_to_load_only_while_others_recover_from_them_and_not_f
     assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, minute)), Vec::from_iter(1..10));
 }
 
-/// What a transfer is told in the fifth, the thirtieth and the last minute of a day in which its tallies grow steadily.
+/// What a transfer is told in the fifth, the thirtieth and the last minute of a day in which its counters grow steadily.
 fn advice_at(sender: BulkCounters, receiver: BulkCounters) -> [Advice; 3] {
     let now = Instant::now();
     let mut waiting = Waiting::new(now, true);
     let mut advice = Vec::from_iter((0..24 * 60).map(|minute| {
         let [sender, receiver] =
-            [sender, receiver].map(|tally| from_words(to_words(tally).map(|word| word * minute)));
+            [sender, receiver].map(|counters| from_words(to_words(counters).map(|word| word * minute)));
         let at = now + Duration::from_secs(60 * minute);
-        waiting.judge(serving(0, minute * receiver.finished.min(1)), Some(Tallies { sender, receiver }), at)
+        waiting.judge(
+            serving(0, minute * receiver.finished.min(1)),
+            Some(PathCounters { sender, receiver }),
+            at,
+        )
     }));
     let [last, later, early] = [24 * 60 - 1, 30, 5].map(|minute| advice.remove(minute));
     [early, later, last]
@@ -79,7 +83,11 @@ fn a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_t
             let finished = nth * (1 + others_finish);
             let receiver = BulkCounters { chunks_received: nth, finished, ..BulkCounters::default() };
             waiting.on_failure(nth < 4);
-            waiting.judge(serving(0, 0), Some(Tallies { sender: BulkCounters::default(), receiver }), now)
+            waiting.judge(
+                serving(0, 0),
+                Some(PathCounters { sender: BulkCounters::default(), receiver }),
+                now,
+            )
         });
         let expected = if others_finish > 0 { Advice::Crowded } else { Advice::GoOn };
         assert_eq!(Vec::from_iter(advice)[4], expected);

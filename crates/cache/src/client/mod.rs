@@ -150,7 +150,7 @@ impl Client {
         if agreement.is_none_or(|it| it.is_settled()) { Ok(()) } else { Err(Error::Moving) }
     }
 
-    /// Each server's name and figures.
+    /// Each server's name and stats.
     pub async fn stats(&self) -> Vec<(&str, Result<Stats, Error>)> {
         join_all(
             self.servers

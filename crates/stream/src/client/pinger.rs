@@ -25,7 +25,7 @@ use crate::wire::{self, STREAMS_IN_A_PING, StreamId};
 
 /// Between pings for a stream while none is answered.
 const PING_AGAIN: Duration = Duration::from_millis(150);
-/// The streams are looked over no more often than after this for each, which is some twenty times what that takes.
+/// The streams are scanned no more often than after this for each, which is some twenty times what that takes.
 const REST_FOR_A_STREAM: Duration = Duration::from_micros(2);
 /// The longest such rest, by which a ping may be late.
 const MAX_REST: Duration = Duration::from_millis(30);
@@ -45,14 +45,14 @@ struct Pinger {
 #[derive(Default)]
 struct Streams {
     roll: Mutex<Roll>,
-    /// A ping is due sooner than the task was going to look.
-    look_sooner: Notify,
+    /// A ping is due sooner than the task was going to wake.
+    wake_sooner: Notify,
 }
 
 #[derive(Default)]
 struct Roll {
     members: HashMap<StreamId, Member>,
-    next_look: Option<Instant>,
+    next_scan: Option<Instant>,
     /// When the last ping that has been answered was made.
     heard_at: Option<Instant>,
 }
@@ -104,13 +104,13 @@ impl Streams {
         // An `Open` that has waited in an overload is old news of a server that the other streams show to live.
         roll.heard_at.inspect(|&heard_at| member.contact.heard.renew(heard_at));
         roll.members.insert(id, member);
-        self.look_by(&mut roll, due_at);
+        self.scan_by(&mut roll, due_at);
     }
 
-    fn look_by(&self, roll: &mut Roll, due_at: Instant) {
-        if roll.next_look.is_none_or(|next_look| due_at < next_look) {
-            roll.next_look = Some(due_at);
-            self.look_sooner.notify_one();
+    fn scan_by(&self, roll: &mut Roll, due_at: Instant) {
+        if roll.next_scan.is_none_or(|next_scan| due_at < next_scan) {
+            roll.next_scan = Some(due_at);
+            self.wake_sooner.notify_one();
         }
     }
 
@@ -121,12 +121,12 @@ impl Streams {
         let client = Client { endpoint: client.endpoint.urgent(), ..client };
         let (mut pings, mut rests_until) = (FuturesUnordered::new(), Instant::now());
         loop {
-            let next_look = self.roll().next_look.map(|due_at| due_at.max(rests_until));
+            let next_scan = self.roll().next_scan.map(|due_at| due_at.max(rests_until));
             tokio::select! {
                 biased;
                 Some(()) = pings.next() => {}
-                () = self.look_sooner.notified() => {}
-                () = async { if let Some(at) = next_look { sleep_until(at).await } else { pending().await } } => {
+                () = self.wake_sooner.notified() => {}
+                () = async { if let Some(at) = next_scan { sleep_until(at).await } else { pending().await } } => {
                     let (due, rest) = self.take_due();
                     pings.extend(due.chunks(STREAMS_IN_A_PING).map(|due| self.ping(&client, due.to_vec())));
                     rests_until = Instant::now() + rest;
@@ -146,7 +146,7 @@ impl Streams {
             }
             due_at.max(member.rests_until)
         });
-        roll.next_look = due_times.min();
+        roll.next_scan = due_times.min();
         (due, MAX_REST.min(REST_FOR_A_STREAM * roll.members.len() as u32))
     }
 
@@ -169,7 +169,7 @@ impl Streams {
             } else if let Some(member) = roll.members.get_mut(&id) {
                 contact.handle_answer(asked_at, asked_at);
                 member.rests_until = asked_at;
-                self.look_by(&mut roll, contact.ping_is_due_at());
+                self.scan_by(&mut roll, contact.ping_is_due_at());
             }
         }
     }

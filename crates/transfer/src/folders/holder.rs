@@ -222,7 +222,7 @@ pub fn handlers(
     let find_to_choose = find.clone();
     let choose = move |request: &Request| {
         let ((id, wanted), _) = wire::decode(request.body())?;
-        Ok(wire::encode(&find_to_choose(id)?.choose(request.peer(), &wanted, Instant::now())).into())
+        Ok(wire::encode(&find_to_choose(id)?.choose(request.peer(), &wanted, Instant::now())))
     };
     let (buffers, reads) = (Buffers::default(), Quota::new(MAX_READS.0, MAX_READS.1));
     let fetch = move |request: &Request| {

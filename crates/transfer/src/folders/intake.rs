@@ -78,7 +78,7 @@ impl Intake {
         if matches!(stage, Ok(Stage::Committed) | Err(_)) {
             lock(&self.pushes).remove(&ticket);
         }
-        Ok(wire::encode(&stage?).into())
+        Ok(wire::encode(&stage?))
     }
 
     fn begin(

@@ -58,7 +58,7 @@ pub struct Manifest {
 impl Manifest {
     /// `hashes` are in the order of [`blocks_of`].
     pub fn new(entries: &[Entry], hashes: &[Hash]) -> io::Result<Self> {
-        Self::decode([&super::wire::encode(&entries), hashes.as_flattened()].concat().into())
+        Self::decode([&*super::wire::encode(&entries), hashes.as_flattened()].concat().into())
     }
 
     pub fn decode(encoded: Bytes) -> io::Result<Self> {

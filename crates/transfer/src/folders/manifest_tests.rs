@@ -27,7 +27,7 @@ fn no_path_leads_outside_or_is_there_twice() {
 #[test]
 fn a_claim_beyond_the_limits_is_refused_before_anything_is_made_for_it() {
     let huge = Manifest::new(&entries(&[("a", Some(u64::MAX)), ("b", Some(2))]), &[]);
-    let countless = Manifest::decode(crate::folders::wire::encode(&usize::MAX).into());
+    let countless = Manifest::decode(crate::folders::wire::encode(&usize::MAX));
     for refused in [huge, countless] {
         assert_eq!(refused.err().unwrap().to_string(), too_large().to_string());
     }

@@ -50,7 +50,7 @@ fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), 
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
     let (name, manifest_bytes) = (link.name.trim_end_matches('/'), manifest.encoded.len());
     let ask = |link: &mut Link<'_>, push: Push<'_>, data: &[u8]| {
-        wire::ask(link, PUSH, &[&wire::encode(&(ticket, push)), data].concat())
+        wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
     };
     let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::default());
     let mut note = |done_bytes| {
@@ -101,7 +101,7 @@ fn put(
     let sent = parallel::for_each(parts.len(), FETCHERS, &|| controls.is_cancelled(), |number| {
         let part = parts[number];
         let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
-        let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))).into(), data.clone()]);
+        let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))), data.clone()]);
         let Err(error) = endpoint.call(peer, PUSH, request).wait() else {
             controls.progress().done_bytes += data.len() as u64;
             return Ok(());

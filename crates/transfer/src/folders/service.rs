@@ -30,7 +30,7 @@ pub(crate) fn handlers(folder: Option<Folder>) -> Vec<(&'static str, Handler)> {
     let (listed, listings) = (catalog.clone(), requests.clone());
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
-        Ok(wire::encode(&listed.list(&wire::decode(request.body())?.0)?).into())
+        Ok(wire::encode(&listed.list(&wire::decode(request.body())?.0)?))
     };
     let described = catalog.clone();
     let manifest = move |request: &Request| {
@@ -42,7 +42,7 @@ pub(crate) fn handlers(folder: Option<Folder>) -> Vec<(&'static str, Handler)> {
     let joined = catalog.clone();
     let join = move |request: &Request| {
         let ((id, is_pulling), _) = wire::decode(request.body())?;
-        Ok(wire::encode(&joined.find(id).ok_or(ServerError::Stale)?.join(request.peer(), is_pulling)).into())
+        Ok(wire::encode(&joined.find(id).ok_or(ServerError::Stale)?.join(request.peer(), is_pulling)))
     };
     let intake = Intake::new(folder);
     let push = move |request: &Request| {

@@ -7,8 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::{ManifestId, Part};
-use crate::error::{AttemptError, ServerError};
+use crate::error::AttemptError;
 use crate::link::Link;
+pub(super) use crate::message::{decode, encode};
 
 /// A [`List`] in, and a [`Listing`] out.
 pub const LIST: &str = "lanebreak.folder.list";
@@ -121,15 +122,6 @@ pub enum Stage {
     },
     Synced,
     Committed,
-}
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("a vector has room")
-}
-
-/// With what follows it.
-pub fn decode<'a, T: Deserialize<'a>>(message: &'a [u8]) -> Result<(T, &'a [u8]), ServerError> {
-    postcard::take_from_bytes(message).map_err(|_| crate::service::malformed())
 }
 
 pub fn decode_answer<T: DeserializeOwned>(link: &Link<'_>, answer: &[u8]) -> Result<T, AttemptError> {

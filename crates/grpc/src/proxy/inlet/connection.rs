@@ -68,13 +68,13 @@ async fn serve_calls(
     let mut calls =
         Calls { h2, gate, channel, limits, requests: FuturesUnordered::new(), is_draining: false };
     tokio::select! {
-        () = poll_fn(|context| calls.poll_turn(context)) => return,
+        () = poll_fn(|context| calls.poll_pass(context)) => return,
         _ = stop.changed() => {}
     }
     calls.is_draining = true;
     calls.h2.graceful_shutdown();
     tokio::select! {
-        () = poll_fn(|context| calls.poll_turn(context)) => {}
+        () = poll_fn(|context| calls.poll_pass(context)) => {}
         () = drained(gate) => {}
     }
 }
@@ -89,14 +89,14 @@ struct Calls<'a> {
 }
 
 impl Calls<'_> {
-    /// Lets h2 read what the gate allows in one turn, and takes all of it out of h2. Ready when the connection has ended.
-    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
+    /// Lets h2 read what the gate allows in one pass, and takes all of it out of h2. Ready when the connection has ended.
+    fn poll_pass(&mut self, context: &mut Context) -> Poll<()> {
         while let Poll::Ready(accepted) = self.h2.poll_accept(context) {
             let Some(Ok((request, reply))) = accepted else { return Poll::Ready(()) };
             self.start(request, reply);
         }
         while let Poll::Ready(Some(())) = self.requests.poll_next_unpin(context) {}
-        if lock(self.gate).end_turn() {
+        if lock(self.gate).end_pass() {
             context.waker().wake_by_ref();
         }
         Poll::Pending

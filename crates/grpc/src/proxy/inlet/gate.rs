@@ -1,7 +1,7 @@
 //! Stands between a client's socket and h2, and decides how much h2 may read.
 //!
 //! h2 reads for as long as there are bytes, and queues what it has read and what it must answer. Here it reads in
-//! turns, after each of which its queue of calls and frames is emptied. And it reads nothing from a client that goes on
+//! passes, after each of which its queue of calls and frames is emptied. And it reads nothing from a client that goes on
 //! asking while it does not read the answers. Both only make the client wait.
 
 use std::io::{self, IoSlice};
@@ -21,9 +21,9 @@ use crate::proxy::frame::{
 };
 use crate::proxy::lock;
 
-const FRAMES_PER_TURN: usize = 128;
+const FRAMES_PER_PASS: usize = 128;
 /// Of what h2 gets, which for headers may be thousands of times what came.
-const BYTES_PER_TURN: usize = 1 << 20;
+const BYTES_PER_PASS: usize = 1 << 20;
 /// The most frames that may need an answer, to be read while the socket takes no more.
 const MAX_UNANSWERED_FRAMES: usize = 1_024;
 /// Room for two of the longest frames.
@@ -41,11 +41,11 @@ pub struct Gate {
     preface_bytes_left: usize,
     is_breached: bool,
     unanswered_frames: usize,
-    turn: Turn,
+    pass: Pass,
 }
 
 #[derive(Default)]
-struct Turn {
+struct Pass {
     frames: usize,
     bytes: usize,
     was_write_blocked: bool,
@@ -54,7 +54,7 @@ struct Turn {
 
 impl Gate {
     pub fn new(limits: Limits) -> Self {
-        let (ledger, unscreened, screened, turn) = Default::default();
+        let (ledger, unscreened, screened, pass) = Default::default();
         Self {
             ledger,
             screen: Screen::new(limits),
@@ -64,22 +64,22 @@ impl Gate {
             preface_bytes_left: PREFACE_BYTES,
             is_breached: false,
             unanswered_frames: 0,
-            turn,
+            pass,
         }
     }
 
-    /// Returns whether the next turn should follow at once, since no socket will say so.
-    pub fn end_turn(&mut self) -> bool {
-        let turn = std::mem::take(&mut self.turn);
-        if !turn.was_write_blocked {
+    /// Returns whether the next pass should follow at once, since no socket will say so.
+    pub fn end_pass(&mut self) -> bool {
+        let pass = std::mem::take(&mut self.pass);
+        if !pass.was_write_blocked {
             self.unanswered_frames = 0;
         }
-        turn.was_read_held && self.is_open()
+        pass.was_read_held && self.is_open()
     }
 
     fn is_open(&self) -> bool {
-        self.turn.frames < FRAMES_PER_TURN
-            && self.turn.bytes < BYTES_PER_TURN
+        self.pass.frames < FRAMES_PER_PASS
+            && self.pass.bytes < BYTES_PER_PASS
             && self.unanswered_frames < MAX_UNANSWERED_FRAMES
             && !self.is_breached
     }
@@ -99,7 +99,7 @@ impl Gate {
                 break;
             }
             if !self.is_open() {
-                self.turn.was_read_held = true;
+                self.pass.was_read_held = true;
                 return Poll::Pending;
             }
             self.unscreened.reserve(READ_BYTES - self.unscreened.len());
@@ -148,9 +148,9 @@ impl Gate {
         let is_of_known = head.stream == 0 || self.ledger.is_open(head.stream);
         let needs_no_answer = is_of_known && matches!(head.kind, DATA | WINDOW_UPDATE | RST_STREAM);
         self.unanswered_frames += usize::from(!needs_no_answer);
-        self.turn.frames += 1;
+        self.pass.frames += 1;
         self.screen.pass(head, frame, &mut self.ledger, &mut self.screened)?;
-        self.turn.bytes += self.screened.len();
+        self.pass.bytes += self.screened.len();
         self.unscreened.advance(HEAD_BYTES + head.length);
         Ok(true)
     }
@@ -186,7 +186,7 @@ impl AsyncWrite for GatedSocket<'_> {
     ) -> Poll<io::Result<usize>> {
         let (written, mut gate) =
             (Pin::new(&mut *self.socket).poll_write_vectored(context, slices), lock(self.gate));
-        gate.turn.was_write_blocked |= written.is_pending();
+        gate.pass.was_write_blocked |= written.is_pending();
         if let Poll::Ready(Ok(mut left)) = written {
             for slice in slices {
                 let taken = slice.len().min(left);

@@ -20,8 +20,8 @@ const SETTING_BYTES: usize = 6;
 /// A server's first frame is its settings, and none has sixteen.
 const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 /// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
-/// tasks before it looks at its timers and sockets. So other tasks have their turn after this much.
-const BYTES_PER_TURN: usize = 8 << 10;
+/// tasks before it looks at its timers and sockets. So the reader yields after this much.
+const BYTES_PER_PASS: usize = 8 << 10;
 
 /// What the calls on a connection have of its socket.
 #[derive(Debug)]
@@ -40,7 +40,7 @@ impl Tap {
         let _ = reads.changed().await;
     }
 
-    /// Whether a turn of reading has been cut short since this was last asked. The reader has then been woken for the next.
+    /// Whether a pass of reading has been cut short since this was last asked. The reader has then been woken for the next.
     pub fn take_yield(&self) -> bool {
         self.has_yielded.swap(false, Relaxed)
     }
@@ -66,27 +66,27 @@ pub struct Socket {
     tcp: TcpStream,
     pub tap: Arc<Tap>,
     reads: watch::Sender<()>,
-    bytes_in_turn: usize,
+    bytes_in_pass: usize,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
         let (reads, (greeting, has_yielded, is_abandoned)) = (watch::Sender::new(()), Default::default());
         let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, has_yielded, is_abandoned });
-        Self { tcp, tap, reads, bytes_in_turn: 0 }
+        Self { tcp, tap, reads, bytes_in_pass: 0 }
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (filled_before, bytes_in_turn) = (out.filled().len(), std::mem::take(&mut self.bytes_in_turn));
-        if bytes_in_turn >= BYTES_PER_TURN {
+        let (filled_before, bytes_in_pass) = (out.filled().len(), std::mem::take(&mut self.bytes_in_pass));
+        if bytes_in_pass >= BYTES_PER_PASS {
             self.tap.has_yielded.store(true, Relaxed);
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         ready!(Pin::new(&mut self.tcp).poll_read(context, out))?;
-        self.bytes_in_turn = bytes_in_turn + out.filled().len() - filled_before;
+        self.bytes_in_pass = bytes_in_pass + out.filled().len() - filled_before;
         self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();

@@ -1,4 +1,4 @@
-//! Minds a transfer's peer and its application while the transfer's own thread is at its disk, which may hang.
+//! Watches a transfer's peer and its application while the transfer's own thread is at its disk, which may hang.
 //!
 //! If it has to, it gives the transfer's result. The transfer's thread then does nothing more once its disk lets it go,
 //! and gives no result of its own.
@@ -16,20 +16,20 @@ use crate::waiting::MAX_WAIT;
 use crate::{TransferError, lock};
 
 /// These two fit in what a ping leaves of the two seconds in which silence is noticed.
-const LOOK_EVERY: Duration = Duration::from_millis(25);
+const TICK: Duration = Duration::from_millis(25);
 /// Until then the result is left to the transfer's thread, which first lets go of its draft.
 const HELD_UP_AFTER: Duration = Duration::from_millis(100);
 
-/// The transfer, as its stand-in sees it.
-pub(crate) trait Principal: Send + Sync {
+/// The transfer, as its watchdog sees it.
+pub(crate) trait Watched: Send + Sync {
     fn endpoint(&self) -> &Endpoint;
     fn is_cancelled(&self) -> bool;
     fn fail(&self, error: TransferError);
 }
 
 /// For one run of a transfer.
-pub(crate) struct StandIn {
-    principal: Arc<dyn Principal>,
+pub(crate) struct Watchdog {
+    transfer: Arc<dyn Watched>,
     state: Mutex<State>,
 }
 
@@ -49,13 +49,13 @@ pub(crate) struct Duty {
     pub commit: Option<Arc<Decision>>,
 }
 
-impl StandIn {
+impl Watchdog {
     /// Its thread ends when it is dropped. Without a thread, the transfer only waits for its disk.
-    pub fn start(principal: Arc<dyn Principal>) -> Arc<Self> {
-        let stand_in = Arc::new(Self { principal, state: Mutex::default() });
-        let weak = Arc::downgrade(&stand_in);
-        let _ = thread::Builder::new().name("lb-stand-in".into()).spawn(move || Self::run(&weak));
-        stand_in
+    pub fn start(transfer: Arc<dyn Watched>) -> Arc<Self> {
+        let watchdog = Arc::new(Self { transfer, state: Mutex::default() });
+        let weak = Arc::downgrade(&watchdog);
+        let _ = thread::Builder::new().name("lb-disk-watch".into()).spawn(move || Self::run(&weak));
+        watchdog
     }
 
     pub fn take_over(&self, duty: Duty) {
@@ -76,22 +76,22 @@ impl StandIn {
         state.has_given_result
     }
 
-    fn run(stand_in: &Weak<Self>) {
-        while stand_in.upgrade().is_some_and(|stand_in| stand_in.look()) {
-            thread::sleep(LOOK_EVERY);
+    fn run(watchdog: &Weak<Self>) {
+        while watchdog.upgrade().is_some_and(|watchdog| watchdog.tick()) {
+            thread::sleep(TICK);
         }
     }
 
     /// Returns whether to go on.
-    fn look(&self) -> bool {
+    fn tick(&self) -> bool {
         let mut state = lock(&self.state);
         let State { duty: Some((duty, since)), failure, .. } = &mut *state else { return true };
         if failure.is_none() && duty.commit.is_none() {
-            *failure = duty.watch.check(self.principal.endpoint(), Waker::noop()).err();
+            *failure = duty.watch.check(self.transfer.endpoint(), Waker::noop()).err();
         }
         let error = match since.elapsed() {
             held_up if held_up < HELD_UP_AFTER => None,
-            _ if self.principal.is_cancelled() => Some(TransferError::Cancelled),
+            _ if self.transfer.is_cancelled() => Some(TransferError::Cancelled),
             held_up if held_up < MAX_WAIT => failure.take(),
             _ => Some(std::io::Error::new(std::io::ErrorKind::TimedOut, "this host's disk hangs").into()),
         };
@@ -99,7 +99,7 @@ impl StandIn {
         let Some(error) = error.filter(may_end) else { return true };
         (state.duty, state.has_given_result) = (None, true);
         drop(state);
-        self.principal.fail(error);
+        self.transfer.fail(error);
         false
     }
 }
