@@ -13,6 +13,8 @@ use lanebreak_proto::pop_and_rewind;
 
 /// The most that is served in order of arrival: a few wide steps.
 const FIFO_ITEMS: usize = 128;
+/// With so many peers taking turns, no few of them have caused the backlog.
+const CROWD_PEERS: usize = 32;
 /// The room for peers that is kept after a backlog has gone.
 const KEPT_PEERS: usize = 256;
 
@@ -44,6 +46,11 @@ impl<T> FairQueue<T> {
     /// Whether a new item may have long to wait.
     pub fn is_long(&self) -> bool {
         self.length.load(SeqCst) >= FIFO_ITEMS
+    }
+
+    /// Whether the backlog is a crowd's, so that turns would do little for the requests behind it.
+    pub fn is_crowded(&self) -> bool {
+        self.lines().turns.len() >= CROWD_PEERS
     }
 
     pub fn push(&self, peer: SocketAddr, item: T) {

@@ -163,7 +163,8 @@ impl Partition {
             if shared.state.has_commands() {
                 self.flush();
             }
-            if until >= stop_at {
+            // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
+            if until >= stop_at && !shared.jobs.is_crowded() {
                 break;
             }
         }
