@@ -13,7 +13,8 @@ Such a caller sends without a handshake (rule S5), and only the watermarks could
 
 ## What was tried
 
-Sessions last for only 10 s, and not at all through an alias or to a container with a `/dev/shm` of its own. A congested caller is the exception, as [it was before](../fixed/bug-restart-costs-a-congested-caller-a-call.md).
+Sessions last for only 10 s, and not at all through an alias or to a container with a `/dev/shm` of its own. A congested caller that seldom calls any one peer is the exception, as [it was before](../fixed/bug-restart-costs-a-congested-caller-a-call.md).
+For a while every congested caller was: the condition went when the watermarks came, and the restart tests hid that, since their successors then found the watermarks. An independent review saw it. The condition is back, with a test of its own.
 
 ## Test
 

@@ -388,6 +388,16 @@ fn a_late_welcome_lets_only_the_calls_leave_that_began_soon_after_its_hello() {
 /// Both servers lie behind a queue, for which calls to the first keep waiting.
 #[test]
 fn a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
+    assert_no_call_is_lost_behind_a_bottleneck(Network::restart);
+}
+
+/// The same where the successor finds no watermarks, as in a new container.
+#[test]
+fn a_replacement_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
+    assert_no_call_is_lost_behind_a_bottleneck(Network::replace);
+}
+
+fn assert_no_call_is_lost_behind_a_bottleneck(succeed: fn(&mut Network, usize)) {
     for (one_way, gap) in [40, 60, 90].into_iter().flat_map(|ms| [10, 20, 30].map(|gap| (ms * MS, gap))) {
         let mut network = Network::new(3);
         network.echo(0, 1, 10);
@@ -395,7 +405,7 @@ fn a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
         network.script = Box::new(move |_| vec![one_way]);
         network.echo(0, 2, 10);
         network.run(300 * MS);
-        network.restart(2);
+        succeed(&mut network, 2);
         let mut calls = Vec::new();
         for tick in 0..3_000 / gap {
             network.call(0, 1, ECHO, payload(10));
