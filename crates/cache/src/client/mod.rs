@@ -7,7 +7,7 @@ mod agreement;
 mod lease;
 mod remote;
 mod servers;
-mod streams;
+mod transport;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use lanebreak::{Builder, Payload, ReceiveBuffer, Service};
 use self::agreement::Use;
 use self::remote::{Batch, Remote};
 use self::servers::{Servers, place};
-use self::streams::Streams;
+use self::transport::Transport;
 use crate::{Error, MAX_KEY_BYTES, SetupError, Stats, wire};
 
 /// A [`Client`]'s settings.
@@ -28,8 +28,8 @@ use crate::{Error, MAX_KEY_BYTES, SetupError, Stats, wire};
 pub struct Options {
     /// A server that does not answer a short call for this long is taken for dead until it does: 300 ms by default.
     pub timeout: Duration,
-    /// How many values move at full speed at once, each on a thread of its own. By default one for every
-    /// 25 Gbit/s of the link; toward servers on this host, one for every four cores, up to eight.
+    /// How many threads move values, up to eight. By default as many as any endpoint has; toward servers on this host, one for
+    /// every four cores.
     pub streams: Option<usize>,
 }
 
@@ -44,13 +44,13 @@ impl Default for Options {
 /// Its futures run on any executor. Dropping one cancels its calls.
 pub struct Client {
     servers: Servers,
-    streams: Arc<Streams>,
+    transport: Arc<Transport>,
 }
 
 impl Client {
     /// A client of `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
     /// A name must stand for one host, with at most one IPv4 and one IPv6 address.
-    /// `endpoint` gives the settings of each endpoint that it needs: [`lanebreak::Endpoint::builder`] will do.
+    /// `endpoint` gives the settings of its endpoint: [`lanebreak::Endpoint::builder`] will do.
     pub fn new(
         servers: &[impl AsRef<str>],
         options: Options,
@@ -91,8 +91,8 @@ impl Client {
         options: &Options,
         endpoint: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
-        let streams = Arc::new(Streams::bind((ip, 0).into(), options, endpoint)?);
-        Ok(Self { servers: Servers::new(service, may_change, streams.clone()), streams })
+        let transport = Arc::new(Transport::bind((ip, 0).into(), options, endpoint())?);
+        Ok(Self { servers: Servers::new(service, may_change, transport.clone()), transport })
     }
 
     /// The server that holds `key`, if any does. Adding or removing a server moves only that server's keys.
@@ -164,7 +164,7 @@ impl Client {
     /// Ends every call under way. When this returns, no buffer is read or written any more.
     /// Only a waker or a buffer that calls this from within the poll of a load cannot wait for the polls under way.
     pub fn close(&self) {
-        self.streams.close();
+        self.transport.close();
     }
 
     async fn spread<K: AsRef<[u8]>, T, R, F: Future<Output = Result<Vec<Result<R, Error>>, Error>>>(

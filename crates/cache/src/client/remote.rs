@@ -14,7 +14,7 @@ use lanebreak::{
 };
 
 use super::lease::Lease;
-use super::streams::Streams;
+use super::transport::Transport;
 use crate::epoch::{Epoch, Member, Standing};
 use crate::{Error, Stats, lock, wire};
 
@@ -33,19 +33,19 @@ pub(super) struct Remote {
     pub name: String,
     pub member: Member,
     choice: Choice,
-    streams: Arc<Streams>,
+    transport: Arc<Transport>,
     /// Once a call has found the server gone, others fail at once, until it answers the service's probe.
     outage: Mutex<Option<CallError>>,
 }
 
 impl Remote {
-    pub fn new(service: &Service, name: &str, streams: Arc<Streams>) -> Self {
+    pub fn new(service: &Service, name: &str, transport: Arc<Transport>) -> Self {
         Self {
             name: name.into(),
             member: Member::named(name),
             choice: service.member(name),
             outage: Mutex::default(),
-            streams,
+            transport,
         }
     }
 
@@ -114,7 +114,7 @@ impl Remote {
     }
 
     fn short_call(&self, method: Method, request: impl Into<Payload>) -> Call {
-        self.streams.short_calls.call(&self.choice, method, request)
+        self.transport.short_calls.call(&self.choice, method, request)
     }
 
     fn not_a_cache(&self) -> Error {
@@ -159,8 +159,7 @@ impl Remote {
         if value.is_empty() {
             return Err(Error::EmptyValue);
         }
-        let stream = self.streams.next();
-        self.change(|| stream.call(server, ticket, value.clone())).await?;
+        self.change(|| self.transport.endpoint.call(server, ticket, value.clone())).await?;
         Ok(())
     }
 
@@ -168,8 +167,7 @@ impl Remote {
         if length == 0 {
             return Ok(None);
         }
-        let stream = self.streams.next();
-        let value = self.persist(|| stream.call(server, wire::GET, key.clone())).await?;
+        let value = self.persist(|| self.transport.endpoint.call(server, wire::GET, key.clone())).await?;
         // It may have been evicted since it was looked up.
         Ok((!value.is_empty()).then_some(value))
     }
@@ -181,14 +179,14 @@ impl Remote {
         mut buffer: B,
         length: usize,
     ) -> Result<Option<B>, Error> {
-        if length == 0 || length != self.streams.unless_closed(async { buffer.capacity_bytes() }).await? {
+        if length == 0 || length != self.transport.unless_closed(async { buffer.capacity_bytes() }).await? {
             return Ok(None);
         }
-        let stream = self.streams.next();
         let load_into = async |buffer| {
             let (lease, returned) = Lease::new(buffer);
-            let load = self.attempt(|| stream.call_into(server, wire::GET, key.clone(), lease));
-            let loaded = self.streams.unless_closed(load).await?.map(|(_lease, length)| length);
+            let load =
+                self.attempt(|| self.transport.endpoint.call_into(server, wire::GET, key.clone(), lease));
+            let loaded = self.transport.unless_closed(load).await?.map(|(_lease, length)| length);
             Ok::<_, CallError>((loaded, returned.await.expect("a lease always returns its buffer")))
         };
         let (mut loaded, mut buffer) = load_into(buffer).await?;
@@ -203,7 +201,7 @@ impl Remote {
         }
     }
 
-    /// Each stream learns of a restart by losing a call. No method of a cache does harm if it runs twice.
+    /// A client learns of a restart by losing a call. No method of a cache does harm if it runs twice.
     async fn persist<T, F: Future<Output = Result<T, CallError>>>(&self, call: impl Fn() -> F) -> F::Output {
         match self.attempt(&call).await {
             Err(error) if means_restarted(&error) => self.attempt(&call).await,
@@ -230,7 +228,7 @@ impl Remote {
         self.admit()?;
         call().await.inspect_err(|error| {
             if means_gone(error) {
-                self.choice.avoid(&self.streams.short_calls, error);
+                self.choice.avoid(&self.transport.short_calls, error);
                 *lock(&self.outage) = Some(error.clone());
             }
         })

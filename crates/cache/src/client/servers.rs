@@ -10,7 +10,7 @@ use lanebreak::Service;
 
 use super::agreement::Agreement;
 use super::remote::Remote;
-use super::streams::Streams;
+use super::transport::Transport;
 use crate::epoch::{Epoch, LEASE};
 use crate::lock;
 
@@ -21,7 +21,7 @@ pub(super) struct Servers {
     service: Service,
     /// A fixed list needs no agreement.
     may_change: bool,
-    streams: Arc<Streams>,
+    transport: Arc<Transport>,
     known: Mutex<Known>,
     /// The names that have been lent to the application, which may keep them after their servers have left.
     lent_names: FrozenMap<String, Box<str>>,
@@ -37,8 +37,8 @@ struct Known {
 }
 
 impl Servers {
-    pub fn new(service: Service, may_change: bool, streams: Arc<Streams>) -> Self {
-        Self { service, may_change, streams, known: Mutex::default(), lent_names: FrozenMap::new() }
+    pub fn new(service: Service, may_change: bool, transport: Arc<Transport>) -> Self {
+        Self { service, may_change, transport, known: Mutex::default(), lent_names: FrozenMap::new() }
     }
 
     pub fn name_of(&self, remote: &Remote) -> &str {
@@ -84,7 +84,7 @@ impl Servers {
             }
             let remote = |name: &str| match known.remotes.binary_search_by_key(&name, |remote| &remote.name) {
                 Ok(index) => known.remotes[index].clone(),
-                Err(_) => Arc::new(Remote::new(&self.service, name, self.streams.clone())),
+                Err(_) => Arc::new(Remote::new(&self.service, name, self.transport.clone())),
             };
             let names = members.iter().map(String::as_str).chain(members.is_empty().then_some(""));
             (known.remotes, known.members) = (names.map(remote).collect(), Some(members));
