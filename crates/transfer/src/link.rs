@@ -219,6 +219,8 @@ impl<'a> Link<'a> {
         }
         let waiting = self.waiting.get_or_insert_with(|| Waiting::new(now, self.is_push));
         waiting.on_failure(may_have_run);
+        waiting.is_refused =
+            matches!(reply, Ok(Reply::Later(_))) && !was_refused_late && self.blocked_port.is_none();
         if self.lost_since.is_some() {
             waiting.on_loss(now);
         }

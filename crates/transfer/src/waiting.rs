@@ -37,6 +37,9 @@ pub(crate) struct Waiting {
     is_push: bool,
     /// Whether its latest piece may have reached the peer's store, and failed there.
     may_have_delivered: bool,
+    /// Its latest call was refused at once. The two ends begin to count at different times, so a few pieces can look lost for
+    /// as long as refusals keep any more from being sent.
+    pub is_refused: bool,
     /// How many of its pieces may have, and have not yet been found among the messages that finished.
     unmatched: u64,
     counts: Option<Counts>,
@@ -74,6 +77,7 @@ impl Waiting {
             began: now,
             is_push,
             may_have_delivered: false,
+            is_refused: false,
             unmatched: 0,
             counts: None,
             span: None,
@@ -162,7 +166,8 @@ impl Waiting {
             }
             Delivery::Broken | Delivery::Unannounced => {
                 self.untried_until = None;
-                let is_proved = delivery == Delivery::Broken && now > span.began + BROKEN_FOR;
+                let is_proved =
+                    delivery == Delivery::Broken && !self.is_refused && now > span.began + BROKEN_FOR;
                 return is_proved.then_some(Advice::GiveUp);
             }
             _ => return None,

@@ -118,3 +118,12 @@ fn a_sync_that_hangs_is_given_up_within_a_minute() {
         assert!(minutes <= 1, "it waits for {minutes} minutes");
     });
 }
+
+#[test]
+fn pieces_that_only_their_sender_counted_are_no_broken_path_while_it_is_refused() {
+    let (now, sender) = (Instant::now(), BulkCounters { served: 4, ..BulkCounters::default() });
+    let mut waiting = Waiting { is_refused: true, ..Waiting::new(now, true) };
+    waiting.judge(serving(0, 0), Some(PathCounters::default()), now);
+    let counters = PathCounters { sender, ..PathCounters::default() };
+    assert_eq!(waiting.judge(serving(0, 0), Some(counters), now + 2 * STALLED_AFTER), Advice::GoOn);
+}
