@@ -55,6 +55,7 @@ pub struct Offered {
 
 impl Offered {
     pub fn join(&self, host: SocketAddr, is_pulling: bool) -> Introductions {
+        self.holder.make_offers();
         let (mut members, now) = (lock(&self.members), Instant::now());
         if !members.sweep(now) {
             self.holder.forget_what_was_given();

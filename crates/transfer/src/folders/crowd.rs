@@ -1,7 +1,7 @@
-//! Whom a puller asks next, and which pieces are on their way to it.
+//! Policy: whom a puller asks for a piece, and how many it takes at once.
 //!
-//! Hosts are drawn at random from the source's last introductions. One that fails is left alone for a time that doubles
-//! with each failure. A piece that is late from a peer is asked for elsewhere too.
+//! It asks the source and a few neighbours, which change slowly, so that sessions and congestion windows stay warm. A host that
+//! fails is left alone for a time that doubles with each failure. A piece that is late from a peer is asked for elsewhere too.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -9,13 +9,21 @@ use std::time::{Duration, Instant};
 
 use lanebreak::MAX_TIMEOUT;
 
+use super::manifest::Part;
 use super::patience::Patience;
 use super::throughput::Throughput;
 use super::wire::Introductions;
 use crate::message::Ticket;
 
-/// Every new piece comes from the source, so its link must never idle. It is asked as often as this many peers are.
-const SOURCE_WEIGHT: usize = 4;
+/// The most pieces that are on their way or unwritten.
+pub const MAX_PIECES: usize = 16;
+/// On a slow link. Among peers, a piece that waits for this host's link keeps its sender from serving another.
+const PIECES_AMONG_PEERS: usize = 2;
+/// Offers that come together are taken, up to so many more.
+const SPARE_PIECES: usize = 1;
+const NEIGHBOURS: usize = 8;
+/// While there is room and no offer comes, one more host is asked after each such time.
+const ASK_EVERY: Duration = Duration::from_millis(1);
 const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 /// The source is the only host that surely has every piece, so it is soon tried again.
@@ -23,66 +31,117 @@ const REST_OF_THE_SOURCE: Duration = Duration::from_millis(50);
 
 pub struct Crowd {
     source: SocketAddr,
-    pub introduced: Introductions,
+    /// How many other hosts the source knows of, and how many of those still pull.
+    pub others: usize,
+    others_pulling: usize,
+    /// The oldest first.
+    neighbours: Vec<SocketAddr>,
+    /// The host of each request for an offer that is open.
+    pub asked: Vec<SocketAddr>,
+    ask_at: Instant,
     /// Until when each host that has failed is left alone, and how long that rest is.
     resting: HashMap<SocketAddr, (Instant, Duration)>,
-    /// When each piece that is on its way becomes late.
-    coming: Vec<(usize, Instant)>,
+    coming: Vec<Claim>,
+    unwritten: Vec<Claim>,
     patience: Patience,
-    pub received: Throughput,
+    received: Throughput,
     random: fastrand::Rng,
+}
+
+/// An offer that has been taken.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Claim {
+    pub host: SocketAddr,
+    pub part: Part,
+    began: Instant,
+    late_at: Instant,
 }
 
 impl Crowd {
     pub fn new(source: SocketAddr) -> Self {
+        let (others, neighbours, asked, resting, coming, unwritten, patience, received) = Default::default();
+        // Until the source has said otherwise, there may be a crowd.
+        let (others_pulling, ask_at, random) =
+            (1, Instant::now(), fastrand::Rng::with_seed(Ticket::random().0));
         Self {
             source,
-            introduced: Introductions::default(),
-            resting: HashMap::new(),
-            coming: Vec::new(),
-            patience: Patience::default(),
-            received: Throughput::default(),
-            random: fastrand::Rng::with_seed(Ticket::random().0),
+            others,
+            others_pulling,
+            neighbours,
+            asked,
+            ask_at,
+            resting,
+            coming,
+            unwritten,
+            patience,
+            received,
+            random,
         }
     }
 
-    pub fn draw(&mut self, now: Instant) -> Option<SocketAddr> {
-        let is_awake = |host: &SocketAddr| self.resting.get(host).is_none_or(|&(until, _)| now >= until);
-        let peers = Vec::from_iter(self.introduced.some.iter().copied().filter(is_awake));
-        // Those that were introduced stand for all the others.
-        let of_peers = self.introduced.others.min(1 << 20) * peers.len() / self.introduced.some.len().max(1);
-        let of_source = if is_awake(&self.source) { SOURCE_WEIGHT } else { 0 };
-        let lot = self.random.choice(0..of_source + of_peers)?;
-        if lot < of_source { Some(self.source) } else { self.random.choice(peers) }
+    /// Replaces the neighbours that have failed, and the oldest. So hosts that come late are asked too.
+    pub fn meet(&mut self, Introductions { mut some, others, others_pulling }: Introductions, now: Instant) {
+        let kept = self.neighbours.get(1..).unwrap_or_default();
+        some.retain(|host| !kept.contains(host));
+        let awake = kept.iter().copied().chain(some).filter(|host| self.is_awake(host, now));
+        (self.neighbours, self.others, self.others_pulling) =
+            (awake.take(NEIGHBOURS).collect(), others, others_pulling);
+    }
+
+    pub fn next_to_ask(&mut self, now: Instant) -> Option<SocketAddr> {
+        let room = self.room(0, now);
+        // A host keeps a request until it has something to offer, so those that are open may bring nothing.
+        if room == 0 || now < self.ask_at && self.asked.len() >= room {
+            return None;
+        }
+        let mut hosts =
+            Vec::from_iter(self.neighbours.iter().chain([&self.source]).filter(|it| self.is_awake(it, now)));
+        let most = room.div_ceil(hosts.len().max(1));
+        hosts.retain(|&host| self.asked.iter().filter(|&asked| asked == host).count() < most);
+        let host = *self.random.choice(hosts)?;
+        self.ask_at = now + ASK_EVERY;
+        Some(host)
+    }
+
+    /// How long until another host may be asked, if nothing happens.
+    pub fn rest(&self, now: Instant) -> Duration {
+        self.ask_at.checked_duration_since(now).filter(|_| self.room(0, now) > 0).unwrap_or(Duration::MAX)
+    }
+
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.room(SPARE_PIECES, now) > 0
     }
 
     pub fn is_coming(&self, piece: usize, now: Instant) -> bool {
-        self.coming.iter().any(|&(coming, late_at)| coming == piece && now < late_at)
+        self.on_time(now).chain(&self.unwritten).any(|claim| claim.part.piece == piece)
     }
 
-    /// How long `host` may take over an answer before another is asked.
-    pub fn patience_with(&self, host: SocketAddr) -> Duration {
-        if host == self.source { MAX_TIMEOUT } else { self.patience.limit() }
-    }
-
-    /// Returns what to [release](Self::release), unless the piece is on its way already.
-    pub fn claim(&mut self, piece: usize, host: SocketAddr, now: Instant) -> Option<(usize, Instant)> {
-        let claim = (!self.is_coming(piece, now)).then(|| (piece, now + self.patience_with(host)));
+    /// Returns what to [release](Self::release), unless the piece is on its way already, or there is no room.
+    pub fn claim(&mut self, part: Part, host: SocketAddr, now: Instant) -> Option<Claim> {
+        let late_at = now + if host == self.source { MAX_TIMEOUT } else { self.patience.limit() };
+        let is_wanted = self.has_room(now) && !self.is_coming(part.piece, now);
+        let claim = is_wanted.then_some(Claim { host, part, began: now, late_at });
         self.coming.extend(claim);
         claim
     }
 
-    pub fn release(&mut self, claim: (usize, Instant)) {
-        self.coming.retain(|&other| other != claim);
+    pub fn on_arrival(&mut self, claim: Claim, now: Instant) {
+        self.release(claim);
+        self.unwritten.push(claim);
+        self.patience.note(now - claim.began);
+        self.received.on_piece(now);
+        if now > claim.late_at {
+            self.on_failure(claim.host, now);
+        }
     }
 
-    pub fn on_piece(&mut self, host: SocketAddr, took: Duration, now: Instant) {
-        let patience = self.patience_with(host);
-        self.patience.note(took);
-        self.received.on_piece(now);
-        if took > patience {
-            self.on_failure(host, now);
-        } else if self.resting.get(&host).is_some_and(|&(until, _)| now >= until) {
+    pub fn release(&mut self, claim: Claim) {
+        self.coming.retain(|&other| other != claim);
+        self.unwritten.retain(|&other| other != claim);
+    }
+
+    pub fn on_right_piece(&mut self, host: SocketAddr, now: Instant) {
+        if self.is_awake(&host, now) {
             self.resting.remove(&host);
         }
     }
@@ -93,5 +152,21 @@ impl Crowd {
             *rest = if host == self.source { REST_OF_THE_SOURCE } else { LONGEST_REST.min(2 * *rest) };
             *until = now + *rest;
         }
+    }
+
+    fn room(&self, spare: usize, now: Instant) -> usize {
+        let among_peers = PIECES_AMONG_PEERS + spare + self.received.recent_pieces(now);
+        let wanted = if self.others_pulling == 0 { MAX_PIECES } else { among_peers };
+        wanted
+            .saturating_sub(self.on_time(now).count())
+            .min(MAX_PIECES - self.coming.len() - self.unwritten.len())
+    }
+
+    fn on_time(&self, now: Instant) -> impl Iterator<Item = &Claim> {
+        self.coming.iter().filter(move |claim| now < claim.late_at)
+    }
+
+    fn is_awake(&self, host: &SocketAddr, now: Instant) -> bool {
+        self.resting.get(host).is_none_or(|&(until, _)| now >= until)
     }
 }

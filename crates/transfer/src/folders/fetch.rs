@@ -1,126 +1,146 @@
 //! Fills a draft with pieces from whoever has them.
 //!
-//! Several threads each fetch, check and write one piece at a time. The transfer's own thread keeps in touch with the
-//! source, and alone decides how the attempt ends.
+//! The transfer's thread makes every call, and alone decides how the attempt ends. Other threads check and write the pieces.
 
 use std::io;
 use std::net::SocketAddr;
-use std::pin::Pin;
-use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::thread::{self, Thread};
+use std::pin::pin;
+use std::sync::{Mutex, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::{Call, CallError, Endpoint, Failure, Fault, Refusal, block_for};
+use futures_channel::oneshot;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, stream};
+use lanebreak::{CallError, Failure, Fault, Refusal, block_for};
 
-use super::crowd::Crowd;
+use super::crowd::{Claim, Crowd};
 use super::draft::Draft;
 use super::headway::Headway;
 use super::manifest::Part;
 use super::members::JOIN_EVERY;
-use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, Wanted};
+use super::parallel::hashing_threads;
+use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
 use crate::error::AttemptError;
-use crate::handle::Controls;
 use crate::link::Link;
 use crate::{TransferError, lock};
 
-/// How many pieces are on their way at once.
-pub const FETCHERS: usize = 16;
-/// Among peers, a piece that waits for this host's link keeps its sender from serving another.
-const FETCHERS_AMONG_PEERS: usize = 4;
-/// A fetcher that finds nobody with a piece to give waits this much longer each time, up to the second.
-const BACK_OFF: (Duration, Duration) = (Duration::from_micros(500), Duration::from_millis(20));
-/// A thread that waits for a call notices within this long that it is no longer wanted.
-const CHECK_EVERY: Duration = Duration::from_millis(5);
+/// A cancellation is noticed within this long.
+const CHECK_EVERY: Duration = Duration::from_millis(20);
 /// With neither a word from the source nor a piece from anyone.
 const SILENT_AFTER: Duration = Duration::from_millis(1_800);
 
-/// What the threads of one attempt share.
+/// A piece to check and write, and where to say whether it was right.
+type Unchecked = (Part, Bytes, oneshot::Sender<io::Result<bool>>);
+
+enum Event {
+    Joined(Result<Bytes, CallError>),
+    Offered(SocketAddr, Result<Bytes, CallError>),
+    Arrived(Claim, Result<Bytes, CallError>),
+    Checked(Claim, io::Result<bool>),
+}
+
 pub struct Fetch<'a> {
-    endpoint: Endpoint,
-    source: SocketAddr,
-    controls: &'a Controls,
+    link: &'a Link<'a>,
     draft: &'a Draft,
-    pub crowd: Mutex<Crowd>,
-    headway: Mutex<Headway>,
-    has_ended: AtomicBool,
-    pub source_is_wrong: AtomicBool,
-    pub failed_write: Mutex<Option<io::Error>>,
-    leader: Thread,
+    pub crowd: Crowd,
+    events: FuturesUnordered<LocalBoxFuture<'static, Event>>,
+    headway: Headway,
+    silent_for: Duration,
+    has_gained: bool,
+    pub source_is_wrong: bool,
+    pub failed_write: Option<io::Error>,
 }
 
 impl<'a> Fetch<'a> {
-    pub fn new(link: &Link<'a>, draft: &'a Draft) -> Self {
-        Self {
-            endpoint: link.endpoint.clone(),
-            source: link.peer,
-            controls: link.controls,
-            draft,
-            crowd: Crowd::new(link.peer).into(),
-            headway: Mutex::default(),
-            has_ended: false.into(),
-            source_is_wrong: false.into(),
-            failed_write: Mutex::default(),
-            leader: thread::current(),
-        }
+    pub fn new(link: &'a Link<'a>, draft: &'a Draft) -> Self {
+        let (events, headway, silent_for, has_gained, source_is_wrong, failed_write) = Default::default();
+        let crowd = Crowd::new(link.peer);
+        Self { link, draft, crowd, events, headway, silent_for, has_gained, source_is_wrong, failed_write }
     }
 
-    pub fn run(&self, link: &Link<'_>) -> Result<(), AttemptError> {
+    pub fn run(&mut self) -> Result<(), AttemptError> {
+        let (to_check, unchecked) = mpsc::channel::<Unchecked>();
+        let (draft, unchecked) = (self.draft, Mutex::new(unchecked));
+        let check = || {
+            let pieces = std::iter::from_fn(|| lock(&unchecked).recv().ok());
+            for (part, data, verdict) in pieces.filter(|(.., verdict)| !verdict.is_canceled()) {
+                let is_right = draft.holder.manifest.is_part(part, &data);
+                let _ =
+                    verdict.send(if is_right { draft.write(part, &data).map(|()| true) } else { Ok(false) });
+            }
+        };
         thread::scope(|scope| {
-            let start = |number| {
-                thread::Builder::new()
-                    .name("lb-fetch".into())
-                    .spawn_scoped(scope, move || self.fetch_until_ended(number))
-                    .map(drop)
-            };
-            // The first introductions come before any fetcher asks, or all would begin with the source.
-            let result = self
-                .join(link)
-                .and_then(|_| Ok((0..FETCHERS).try_for_each(start)?))
-                .and_then(|()| self.lead(link));
-            self.has_ended.store(true, SeqCst);
+            let to_check = to_check;
+            for _ in 0..hashing_threads() {
+                thread::Builder::new().name("lb-check".into()).spawn_scoped(scope, check)?;
+            }
+            let result = self.fill(&to_check);
+            self.events.clear();
             result
         })
     }
 
-    fn is_over(&self) -> bool {
-        self.has_ended.load(SeqCst) || self.controls.is_cancelled() || self.draft.holder.is_complete()
-    }
-
-    fn lead(&self, link: &Link<'_>) -> Result<(), AttemptError> {
-        let (mut silent_for, mut held_bytes) = (Duration::ZERO, self.draft.holder.held_bytes());
-        // Hosts that start together meet soon.
-        let mut pause = JOIN_EVERY / 8;
-        while !self.is_over() {
-            let began = Instant::now();
-            thread::park_timeout(pause);
-            pause = JOIN_EVERY.min(2 * pause);
-            let has_answered = self.join(link)?;
-            let has_gained = std::mem::replace(&mut held_bytes, self.draft.holder.held_bytes()) < held_bytes;
-            // A time in which this host was paused does not count.
-            let took = began.elapsed().min(SILENT_AFTER / 2);
-            silent_for = if has_answered || has_gained { Duration::ZERO } else { silent_for + took };
-            if silent_for >= SILENT_AFTER {
-                return Err(TransferError::Silent { peer: self.source }.into());
+    fn fill(&mut self, to_check: &mpsc::Sender<Unchecked>) -> Result<(), AttemptError> {
+        let (holder, Link { endpoint, controls, .. }) = (&self.draft.holder, self.link);
+        let (mut joined_at, mut pause, mut is_joining) = (Instant::now(), Duration::ZERO, false);
+        loop {
+            controls.progress().done_bytes = holder.held_bytes();
+            if controls.is_cancelled() {
+                return Err(TransferError::Cancelled.into());
+            } else if holder.is_complete() {
+                controls.progress().done_bytes = holder.held_bytes();
+                return Ok(());
             }
-            lock(&self.headway).check(self.source, has_gained, took)?;
+            let now = Instant::now();
+            if !is_joining && now >= joined_at + pause {
+                let (hasty, request) =
+                    (endpoint.with_timeout(SILENT_AFTER / 2), wire::encode(&(holder.manifest.id, true)));
+                self.events
+                    .push(hasty.call(self.link.peer, wire::JOIN, request).map(Event::Joined).boxed_local());
+                is_joining = true;
+            }
+            while let Some(host) = self.crowd.next_to_ask(now)
+                && let Some(wanted) = self.wanted()
+            {
+                self.ask(host, Some(wanted), None);
+            }
+            let (mut events, rest) = (self.events.by_ref().chain(stream::pending()), self.crowd.rest(now));
+            match block_for(pin!(events.next()), rest.min(CHECK_EVERY)).flatten() {
+                Some(Event::Joined(answer)) => {
+                    // A time in which this host was paused does not count.
+                    self.on_joined(answer, joined_at.elapsed().min(SILENT_AFTER / 2))?;
+                    // Hosts that start together meet soon.
+                    pause = (2 * pause).clamp(JOIN_EVERY / 8, JOIN_EVERY);
+                    (joined_at, is_joining) = (Instant::now(), false);
+                    holder.make_offers();
+                }
+                Some(Event::Offered(host, answer)) => self.on_offer(host, answer),
+                Some(Event::Arrived(claim, Ok(data))) => {
+                    self.crowd.on_arrival(claim, Instant::now());
+                    let (verdict, checked) = oneshot::channel();
+                    let _ = to_check.send((claim.part, data, verdict));
+                    let checked = checked.map(|verdict| verdict.map_err(io::Error::other)?);
+                    self.events.push(checked.map(move |it| Event::Checked(claim, it)).boxed_local());
+                }
+                Some(Event::Arrived(claim, Err(error))) => {
+                    self.crowd.release(claim);
+                    self.on_failure(claim.host, &error);
+                }
+                Some(Event::Checked(claim, verdict)) => self.on_verdict(claim, verdict)?,
+                None => {}
+            }
         }
-        self.controls.progress().done_bytes = self.draft.holder.held_bytes();
-        if self.controls.is_cancelled() {
-            return Err(TransferError::Cancelled.into());
-        }
-        if self.draft.holder.is_complete() { Ok(()) } else { Err(AttemptError::Stale) }
     }
 
-    /// Returns whether the source is there.
-    fn join(&self, link: &Link<'_>) -> Result<bool, AttemptError> {
-        let request = wire::encode(&(self.draft.holder.manifest.id, true));
-        let call = self.endpoint.with_timeout(SILENT_AFTER / 2).call(self.source, wire::JOIN, request);
-        match self.wait(call) {
-            Some(Ok(answer)) => lock(&self.crowd).introduced = wire::decode_answer(link, &answer)?,
-            Some(Err(error)) => match &error.failure {
+    fn on_joined(&mut self, answer: Result<Bytes, CallError>, took: Duration) -> Result<(), AttemptError> {
+        let (silent_for, has_gained) =
+            (std::mem::take(&mut self.silent_for), std::mem::take(&mut self.has_gained));
+        match answer {
+            Ok(answer) => self.crowd.meet(wire::decode_answer(self.link, &answer)?, Instant::now()),
+            Err(error) => match &error.failure {
                 // It has restarted, or has another version.
                 Failure::Executed(Fault::Handler(_)) | Failure::NotExecuted(Refusal::UnknownMethod) => {
                     return Err(AttemptError::Stale);
@@ -129,97 +149,75 @@ impl<'a> Fetch<'a> {
                     return Err(TransferError::Call(error).into());
                 }
                 Failure::NotExecuted(Refusal::Overloaded { .. }) => {}
-                _ => return Ok(false),
+                _ if has_gained => {}
+                _ => self.silent_for = silent_for + took,
             },
-            None => {}
         }
-        Ok(true)
-    }
-
-    /// `None` if the pull was over first.
-    fn wait(&self, mut call: Call) -> Option<Result<Bytes, CallError>> {
-        std::iter::repeat_with(|| block_for(Pin::new(&mut call), CHECK_EVERY))
-            .find(|result| result.is_some() || self.is_over())?
-    }
-
-    fn fetch_until_ended(&self, number: usize) {
-        let mut misses = 0;
-        while !self.is_over() {
-            let crowd = lock(&self.crowd);
-            let is_wanted = number < FETCHERS_AMONG_PEERS + crowd.received.recent_pieces(Instant::now())
-                || crowd.introduced.others_pulling == 0;
-            drop(crowd);
-            misses = if is_wanted && self.fetch_one().is_some() { 0 } else { misses + 1 };
-            thread::sleep(BACK_OFF.1.min(BACK_OFF.0 * misses));
+        if self.silent_for >= SILENT_AFTER {
+            return Err(TransferError::Silent { peer: self.link.peer }.into());
         }
-        self.leader.unpark();
+        Ok(self.headway.check(self.link.peer, has_gained, took)?)
     }
 
-    fn fetch_one(&self) -> Option<()> {
-        let (holder, now) = (&self.draft.holder, Instant::now());
-        let mut crowd = lock(&self.crowd);
-        let wanted = holder.with_missing(|parts| {
+    fn wanted(&self) -> Option<Wanted> {
+        let (crowd, now) = (&self.crowd, Instant::now());
+        let wanted = self.draft.holder.with_missing(|parts| {
             Wanted::new(parts.map(|it| it.piece).filter(|&it| !crowd.is_coming(it, now)))
-        })?;
-        let host = crowd.draw(now)?;
-        let hasty = self.endpoint.with_timeout(crowd.patience_with(host));
-        drop(crowd);
-        let methods = if host == self.source { OF_THE_SOURCE } else { OF_A_PULLER };
-        let answer = self
-            .answer_of(host, hasty.call(host, methods.choose, wire::encode(&(holder.manifest.id, wanted))))?;
+        });
+        wanted.filter(|_| crowd.has_room(now))
+    }
+
+    /// A host whose offer is `declined` is told so, or it would keep a place for that piece.
+    fn ask(&mut self, host: SocketAddr, wanted: Option<Wanted>, declined: Option<usize>) {
+        let request = wire::encode(&(self.draft.holder.manifest.id, wanted, declined));
+        let call = self.link.endpoint.call(host, self.methods_of(host).choose, request);
+        self.events.push(call.map(move |answer| Event::Offered(host, answer)).boxed_local());
+        self.crowd.asked.push(host);
+    }
+
+    fn on_offer(&mut self, host: SocketAddr, answer: Result<Bytes, CallError>) {
+        self.crowd.asked.extract_if(.., |asked| *asked == host).next();
+        let answer = answer.inspect_err(|error| self.on_failure(host, error)).unwrap_or_default();
         let Ok((Some(piece), _)) = wire::decode::<Option<usize>>(&answer) else {
-            // The source has every piece, so it is busy with others.
-            lock(&self.headway).has_met_load |= host == self.source;
-            return None;
+            // The source has every piece, so if it offers none it is busy with others.
+            self.headway.has_met_load |=
+                host == self.link.peer && self.crowd.others > 0 && !answer.is_empty();
+            return;
         };
-        let (began, mut crowd) = (Instant::now(), lock(&self.crowd));
-        let claimed = holder
-            .missing_of(Part { piece, blocks: u64::MAX })
-            .and_then(|part| Some((part, crowd.claim(piece, host, began)?)));
-        drop(crowd);
-        let Some((part, claim)) = claimed else {
-            // Another fetcher was offered the same piece at the same time.
-            self.endpoint.send(
-                host,
-                methods.fetch,
-                wire::encode(&(holder.manifest.id, Part { piece, blocks: 0 })),
-            );
-            return None;
+        let missing = self.draft.holder.missing_of(Part { piece, blocks: u64::MAX });
+        let Some(claim) = missing.and_then(|part| self.crowd.claim(part, host, Instant::now())) else {
+            return self.ask(host, self.wanted(), Some(piece));
         };
-        let request = wire::encode(&(holder.manifest.id, part));
-        let data = self.answer_of(host, self.endpoint.call(host, methods.fetch, request));
-        let kept = data.and_then(|data| self.keep(host, part, &data, began.elapsed()));
-        lock(&self.crowd).release(claim);
-        kept
+        let request = wire::encode(&(self.draft.holder.manifest.id, claim.part));
+        let call = self.link.endpoint.call(host, self.methods_of(host).fetch, request);
+        self.events.push(call.map(move |data| Event::Arrived(claim, data)).boxed_local());
     }
 
-    fn answer_of(&self, host: SocketAddr, call: Call) -> Option<Bytes> {
-        let failed = |error: CallError| {
-            lock(&self.crowd).on_failure(host, Instant::now());
-            if host == self.source {
-                lock(&self.headway).on_failure(&error.failure);
+    fn on_verdict(&mut self, claim: Claim, verdict: io::Result<bool>) -> Result<(), AttemptError> {
+        self.crowd.release(claim);
+        match verdict {
+            Ok(true) => {
+                self.has_gained = true;
+                self.crowd.on_right_piece(claim.host, Instant::now());
             }
-        };
-        self.wait(call)?.map_err(failed).ok()
+            Ok(false) => {
+                tracing::warn!(host = %claim.host, "a piece of a folder does not have its hash, and is fetched again");
+                self.crowd.on_failure(claim.host, Instant::now());
+                self.source_is_wrong = claim.host == self.link.peer;
+            }
+            Err(error) => self.failed_write = Some(error),
+        }
+        if self.source_is_wrong || self.failed_write.is_some() { Err(AttemptError::Stale) } else { Ok(()) }
     }
 
-    fn keep(&self, host: SocketAddr, part: Part, data: &[u8], took: Duration) -> Option<()> {
-        if !self.draft.holder.manifest.is_part(part, data) {
-            tracing::warn!(%host, "a piece of a folder does not have its hash, and is fetched again");
-            lock(&self.crowd).on_failure(host, Instant::now());
-            if host == self.source {
-                self.source_is_wrong.store(true, SeqCst);
-                self.has_ended.store(true, SeqCst);
-            }
-            return None;
+    fn on_failure(&mut self, host: SocketAddr, error: &CallError) {
+        self.crowd.on_failure(host, Instant::now());
+        if host == self.link.peer {
+            self.headway.on_failure(&error.failure);
         }
-        lock(&self.crowd).on_piece(host, took, Instant::now());
-        if let Err(error) = self.draft.write(part, data) {
-            lock(&self.failed_write).get_or_insert(error);
-            self.has_ended.store(true, SeqCst);
-        }
-        let mut progress = self.controls.progress();
-        progress.done_bytes = self.draft.holder.held_bytes();
-        Some(())
+    }
+
+    fn methods_of(&self, host: SocketAddr) -> PieceMethods {
+        if host == self.link.peer { OF_THE_SOURCE } else { OF_A_PULLER }
     }
 }

@@ -1,6 +1,6 @@
 //! What a host has of one version, and which piece of that it gives to whom. The source and every puller are holders.
 //!
-//! A puller says what it lacks, and the holder chooses the piece that it has given out least often. So the source sends
+//! A puller says what it lacks, and once the holder has a place it offers the piece that it has given out least often. So the source sends
 //! each piece once before any twice, and a new piece spreads before a common one. Nobody tracks what others have.
 
 use std::cmp::Reverse;
@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::{Handler, Request};
+use lanebreak::{Handler, Request, Responder, Status};
 
 use super::manifest::{Manifest, ManifestId, Part};
 use super::patience::Patience;
@@ -25,16 +25,20 @@ use crate::lock;
 use crate::quota::Quota;
 use crate::service::{PULL, answering};
 
-/// While several hosts ask, so many pieces are sent at once. More would only make each later, and with it every copy of it.
+/// While several hosts ask, so many pieces are sent at once on a slow link. More would only make each later, and with it every copy of it.
 const MAX_SENDS: usize = 2;
+/// Every new piece comes from the source, so its link must not wait for a busy receiver.
+const MORE_FOR_THE_FIRST_COPY: usize = 2;
+const HOLD: Duration = Duration::from_millis(500);
 /// A host that is the only one to have asked for so long gets as many at once as it likes.
-const ALONE_AFTER: Duration = Duration::from_millis(500);
+const ALONE_AFTER: Duration = HOLD.saturating_mul(2);
 /// Fetches that are being read, of one peer and of all.
 const MAX_READS: (usize, usize) = (32, 128);
 
 pub struct Holder {
     pub manifest: Arc<Manifest>,
     pub tree: Tree,
+    is_source: bool,
     /// Its files may have been changed by others, and it must send nothing but the manifest's bytes.
     pub checks_reads: AtomicBool,
     /// A read has failed, so its files are no longer those of the manifest.
@@ -42,18 +46,28 @@ pub struct Holder {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     /// The blocks that each unfinished piece lacks.
     missing: BTreeMap<usize, u64>,
     held_bytes: u64,
     times_given: Vec<u16>,
-    given_at: Instant,
+    given_at: Option<Instant>,
     /// Who asked last, and when another last did.
     asker: Option<SocketAddr>,
     contended_at: Option<Instant>,
     patience: Patience,
     sent: Throughput,
     sending: Vec<Sending>,
+    waiting: Vec<Waiting>,
+}
+
+/// A request for an offer.
+struct Waiting {
+    to: SocketAddr,
+    wanted: Wanted,
+    since: Instant,
+    responder: Responder,
 }
 
 struct Sending {
@@ -63,6 +77,24 @@ struct Sending {
 }
 
 impl State {
+    /// The source reads its files in order. So later the last pieces are the newest, and the rarest.
+    fn choose(
+        &mut self,
+        Waiting { to, wanted, .. }: &Waiting,
+        is_source: bool,
+        now: Instant,
+    ) -> Option<usize> {
+        let given = &mut self.times_given;
+        let useful =
+            wanted.pieces().filter(|piece| *piece < given.len() && !self.missing.contains_key(piece));
+        let piece = useful
+            .min_by_key(|&it| (given[it], Reverse(if is_source && given[it] == 0 { 0 } else { it })))?;
+        given[piece] = given[piece].saturating_add(1);
+        self.given_at = Some(now);
+        self.sending.push(Sending { to: *to, piece, since: now });
+        Some(piece)
+    }
+
     fn stop_sending(&mut self, to: SocketAddr, piece: usize) -> Option<Sending> {
         self.sending.extract_if(.., |it| (it.to, it.piece) == (to, piece)).next()
     }
@@ -70,29 +102,19 @@ impl State {
 
 impl Holder {
     pub fn of_all(manifest: Arc<Manifest>, tree: Tree) -> Self {
-        let (held_bytes, times_given) = (manifest.total_bytes(), vec![0; manifest.pieces.len()]);
-        let state = State {
-            missing: BTreeMap::new(),
-            held_bytes,
-            times_given,
-            given_at: Instant::now(),
-            asker: None,
-            contended_at: None,
-            patience: Patience::default(),
-            sent: Throughput::default(),
-            sending: Vec::new(),
-        }
-        .into();
-        Self { manifest, tree, checks_reads: false.into(), is_spoilt: false.into(), state }
+        let state = State { held_bytes: manifest.total_bytes(), ..State::default() };
+        Self::new(manifest, tree, state)
     }
 
     pub fn of_nothing(manifest: Arc<Manifest>, tree: Tree) -> Self {
         let missing = (0..manifest.pieces.len()).map(|piece| (piece, manifest.whole(piece).blocks)).collect();
-        let holder = Self::of_all(manifest, tree);
-        let mut state = lock(&holder.state);
-        (state.missing, state.held_bytes) = (missing, 0);
-        drop(state);
-        holder
+        Self::new(manifest, tree, State { missing, ..State::default() })
+    }
+
+    fn new(manifest: Arc<Manifest>, tree: Tree, state: State) -> Self {
+        let is_source = state.missing.is_empty();
+        let state = State { times_given: vec![0; manifest.pieces.len()], ..state }.into();
+        Self { manifest, tree, is_source, checks_reads: false.into(), is_spoilt: false.into(), state }
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -116,17 +138,20 @@ impl Holder {
 
     /// Notes that `part` has been checked and written.
     pub fn add(&self, part: Part) {
-        let state = &mut *lock(&self.state);
+        let mut locked = lock(&self.state);
+        let state = &mut *locked;
         let Some(missing) = state.missing.get_mut(&part.piece) else { return };
         state.held_bytes += self.manifest.bytes_of(Part { blocks: part.blocks & *missing, ..part }) as u64;
         *missing &= !part.blocks;
         if *missing == 0 {
             state.missing.remove(&part.piece);
+            drop(locked);
+            self.make_offers();
         }
     }
 
     /// When a peer was last given a piece.
-    pub fn given_at(&self) -> Instant {
+    pub fn given_at(&self) -> Option<Instant> {
         lock(&self.state).given_at
     }
 
@@ -135,42 +160,56 @@ impl Holder {
         lock(&self.state).times_given.fill(0);
     }
 
-    fn choose(&self, to: SocketAddr, wanted: &Wanted, now: Instant) -> Option<usize> {
-        let State { missing, times_given, given_at, sending, asker, contended_at, patience, sent, .. } =
-            &mut *lock(&self.state);
+    fn on_request(
+        &self,
+        to: SocketAddr,
+        wanted: Option<Wanted>,
+        declined: Option<usize>,
+        responder: Responder,
+    ) {
+        let (mut state, since) = (lock(&self.state), Instant::now());
+        if let Some(Sending { piece, .. }) = declined.and_then(|piece| state.stop_sending(to, piece)) {
+            state.times_given[piece] = state.times_given[piece].saturating_sub(1);
+        }
+        if state.asker.replace(to).is_some_and(|last| last != to) {
+            state.contended_at = Some(since);
+        }
+        let has_room = state.waiting.iter().filter(|it| it.to == to).count() < MAX_READS.0;
+        match wanted.filter(|_| has_room) {
+            Some(wanted) => { state }.waiting.push(Waiting { to, wanted, since, responder }),
+            None => {
+                drop(state);
+                offer(responder, None);
+            }
+        }
+        self.make_offers();
+    }
+
+    /// Answers the oldest requests for which there is a piece and a place, and those that have waited for [`HOLD`].
+    /// The holder's owner calls this a few times a second, in place of a timer.
+    pub fn make_offers(&self) {
+        let (mut state, now, mut answers) = (lock(&self.state), Instant::now(), Vec::new());
         // A receiver that is late with a piece is slow or dead, and no longer keeps others out.
+        let State { sending, patience, .. } = &mut *state;
         let limit = patience.limit();
         sending.extract_if(.., |it| now > it.since + limit).for_each(|_| patience.note(limit));
-        if asker.replace(to).is_some_and(|last| last != to) {
-            *contended_at = Some(now);
+        let is_contended = state.contended_at.is_some_and(|at| now < at + ALONE_AFTER);
+        let places = if is_contended { MAX_SENDS + state.sent.recent_pieces(now) } else { MAX_READS.0 };
+        let is_first_copy = self.is_source && state.times_given.last() == Some(&0);
+        let places = places + if is_first_copy { MORE_FOR_THE_FIRST_COPY } else { 0 };
+        for waiting in std::mem::take(&mut state.waiting) {
+            let has_place = state.sending.len() < places && !waiting.responder.is_cancelled();
+            match has_place.then(|| state.choose(&waiting, self.is_source, now)).flatten() {
+                None if now < waiting.since + HOLD => state.waiting.push(waiting),
+                piece => answers.push((waiting.responder, piece)),
+            }
         }
-        let is_contended = contended_at.is_some_and(|at| now < at + ALONE_AFTER);
-        let most = if is_contended { MAX_SENDS + sent.recent_pieces(now) } else { MAX_READS.0 };
-        if sending.len() >= most {
-            return None;
-        }
-        let useful =
-            wanted.pieces().filter(|piece| *piece < times_given.len() && !missing.contains_key(piece));
-        // The source reads its files in order, so the last pieces are the newest, and the rarest.
-        let is_first_copy =
-            |piece: usize| missing.is_empty() && times_given[piece] == 0 && !self.checks_reads.load(SeqCst);
-        let piece = useful.min_by_key(|&piece| {
-            (times_given[piece], Reverse(if is_first_copy(piece) { 0 } else { piece }))
-        })?;
-        times_given[piece] = times_given[piece].saturating_add(1);
-        *given_at = now;
-        sending.push(Sending { to, piece, since: now });
-        Some(piece)
+        // An answer can run the handlers of other requests.
+        drop(state);
+        answers.into_iter().for_each(|(responder, piece)| offer(responder, piece));
     }
 
     fn fetch(self: Arc<Self>, to: SocketAddr, part: Part, buffers: &Buffers) -> Result<Bytes, ServerError> {
-        if part.blocks == 0 {
-            let mut state = lock(&self.state);
-            if state.stop_sending(to, part.piece).is_some() {
-                state.times_given[part.piece] = state.times_given[part.piece].saturating_sub(1);
-            }
-            return Ok(Bytes::new());
-        }
         if self.missing_of(part).is_some() {
             return Err(ServerError::NotFound);
         }
@@ -187,6 +226,21 @@ impl Holder {
             }
         }
     }
+}
+
+impl Drop for Holder {
+    /// Whoever drops a holder may have a lock that handlers take, so another thread answers.
+    fn drop(&mut self) {
+        let waiting = std::mem::take(&mut lock(&self.state).waiting);
+        if !waiting.is_empty() {
+            let _ = std::thread::Builder::new()
+                .spawn(|| waiting.into_iter().for_each(|it| offer(it.responder, None)));
+        }
+    }
+}
+
+fn offer(responder: Responder, piece: Option<usize>) {
+    responder.respond(Ok(wire::encode(&piece)));
 }
 
 /// A response, which the endpoint drops once it has been sent.
@@ -210,6 +264,8 @@ impl Drop for Leaving {
             state.patience.note(sent.since.elapsed());
             state.sent.on_piece(Instant::now());
         }
+        drop(state);
+        self.holder.make_offers();
     }
 }
 
@@ -220,9 +276,11 @@ pub fn handlers(
 ) -> [(&'static str, Handler); 2] {
     let find = move |id| find(id).filter(|holder| !holder.is_spoilt.load(SeqCst)).ok_or(ServerError::Stale);
     let find_to_choose = find.clone();
-    let choose = move |request: &Request| {
-        let ((id, wanted), _) = wire::decode(request.body())?;
-        Ok(wire::encode(&find_to_choose(id)?.choose(request.peer(), &wanted, Instant::now())))
+    let choose = move |request: Request, responder: Responder| match wire::decode(request.body())
+        .and_then(|((id, wanted, declined), _)| Ok((find_to_choose(id)?, wanted, declined)))
+    {
+        Ok((holder, wanted, declined)) => holder.on_request(request.peer(), wanted, declined, responder),
+        Err(error) => responder.respond(Err(Status::from(error).into())),
     };
     let (buffers, reads) = (Buffers::default(), Quota::new(MAX_READS.0, MAX_READS.1));
     let fetch = move |request: &Request| {
@@ -231,7 +289,7 @@ pub fn handlers(
         find(id)?.fetch(request.peer(), part, &buffers)
     };
     [
-        (methods.choose, for_pullers(Handler::inline(answering(choose)))),
+        (methods.choose, for_pullers(Handler::deferred(choose))),
         (methods.fetch, for_pullers(Handler::blocking(answering(fetch)))),
     ]
 }

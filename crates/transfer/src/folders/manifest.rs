@@ -40,7 +40,7 @@ pub struct Block {
 }
 
 /// Some blocks of one piece, with a bit for each.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub piece: usize,
     pub blocks: u64,

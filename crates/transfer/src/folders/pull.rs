@@ -3,7 +3,6 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use super::draft::Draft;
 use super::fetch::Fetch;
@@ -13,7 +12,7 @@ use super::wire::{self, List, Listing};
 use crate::error::{AttemptError, at_path};
 use crate::link::Link;
 use crate::place::Place;
-use crate::{Progress, TransferError, lock};
+use crate::{Progress, TransferError};
 
 pub(crate) struct Pull {
     path: PathBuf,
@@ -58,11 +57,11 @@ impl Pull {
             self.draft = Some((draft, sharing));
         }
         let (draft, _) = self.draft.as_ref().expect("it has just been opened");
-        let fetch = Fetch::new(link, draft);
-        let fetched = fetch.run(link);
-        self.doubted = fetch.source_is_wrong.load(SeqCst).then_some(id);
-        let has_company = lock(&fetch.crowd).introduced.others > 0;
-        let written = lock(&fetch.failed_write).take().map_or(Ok(()), Err);
+        let mut fetch = Fetch::new(link, draft);
+        let fetched = fetch.run();
+        self.doubted = fetch.source_is_wrong.then_some(id);
+        let has_company = fetch.crowd.others > 0;
+        let written = { fetch }.failed_write.map_or(Ok(()), Err);
         if written.is_ok() {
             fetched?;
         }

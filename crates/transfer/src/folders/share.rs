@@ -58,9 +58,11 @@ impl Sharing {
                 let answer = self.endpoint.call(source, wire::JOIN, request.clone()).wait().ok()?;
                 Some(wire::decode::<Introductions>(&answer).ok()?.0.others_pulling)
             };
-            let is_asked = || self.holder.given_at().max(began).elapsed() < UNASKED_FOR;
+            let is_asked =
+                || self.holder.given_at().map_or(began, |at| at.max(began)).elapsed() < UNASKED_FOR;
             while others_pulling() != Some(0) && is_asked() && began.elapsed() < LINGER_AT_MOST {
                 std::thread::sleep(JOIN_EVERY);
+                self.holder.make_offers();
             }
             drop((self, end));
         };

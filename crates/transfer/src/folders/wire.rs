@@ -25,9 +25,9 @@ pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 /// How pieces are had from one kind of host.
 #[derive(Clone, Copy)]
 pub struct PieceMethods {
-    /// A manifest's id and a [`Wanted`] in, and an optional piece's number out.
+    /// A manifest's id, any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
     pub choose: &'static str,
-    /// A manifest's id and a [`Part`] in, and its bytes out. A part with no blocks declines the piece that was chosen.
+    /// A manifest's id and a [`Part`] in, and its bytes out.
     pub fetch: &'static str,
 }
 
