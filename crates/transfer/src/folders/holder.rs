@@ -29,6 +29,8 @@ use crate::service::{PULL, answering};
 const MAX_SENDS: usize = 2;
 /// Every new piece comes from the source, so its link must not wait for a busy receiver.
 const MORE_FOR_THE_FIRST_COPY: usize = 2;
+/// A piece of up to this length keeps no place. The endpoint learns of its arrival only with the next call (rule G2).
+const SMALL_BYTES: usize = 256 << 10;
 const HOLD: Duration = Duration::from_millis(500);
 /// A host that is the only one to have asked for so long gets as many at once as it likes.
 const ALONE_AFTER: Duration = HOLD.saturating_mul(2);
@@ -217,7 +219,8 @@ impl Holder {
             buffers.filled(self.manifest.bytes_of(part), |into| self.tree.read(&self.manifest, part, into));
         match read.map_err(ServerError::from) {
             Ok(data) if !self.checks_reads.load(SeqCst) || self.manifest.is_part(part, &data) => {
-                Ok(Bytes::from_owner(Leaving { data, holder: self, to, piece: part.piece }))
+                let leaving = Leaving { data: data.clone(), holder: self, to, piece: part.piece };
+                Ok(if data.len() > SMALL_BYTES { Bytes::from_owner(leaving) } else { data })
             }
             Err(ServerError::Busy) => Err(ServerError::Busy),
             _ => {
