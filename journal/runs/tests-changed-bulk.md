@@ -12,3 +12,9 @@
 | `bursts_of_long_requests_that_run_into_each_other_are_served` | No longer expected to fail | Its bug stays open, and a new test of thirty bursts shows it |
 | `a_sender_with_jitter_keeps_moving_…`, `short_calls_stay_fast_in_an_incast_at_plain_hosts` | They have more cases | Both are expected failures whose old cases may now pass, though their bugs remain. The first also tries four other starts, and the second a switch with no priorities |
 | The scenarios' snapshot | Renewed | Its figures moved. The promises that it checks hold |
+
+## An independent check
+
+An independent review read each change. The weaker test of a pressed host still fails if `PRESSED_DECAY` is taken out, so it guards what is left of its rule.
+The two expected failures with more cases were **less strict** than they could be. The incast's new case came first and ended the test, so the case with priorities never ran.
+The cases of jitter that had come to pass lay inside the expected failure, where nothing would notice their loss. The other successors are as strict.

@@ -10,3 +10,9 @@ No limit, seed, timing or load changed. Five expected failures became ordinary t
 | `table_tests::an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients` | Its last line went | A client's successor is now simply another client, which the line before checks |
 | `links/counter.rs` | Its `/dev/shm` has 64 KB for 4, its listing leaves out the watermarks' folder, and its read-only case mounts afresh | Endpoints keep a second file open there. The case of a full file system still fills it |
 | `paths::a_copy_of_an_old_packet_does_not_steer_the_server_back`; the replay window's property; `it_names_a_bulk_port_that_is_blocked` | Each checks more | A planted bug survived the first |
+
+## An independent check
+
+An independent review read each change, and found those above as strict. **One change is missing from the table**: `Network::restart`, and every restart in the simulator, now keeps the watermarks.
+So each older test of a restart plays an easier fault. With the old meaning put back, one of them that passed at 694d3396 fails: `a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck`.
+A congested caller now trusts a quiet session of any age, and loses a call if the successor has no watermarks. The simulator's tests were not tried in that way.
