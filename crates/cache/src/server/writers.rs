@@ -6,7 +6,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 
-use lanebreak::internal::Process;
+use lanebreak::fork::Process;
 use lanebreak::{Handler, Job, Request};
 
 use super::{Reply, lock};

@@ -13,8 +13,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::internal::block_for;
-use lanebreak::{Call, CallError, Endpoint, Failure, Fault, Refusal};
+use lanebreak::{Call, CallError, Endpoint, Failure, Fault, Refusal, block_for};
 
 use super::crowd::Crowd;
 use super::draft::Draft;
