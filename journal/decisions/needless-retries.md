@@ -18,26 +18,16 @@ All figures are simulated unless said. Commit a3e53c55 has a switch for each can
 | An overflow's sum is 2, for 3 | Relapse errors -17% |
 | The tight target has 0.015 wait², for 0.04 | From 0.025 to 0.01: an uplink's bystanders -26% |
 | The least window is 1.4 usual + 1, for 1.25 usual + 3 | 1.25 fails calls amid 350 ms of jitter on 4 seeds of 12. With + 3, 58% of a slow server's failures are unknown, for 42% |
+| A peer is busy over 4 calls, for 8 | Latecomers at a full port: 21 to 39 unknown, for 1,452 to 5,180. Bystanders' P99 -28% |
 | A retry that finds a loss earns tokens, in place of the refund for counted losses | With neither, 25% of loss at a full port leaves over 2,000 unknown on most seeds, for under 1,000. So the refund did have a load. Two tokens for one changed nothing in the one load tried |
-| A timeout lapses after 800 ms without a sample | Swarm seed 50000000080 |
+| Lost calls are retried before parked calls' polls | 7,454 pulls at a busy host stall on 1 seed of 64, for 9 |
+| A timeout lapses after 800 ms without a sample, and is reviewed every 250 ms | Swarm seed 50000000080; `a_path_that_holds_half...` |
+| A needless retry doubles the timeout's floor | Late callers' P99 -2%. Without it, unknown at uplinks +26%. A late server draws no retry after six rounds. Not measured on real processes |
+| A path is kept only if something was lost | `late_threads.rs` |
 | A late admitted step has the room of retries | `an_overload_sheds_whole_steps...` |
 | One retry for 32 open calls of a silent peer, for 16 | Chosen because swarm seed 963530 then passes, which is luck: [its cause](../bugs/open/bug-a-late-welcome-expires-a-long-request.md) is another |
 
-## What is built, but not in the tree
-
-Commit 72aac413 has these, with their tests and shorter rules. It also finds a cut path sooner, and mends a path that narrows and lengthens by up to 40 ms each way. Its tests have not been run to the end since its last merge.
-It also has `tests/churn.rs`, which passes: no call runs twice while servers replace each other. To take it all up:
-
-    git merge $(git commit-tree 72aac413^{tree} -p 31abad2b -m "Take no late thread for a loss")
-
-| Change | Alone |
-|---|---|
-| A peer is busy over 4 calls, for 8 | Latecomers at a full port: 21 to 39 unknown, for 1,452 to 5,180. Bystanders' P99 -28% |
-| Lost calls are retried before parked calls' polls | 7,454 pulls at a busy host stall on 1 seed of 64, for 9 |
-| A needless retry doubles the timeout's floor | Late callers' P99 -2%. Without it, unknown at uplinks +26%. A late server draws no retry after six rounds. Not measured on real processes |
-| A path is kept only if something was lost | `late_threads.rs` |
-
-## What was not kept
+## What was not
 
 | Change | Why |
 |---|---|
@@ -72,4 +62,4 @@ It is by far the best at a port once it reads the network's signals, since one s
 Real processes did not separate them. In one quick run each on 32 cores, both windows, NewReno, no shared window and the second Breakwater were back from `relapse` in 1.0, 1.0, 0.8 and 0.9 s. In `thrice` all gave 96% to whole steps, and were back within 0.3 s.
 
 **Both windows stay**, as they collapse nowhere. They are still worse than the first release in meshes, outages and uplinks, and in stalls at ports.
-The held-out totals had been seen twice before. The table's build had an early form of the floor, and predates the lower target.
+The held-out totals had been seen twice before. The table predates the lower target, the busy peer's 4 calls, the floor's final form and the order of retries.
