@@ -28,7 +28,7 @@ TABLE = [
     ("P69", "cache.saved", "caches"),
     ("P70", "check.buffers cache.whole", "caches"),
     ("P71", "cache.needless", "caches"),
-    ("P72", "cache.ends process.hang", "caches"),
+    ("P72", "cache.ends process.hang", "caches epochs"),
     ("P73", "cache.restart", "caches"),
     ("P74", "check.placement", "caches"),
     ("P75", "check.eviction", "caches"),
@@ -96,6 +96,7 @@ TABLE = [
     ("P187", "check.confined", "trees"),
     ("P230", "check.wakings", "watching"),
     ("P231", "check.polling", "watching"),
+    ("P270", "cache.whole cache.saved", "epochs"),
 ]
 
 

@@ -33,7 +33,7 @@ def directly(cache, operation, *arguments):
     return getattr(cache, {"get": "get_into"}.get(operation, operation))(*arguments)
 
 
-def batch(client, submit, servers, rng):
+def batch(client, submit, servers, rng, **fields):
     keys, operation = (
         rng.sample(list(SIZES), rng.randint(1, 6)),
         rng.choice(["set"] * 4 + ["get"] * 8 + ["exists", "delete"]),
@@ -53,6 +53,7 @@ def batch(client, submit, servers, rng):
         needs=needs,
         stored=values,
         fits=[it in SIZES.values() for it in sizes],
+        **fields,
     )
     results = submit(client, operation, keys, *[buffers] * bool(buffers))
     entry.end(results=results, ok=all(results))
@@ -136,3 +137,20 @@ def abuse(seed, address, metrics):
 
     with lanebreak.Endpoint() as endpoint:
         repeat_on_threads(seed, store, talk)
+
+
+def follower(seed, servers, members):
+    """Clients that follow the file `members`: one that is always busy, one that rests for seconds, and ever new ones."""
+
+    def use(cache, batches, rest, rng):
+        for _ in range(batches):
+            batch(cache, directly, servers, rng, moves=True)
+        time.sleep(rng.uniform(0, rest))
+
+    def newcomer(rng):
+        with lanebreak.Cache(lanebreak.Service(f"file:{members}")) as cache:
+            use(cache, 5, 0, rng)
+
+    service = lanebreak.Service(f"file:{members}")
+    busy, resting = lanebreak.Cache(service), lanebreak.Cache(service)
+    repeat_on_threads(seed, *[partial(use, busy, 1, 0)] * 2, partial(use, resting, 5, 4), newcomer)

@@ -78,12 +78,16 @@ class Case:
 
 
 def halfway(copy):
-    """Stops a copy once its draft has a block."""
+    """Waits until a copy's draft has a block."""
     while copy.process.poll() is None and not any(
         it.stat().st_blocks for it in copy.lands.parent.glob(".lanebreak-draft-*/folder/*")
     ):
         time.sleep(0.002)
-    copy.process.send_signal(signal.SIGSTOP)
+    return copy
+
+
+def stopped(copy):
+    halfway(copy).process.send_signal(signal.SIGSTOP)
     return copy
 
 
@@ -191,16 +195,17 @@ def replaced_under_a_pull(it):
     for change in in_place, by_rename, by_removal:
         name = change.__name__
         before = write_folder(it.there / name, it.shards())
-        copy = halfway(it.pull(name, name, before))
+        copy = stopped(it.pull(name, name, before))
         change(it.there / name)
         copy.entry.add(versions=[before, digest_of_folder(it.there / name)])
         go_on(copy)
 
 
 def replaced_under_a_push(it):
+    """The push is not stopped, since its leases would then hold up the writer."""
     copy = halfway(it.push("mine", "mine", write_folder(it.here / "mine", it.shards(5)), owed=False))
     version = write_folder(it.here / "mine", it.shards(5))
-    if not go_on(copy):
+    if not copy.wait():
         it.push("mine", "mine", version).wait()
 
 
@@ -227,7 +232,7 @@ def full_disks(it):
 def removed_drafts(it):
     for source, side, copy in (it.there, it.here, it.pull), (it.here, it.there, it.push):
         version = write_folder(source / "source", it.shards(5))
-        first = halfway(copy("source", "copy", version, owed=False))
+        first = stopped(copy("source", "copy", version, owed=False))
         for draft in side.glob(".lanebreak-draft-*"):
             shutil.rmtree(draft)
         go_on(first)

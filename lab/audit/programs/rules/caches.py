@@ -1,4 +1,4 @@
-"""Rules for the cache. A batch has a result, and a server in `needs`, for each of its keys."""
+"""Rules for the cache. A batch has a result, and a server in `needs`, for each of its keys. If it `moves`, that server may have changed."""
 
 import math
 from collections import defaultdict
@@ -36,7 +36,9 @@ def loads(record):
 def is_calm(record, part):
     """Its server had no fault, and nothing else could have looked like its silence."""
     held_up = held(record, [part.node], part.begin - PROBE_SECONDS, part.end) > TIMEOUT_SECONDS / 2
-    return not held_up and all(it.how == "hangup" for it in faults(record, part, after=SILENCE))
+    return not (held_up or part.moves) and all(
+        it.how == "hangup" for it in faults(record, part, after=SILENCE)
+    )
 
 
 def load_an_ancient_value(record, batch):
@@ -76,7 +78,7 @@ def restart(record):
             for it in record.of("fault")
             if it.how in ("kill", "drain") and it.target in load.needs and it.end < load.begin
         ]
-        if load.ok and ends and (its := [it for it in writes if it.digest == load.digest]):
+        if load.ok and ends and not load.moves and (its := [it for it in writes if it.digest == load.digest]):
             yield (
                 load.batch,
                 all(it.end < ends[-1].begin for it in its) and f"{load.name} outlasted its server",

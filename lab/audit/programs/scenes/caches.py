@@ -1,6 +1,9 @@
 """Scenes of KV: the cache as a command, and the connector for vLLM."""
 
 import os
+import signal
+import time
+from pathlib import Path
 
 from record import note
 from stage import LONG_SECONDS, PORT
@@ -69,3 +72,33 @@ def connector(stage):
     ]
     stage.inflict(*faults, (stage.pause, decoder, LONG_SECONDS), calm=(1.5, 2))
     stage.finish(linger=1.5)
+
+
+def epochs(stage):
+    """Three of four caches keep leaving a service and coming back. Its clients hear of that at different times, and all of them fail."""
+    nodes, addresses = zip(*[cache(stage, f"cache{number}", 64) for number in range(4)], strict=True)
+    servers = {address: node.name for address, node in zip(addresses, nodes, strict=True)}
+
+    def change():
+        members = [addresses[0], *stage.rng.sample(addresses[1:], stage.rng.randint(1, 3))]
+        for file in stage.rng.sample(["client0", "client1"], 2):
+            Path("members.new").write_text("\n".join(members))
+            os.replace("members.new", file)
+            time.sleep(stage.rng.choice([0, 0.1, 0.8]))
+        time.sleep(stage.rng.choice([0.5, 2]))
+
+    def changes_during_a_pause(node):
+        with stage.fault("pause", node):
+            node.signal(signal.SIGSTOP)
+            change()
+            change()
+            node.signal(signal.SIGCONT)
+
+    change()
+    clients = [
+        stage.python(name, stage.host(), "caches.follower", servers=servers, members=name)
+        for name in ("client0", "client1")
+    ]
+    pauses = [(changes_during_a_pause, node) for node in (nodes[1], nodes[2], clients[0])]
+    stage.inflict(*[(change,)] * 9, *pauses, (stage.kill, nodes[3]), (stage.cut, nodes[2]), calm=(0, 1))
+    stage.finish()
