@@ -1,7 +1,7 @@
 //! A queue of requests in which one peer's backlog does not hold up another peer.
 //!
-//! A short queue is first come, first served, which costs nothing and keeps a peer's answers together. Whatever comes
-//! behind that waits by peer, and the peers take turns (Nagle's fair queueing, RFC 970). Each peer's requests stay in order.
+//! A short queue is first come, first served, which costs nothing. A longer one is kept by peer, and the peers take turns
+//! (Nagle's fair queueing, RFC 970). The answers of one turn can share packets. Each peer's requests stay in order.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -23,7 +23,7 @@ pub(crate) struct FairQueue<T> {
 }
 
 struct Lines<T> {
-    fifo: VecDeque<T>,
+    fifo: VecDeque<(SocketAddr, T)>,
     /// None of these is empty, and each has its peer in `turns`.
     by_peer: HashMap<SocketAddr, VecDeque<T>>,
     turns: VecDeque<SocketAddr>,
@@ -41,6 +41,10 @@ impl<T> FairQueue<T> {
         self.length.load(SeqCst) == 0
     }
 
+    pub fn len(&self) -> usize {
+        self.length.load(SeqCst)
+    }
+
     /// Whether a new item may have long to wait.
     pub fn is_long(&self) -> bool {
         self.length.load(SeqCst) >= FIFO_ITEMS
@@ -50,21 +54,30 @@ impl<T> FairQueue<T> {
         let Lines { fifo, by_peer, turns } = &mut *self.lines();
         self.length.fetch_add(1, SeqCst);
         if turns.is_empty() && fifo.len() < FIFO_ITEMS {
-            return fifo.push_back(item);
+            return fifo.push_back((peer, item));
         }
-        let line = by_peer.entry(peer).or_default();
-        if line.is_empty() {
-            turns.push_back(peer);
+        for (peer, item) in fifo.drain(..).chain([(peer, item)]) {
+            let line = by_peer.entry(peer).or_default();
+            if line.is_empty() {
+                turns.push_back(peer);
+            }
+            line.push_back(item);
         }
-        line.push_back(item);
     }
 
+    /// The next item, which ends its peer's turn.
     pub fn pop(&self) -> Option<T> {
+        self.pop_in_turn(false)
+    }
+
+    /// The next item. If its peer's turn `goes_on`, the item after it is from the same peer.
+    pub fn pop_in_turn(&self, goes_on: bool) -> Option<T> {
         if self.is_empty() {
             return None;
         }
         let mut lines = self.lines();
-        let item = pop_and_rewind(&mut lines.fifo).or_else(|| lines.take_turn())?;
+        let item =
+            pop_and_rewind(&mut lines.fifo).map(|(_, item)| item).or_else(|| lines.take_turn(goes_on))?;
         self.length.fetch_sub(1, SeqCst);
         Some(item)
     }
@@ -75,12 +88,14 @@ impl<T> FairQueue<T> {
 }
 
 impl<T> Lines<T> {
-    fn take_turn(&mut self) -> Option<T> {
+    fn take_turn(&mut self, goes_on: bool) -> Option<T> {
         let peer = self.turns.pop_front()?;
         let line = self.by_peer.get_mut(&peer)?;
         let item = line.pop_front();
         if line.is_empty() {
             self.by_peer.remove(&peer);
+        } else if goes_on {
+            self.turns.push_front(peer);
         } else {
             self.turns.push_back(peer);
         }

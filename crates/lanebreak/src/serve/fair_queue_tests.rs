@@ -14,6 +14,13 @@ fn a_newcomer_waits_for_one_request_of_each_peer_that_has_a_backlog() {
 }
 
 #[test]
+fn a_backlog_comes_out_peer_by_peer_while_turns_go_on() {
+    let queue = FairQueue::default();
+    (0..1_000).for_each(|nth| queue.push(peer(nth % 10), nth % 10));
+    assert!(std::iter::from_fn(|| queue.pop_in_turn(true)).eq((0..1_000).map(|nth| nth / 100)));
+}
+
+#[test]
 fn every_request_comes_out_once_and_in_its_peers_order() {
     let (queue, mut rng) = (FairQueue::default(), fastrand::Rng::with_seed(1));
     let (mut pushed, mut popped) = ([0; 5], [0; 5]);

@@ -93,6 +93,12 @@ impl Partition {
     pub fn help(&self) {
         self.send_shared();
         self.flush();
+        // Here each request would need a task, and be answered in a packet of its own.
+        if self.serves() && self.shared().readers.any() && !self.shared().lease.get().is_watched() {
+            return if !self.shared().jobs.is_empty() {
+                self.shared().readers.recall()
+            };
+        }
         // The reader may keep the queue full for good, and this thread has hellos to answer.
         self.run_jobs(self.lanes.clock.now() + DRIVE_TIME);
         if !self.shared().jobs.is_empty() {

@@ -58,6 +58,8 @@ pub(super) struct Shared {
     pub unopened: Unopened,
     /// Requests that have yet to be given to their handlers. Only a reader or the background thread does that.
     pub jobs: FairQueue<Accepted>,
+    /// Whether the latest of those took less time than their packets do.
+    has_quick_jobs: AtomicBool,
     sender: Sender,
     yields: YieldBudget<YIELD_PARTS>,
     /// Readable when the state machine's next timer is due.
@@ -96,6 +98,7 @@ impl Shared {
             state: Combiner::new(state),
             unopened: Unopened::default(),
             jobs: FairQueue::default(),
+            has_quick_jobs: false.into(),
             sender: Sender::default(),
             yields: YieldBudget::default(),
             alarm: Closable::new(alarm),

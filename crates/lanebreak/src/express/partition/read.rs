@@ -8,15 +8,17 @@ use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ};
 use lanebreak_proto::reading::{Input, LEASE};
 use lanebreak_proto::{Read, Time};
 use lanebreak_udp::Inbox;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{DRIVE_TIME, Partition, SERVING};
 use crate::express::port::Arrival;
 
 /// A reader that finds a timer due and the lock held comes back after this long.
 const LOCK_RETRY: Duration = Duration::from_millis(1);
-/// A reader lets its runtime's other tasks run after so many batches and requests together. It gives twice as many requests
-/// their first poll, and any further ones get tasks.
+/// A reader lets its runtime's other tasks run once it has started so many requests. One read starts twice as many at most.
 const READER_BUDGET: usize = 128;
+/// A round takes no further packets once it has so many requests.
+const ROUND_REQUESTS: usize = 1_024;
 /// How long answers wait for others that can leave with them, while the reader is behind.
 const BATCH_TIME_IF_BEHIND: Duration = Duration::from_millis(1);
 /// A reader leaves its requests for the socket once packets may have lain there this long. The socket is first come, first
@@ -42,20 +44,19 @@ pub(crate) struct Progress {
 impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
-        let (shared, mut spent, began) = (self.shared(), 0, self.lanes.clock.now());
-
+        let (shared, mut spent, mut until) = (self.shared(), 0, None);
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {
                 shared.lag.on_read(waited);
                 self.lanes.express.spinner.as_ref().inspect(|spinner| spinner.on_traffic(self.lanes.clock));
             }
-            spent += progress.batches.max(BATCHES_PER_READ / 2) + progress.requests;
+            spent += progress.requests;
             // Requests that would only wait for their handlers are better left in the socket, where their callers see the queue.
             if progress.is_finished
                 || spent >= READER_BUDGET
-                || self.lanes.clock.now() > began + DRIVE_TIME
-                || self.lanes.queue.size().0 > 0
+                || cpu_time() >= *until.get_or_insert_with(|| cpu_time() + DRIVE_TIME)
+                || self.serves() && self.lanes.queue.size().0 > 0
             {
                 break progress.is_finished;
             }
@@ -74,10 +75,12 @@ impl Partition {
         self.send_shared();
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (clock.now(), Progress::default());
-        let was_locked = match shared.unopened.fill_a_pass().then(|| shared.state.try_lock()).flatten() {
-            Some(held) => (self.drive(held, Read::Filled(began), |_, _, _| ()), false).1,
-            None => self.read_socket(began, &mut progress),
-        };
+        let (mut reads, mut was_locked) = (self.reads_before_jobs(), false);
+        while reads > 0 && !progress.is_finished && !was_locked {
+            was_locked =
+                self.read_socket(if progress.batches == 0 { began } else { clock.now() }, &mut progress);
+            reads = if shared.jobs.len() < ROUND_REQUESTS { reads - 1 } else { 0 };
+        }
         progress.requests = self.run_jobs(Time(shared.read_through.load(Relaxed)) + MAX_SOCKET_WAIT);
         progress.is_finished &= shared.jobs.is_empty();
         let now = clock.now();
@@ -89,19 +92,36 @@ impl Partition {
         progress
     }
 
+    /// A backlog of quick requests is served in rounds: all of it is read, and then each peer is answered in one send. So the longer
+    /// the backlog, the less a request costs. Slow requests stay in the socket, where their callers see the queue.
+    fn reads_before_jobs(&self) -> usize {
+        let shared = self.shared();
+        match shared.has_quick_jobs.load(Relaxed) && self.lanes.queue.size().0 <= shared.jobs.len() {
+            true if shared.jobs.is_empty() => ROUND_REQUESTS / BATCHES_PER_READ,
+            true => 0,
+            false => 1,
+        }
+    }
+
     /// Returns whether there was work and the lock stayed held. Its holder then has the packets.
     fn read_socket(&self, began: Time, progress: &mut Progress) -> bool {
         let (shared, lanes) = (self.shared(), &self.lanes);
+        if let Some(held) = shared.unopened.fill_a_pass().then(|| shared.state.try_lock()).flatten() {
+            self.drive(held, Read::Filled(began), |_, _, _| ());
+            return false;
+        }
         let kept = INBOX.try_with(Cell::take).ok().flatten();
         let mut inbox = kept.unwrap_or_else(|| Inbox::eager(BATCHES_PER_READ));
         let mut arrivals = shared.port.read(lanes.clock, &mut inbox, began);
-        (progress.batches, progress.is_finished) = (arrivals.batches(), arrivals.emptied_socket());
+        (progress.batches, progress.is_finished) =
+            (progress.batches + arrivals.batches(), arrivals.emptied_socket());
         let read = if progress.is_finished { Read::Emptied(began) } else { Read::Filled(began) };
-        let has_work = progress.batches > 0 || shared.due() <= began || shared.has_input();
+        let has_work = arrivals.batches() > 0 || shared.due() <= began || shared.has_input();
+        let mut lag = None;
         // Opens so many of the packets, and puts the rest aside.
         let mut sort = |mut budget: usize, open: &mut dyn FnMut(Arrival, &[u8])| {
             arrivals.for_each(&lanes.settings.watch, |to, arrival, packet| {
-                progress.lag.get_or_insert(began - arrival.at);
+                lag.get_or_insert(began - arrival.at);
                 match to.partition(lanes.express.each) {
                     // Receive offload joins packets by their addresses, whatever their routes.
                     owner if owner != self.index => lanes.partition(owner).post_packet(arrival, packet),
@@ -124,7 +144,8 @@ impl Partition {
             self.flush();
         }
         let _ = INBOX.try_with(|kept| kept.set(Some(inbox)));
-        let unread_for = progress.lag.filter(|_| !progress.is_finished).unwrap_or_default();
+        progress.lag = progress.lag.or(lag);
+        let unread_for = lag.filter(|_| !progress.is_finished).unwrap_or_default();
         shared.read_through.store((began - unread_for).0, Relaxed);
         was_locked
     }
@@ -149,24 +170,35 @@ impl Partition {
     /// begin after `stop_at`.
     pub(super) fn run_jobs(&self, stop_at: Time) -> usize {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
-        while !shared.jobs.is_empty() {
+        let mut are_quick = shared.has_quick_jobs.load(Relaxed);
+        while !shared.jobs.is_empty() && count < 2 * READER_BUDGET {
             let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
-            let (outer, until) = (SERVING.replace(shared), clock.now() + batch_time);
-            while let Some(job) = shared.jobs.pop() {
-                job.dispatch(&self.lanes, count < 2 * READER_BUDGET);
+            let (mut now, mut was_quick) = (clock.now(), false);
+            let (outer, until) = (SERVING.replace(shared), now + batch_time);
+            while now < until
+                && count < 2 * READER_BUDGET
+                && let Some(job) = shared.jobs.pop_in_turn(are_quick)
+            {
+                job.dispatch(&self.lanes, true);
+                let began = std::mem::replace(&mut now, clock.now());
+                // One slow request among quick ones has most likely lost its core.
+                are_quick = std::mem::replace(&mut was_quick, now - began < BATCH_TIME) | was_quick;
                 count += 1;
-                if shared.jobs.is_empty() || clock.now() >= until {
-                    break;
-                }
             }
             SERVING.set(outer);
+            shared.has_quick_jobs.store(are_quick, Relaxed);
             if shared.state.has_commands() {
                 self.flush();
             }
-            if until >= stop_at {
+            if until >= stop_at && !are_quick {
                 break;
             }
         }
         count
     }
+}
+
+/// This thread's. By the wall clock, a reader that often loses its core would get less done between other tasks, just when it is behind.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
