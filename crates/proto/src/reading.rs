@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use crate::units::Time;
 
-/// The lease of a reader that sleeps on the socket. Packets that are further apart wake the background thread too, and a
-/// blocked reader holds up its partition for about as long (`journal/decisions/a-driver-without-a-tick.md`).
+/// The longest lease of a reader that is on time. Packets that are further apart wake the background thread too.
 pub const LEASE: Duration = Duration::from_millis(16);
+/// The shortest. A busy reader moves the background thread's alarm twice in this time.
+const MIN_LEASE: Duration = Duration::from_millis(2);
+/// A lease covers so many of the longest recent gaps between reads, so that it seldom ends for lack of traffic.
+const GAPS: u32 = 3;
 /// The lease of a thread that has read and may never come back.
 const PASSING_LEASE: Duration = Duration::from_millis(4);
 /// The longest lease, and the longest grace.
@@ -86,10 +89,10 @@ impl Reading {
     }
 }
 
-/// How long a lease lasts. `lag` is how long packets usually wait for the application. A calling partition with no call open
-/// needs no reader until its next timer, and is `quiet_for` so long.
-pub fn lease(has_reader: bool, lag: Duration, quiet_for: Duration) -> Duration {
-    let lease = if has_reader { LEASE.max(LAGS * lag) } else { PASSING_LEASE };
+/// How long a lease lasts, which is how long a blocked reader goes unnoticed. `lag` is how long packets usually wait for the
+/// application, and `gap` the longest between its recent reads. A calling partition with no call open is `quiet_for` until its next timer.
+pub fn lease(has_reader: bool, lag: Duration, gap: Duration, quiet_for: Duration) -> Duration {
+    let lease = if has_reader { (GAPS * gap).clamp(MIN_LEASE, LEASE).max(LAGS * lag) } else { PASSING_LEASE };
     lease.max(quiet_for).min(MAX_LEASE)
 }
 

@@ -49,6 +49,12 @@ fn a_thread_that_only_calls_shortens_a_lease_and_never_lengthens_one() {
 
 #[test]
 fn a_reader_that_is_always_late_is_given_longer_up_to_a_limit() {
-    let patience = |lag_ms| lease(true, lag_ms * MS, Duration::ZERO) + grace(lag_ms * MS);
+    let patience = |lag_ms| lease(true, lag_ms * MS, LEASE, Duration::ZERO) + grace(lag_ms * MS);
     assert_eq!([0_u32, 10, 1_000].map(patience), [18 * MS, 160 * MS, 500 * MS]);
+}
+
+#[test]
+fn the_denser_the_traffic_the_sooner_a_blocked_reader_is_noticed() {
+    let lease = |gap_us| lease(true, Duration::ZERO, Duration::from_micros(gap_us), Duration::ZERO);
+    assert_eq!([100, 3_000, 12_000].map(lease), [2 * MS, 9 * MS, 16 * MS]);
 }

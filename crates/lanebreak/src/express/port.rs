@@ -32,6 +32,8 @@ pub(crate) struct Port {
     pub source_ports: Option<SourcePorts>,
     /// The last read was of one of those, so the socket has the next.
     has_read_other: AtomicBool,
+    /// The next read need not ask the kernel about those.
+    pub(super) are_others_empty: AtomicBool,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
     /// How far the wall clock was ahead of ours then, at least and at most, in nanoseconds.
@@ -92,12 +94,13 @@ impl Port {
             let (emptied_at, wall_ahead, stepped_at, stepped_to) = Default::default();
             let source_ports =
                 (index < each).then(|| SourcePorts::new(address, options.clone(), 1)).transpose()?;
-            let has_read_other = false.into();
+            let (has_read_other, are_others_empty) = Default::default();
             Ok(Self {
                 address,
                 socket,
                 source_ports,
                 has_read_other,
+                are_others_empty,
                 emptied_at,
                 wall_ahead,
                 stepped_at,
@@ -130,7 +133,8 @@ impl Port {
         // With a reading of ours on either side, a pause between two readings cannot pass for a step.
         let wall_clock = SystemTime::now();
         let ahead = [clock.now(), now].map(|ours| wall_ahead(wall_clock, ours));
-        let readable = self.source_ports.as_ref().and_then(|ports| ports.next_readable(0));
+        let others = self.source_ports.as_ref().filter(|_| !self.are_others_empty.swap(false, Relaxed));
+        let readable = others.and_then(|ports| ports.next_readable(0));
         let has_others = readable.is_some();
         let other = readable.filter(|_| !self.has_read_other.fetch_not(Relaxed));
         let socket = self.socket.get();

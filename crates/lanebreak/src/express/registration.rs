@@ -66,20 +66,20 @@ impl Registration {
         self.runtime.store(NO_RUNTIME, SeqCst);
     }
 
-    /// Ready when the task has work, or with `false` when it is to end.
-    pub fn poll_work(&self, context: &mut Context<'_>) -> Poll<bool> {
+    /// Ready when the task has work, with a bit for each descriptor that is readable. `None` ends the task.
+    pub fn poll_work(&self, context: &mut Context<'_>) -> Poll<Option<u8>> {
         self.task.register(context.waker());
         let watched = self.watched();
-        let Some((descriptors, _)) = &*watched else { return Poll::Ready(false) };
-        let mut has_work = self.is_corked.load(SeqCst);
-        for descriptor in descriptors {
+        let Some((descriptors, _)) = &*watched else { return Poll::Ready(None) };
+        let mut readable = 0;
+        for (nth, descriptor) in descriptors.iter().enumerate() {
             match descriptor.poll_read_ready(context) {
-                Poll::Ready(Ok(mut ready)) => (ready.clear_ready(), has_work = true).0,
-                Poll::Ready(Err(_)) => return Poll::Ready(false),
+                Poll::Ready(Ok(mut ready)) => (ready.clear_ready(), readable |= 1 << nth).0,
+                Poll::Ready(Err(_)) => return Poll::Ready(None),
                 Poll::Pending => {}
             }
         }
-        if has_work { Poll::Ready(true) } else { Poll::Pending }
+        if readable != 0 || self.is_corked.load(SeqCst) { Poll::Ready(Some(readable)) } else { Poll::Pending }
     }
 
     /// Wakes the task by way of its relay. At the end of a full runtime's queue, no packet could bring it forward.

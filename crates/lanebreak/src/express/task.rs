@@ -3,12 +3,12 @@
 use std::future::poll_fn;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
-use super::partition::Partition;
+use super::partition::{Descriptors, Partition};
 use crate::lanes::Lanes;
 
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.
@@ -41,11 +41,14 @@ impl ReadingTask {
         let registration = &shared.readers.task;
         // The first read takes the partition from the background thread.
         let mut is_first = true;
-        while is_first || poll_fn(|context| registration.poll_work(context)).await {
+        while let Some(readable) =
+            if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
+        {
             if registration.is_corked.load(SeqCst) {
                 yield_now().await;
                 registration.is_corked.store(false, SeqCst);
             }
+            shared.port.are_others_empty.store(readable == Descriptors::SOCKET, Relaxed);
             while !self.work() {
                 yield_now().await;
             }

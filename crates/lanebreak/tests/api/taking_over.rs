@@ -38,6 +38,19 @@ fn a_server_whose_runtime_is_blocked_still_runs_its_other_handlers() {
     }
 }
 
+/// Other programs can only make the takeover later, so it is repeated until it has once been left in peace.
+#[test]
+fn a_busy_server_whose_runtime_blocks_answers_a_ping_within_milliseconds() {
+    let (runtime, client) = (runtime(1), bind(builder()));
+    let server = runtime.block_on(async { bind(builder().handle("async", Handler::tokio(echo))) });
+    eventually("a ping takes under 6 ms", || {
+        (0..5_000).for_each(|_| _ = client.call(server.address(), "async", "").wait().unwrap());
+        let (_blocked, began) = (block_worker(&runtime), std::time::Instant::now());
+        client.ping(server.address(), "").wait().unwrap();
+        began.elapsed() < Duration::from_millis(6)
+    });
+}
+
 #[test]
 fn a_quick_handler_that_suddenly_blocks_holds_up_neither_earlier_answers_nor_later_requests() {
     let (runtime, client) = (runtime(2), bind(builder()));

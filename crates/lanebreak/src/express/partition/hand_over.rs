@@ -36,7 +36,9 @@ impl Partition {
         let current = || {
             let is_quiet = !self.serves() && !shared.has_input() && !shared.has_open_calls();
             let quiet_for = if is_quiet { shared.due() - now } else { Duration::ZERO };
-            let lease = reading::lease(shared.readers.any(), shared.lag.mean(), quiet_for);
+            // Only its own tasks wait for the replies that a blocked runtime leaves unread.
+            let gap = if self.serves() { shared.gaps.longest() } else { reading::LEASE };
+            let lease = reading::lease(shared.readers.any(), shared.lag.mean(), gap, quiet_for);
             if shared.is_summoned() || self.is_relieved(now) { Input::Summoned } else { input(lease) }
         };
         // Another thread may change the facts meanwhile, and see no reason to change the state as it was.

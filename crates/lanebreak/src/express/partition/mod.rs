@@ -19,7 +19,7 @@ use lanebreak_udp::{Alarm, Socket};
 pub(super) use self::read::Progress;
 use super::combiner::Combiner;
 use super::figures::Figures;
-use super::lag::Lag;
+use super::lag::{Gaps, Lag};
 use super::lease::Lease;
 use super::port::Port;
 use super::readers::Readers;
@@ -68,8 +68,7 @@ pub(super) struct Shared {
     pub lease: Lease,
     pub readers: Readers,
     pub lag: Lag,
-    /// When the application last read.
-    attended_at: AtomicU64,
+    gaps: Gaps,
     /// All that had arrived by this time has been read.
     read_through: AtomicU64,
     /// [`Time::NEVER`] once the background thread has come.
@@ -86,6 +85,10 @@ pub(super) struct Shared {
 pub(super) struct Descriptors(Arc<Socket>, Arc<Alarm>, Option<Arc<OwnedFd>>);
 
 impl Descriptors {
+    /// The bit for the first of them.
+    #[cfg(feature = "tokio")]
+    pub const SOCKET: u8 = 1;
+
     pub fn iter(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         [self.0.as_fd(), self.1.as_fd()].into_iter().chain(self.2.iter().map(AsFd::as_fd))
     }
@@ -106,7 +109,7 @@ impl Shared {
             lease: Lease::new(),
             readers: Readers::default(),
             lag: Lag::default(),
-            attended_at: 0.into(),
+            gaps: Gaps::default(),
             read_through: 0.into(),
             called_for_help_at: Time::NEVER.0.into(),
             figures: Figures::default(),

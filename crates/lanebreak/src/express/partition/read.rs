@@ -62,7 +62,7 @@ impl Partition {
             }
         };
         let now = self.lanes.clock.now();
-        let is_lone = self.serves() && now > Time(shared.attended_at.swap(now.0, Relaxed)) + LEASE;
+        let is_lone = self.serves() && shared.gaps.on_read(now) > LEASE;
         match is_lone && is_finished && !shared.lag.is_behind() {
             true => self.update_lease(now, |_| Input::LoneRead),
             false => self.update_lease(now, Input::Read),
