@@ -7,82 +7,16 @@ use std::sync::Arc;
 use lanebreak_proto::{Config, Keys, Method, Priority, Rate, partitions_for};
 
 use crate::callbacks::{self, Guarded};
-use crate::diagnosis::Watch;
 use crate::key_file::KeyFile;
 use crate::roles::Policy;
 use crate::serve::Routes;
-use crate::{BindError, Endpoint, Handler};
+use crate::settings::Settings;
+use crate::{BindError, Endpoint, Handler, Lane, Polling, Role};
 
 /// The environment variable that names the file of cluster keys.
 pub const KEY_FILE_VARIABLE: &str = "LANEBREAK_KEY_FILE";
 
 const MAX_LANE_THREADS: usize = 64;
-
-/// One of an endpoint's two lanes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Sessions, calls and short messages.
-    Express,
-    /// Long messages.
-    Bulk,
-}
-
-/// What a lane's thread does when it has nothing to do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Polling {
-    /// A thread that waits for a reply polls for a fraction of a millisecond, and all others sleep. An idle endpoint costs nothing.
-    #[default]
-    Briefly,
-    /// For a host that can spare a core. Whichever thread reads, be it Tokio's, an event loop's or the endpoint's, polls until there has
-    /// been no traffic for 100 ms. It sleeps as usual while other threads want its core. The bulk lane takes this for `Briefly`.
-    Busy,
-    /// Never sleeps. The fastest, for a thread with a core of its own.
-    Forever,
-    /// Never sleeps, but lets other threads on its core run between polls.
-    Yielding,
-}
-
-impl Polling {
-    /// Whether the lane has threads of its own that never sleep.
-    pub(crate) fn never_sleeps(self) -> bool {
-        matches!(self, Self::Forever | Self::Yielding)
-    }
-}
-
-/// What one of an endpoint's threads is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// The express lane's thread with this number.
-    Express(usize),
-    /// The bulk lane's thread with this number.
-    Bulk(usize),
-    /// Blocking handlers, name lookups and large buffers. Keep these off the lanes' cores.
-    Worker,
-}
-
-pub(crate) type Hook<T> = Arc<dyn Fn(T) + Send + Sync>;
-
-/// Everything but keys and handlers.
-#[derive(Clone)]
-pub(crate) struct Settings {
-    pub config: Config,
-    /// The IP address that the application gave. A caller that gave 0.0.0.0 has its sockets on `[::]`.
-    pub given_ip: IpAddr,
-    pub dscp: [u8; Priority::COUNT],
-    pub express_polling: Polling,
-    pub bulk_polling: Polling,
-    /// How many cores the process may use, a container's quota included.
-    pub cores: usize,
-    pub express_threads: usize,
-    pub bulk_threads: usize,
-    pub offloads: bool,
-    pub handler_queue: usize,
-    pub tokio_has_io: bool,
-    pub on_thread_start: Hook<Role>,
-    pub watch: Arc<Watch>,
-    pub policy: Policy,
-    pub admin: Option<SocketAddr>,
-}
 
 enum KeySource {
     Given(Keys),

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
 use tracing::Span;
 
-use crate::builder::Settings;
 use crate::express::{Command, Partition};
 use crate::lanes::{Lanes, dialled};
 use crate::layers::Extensions;
@@ -19,6 +18,7 @@ use crate::names::Names;
 use crate::roles::RoleGuard;
 use crate::serve::Routes;
 use crate::service::Attempt;
+use crate::settings::Settings;
 use crate::slot::{Ending, Slot};
 use crate::{
     BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, ReceiveBuffer, SlowStep, Stats,

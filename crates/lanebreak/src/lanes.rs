@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use lanebreak_proto::{Keys, Payload, ToExpress, bulk_address};
 use lanebreak_udp::Inert;
 
-use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::closable::Closable;
@@ -18,6 +17,7 @@ use crate::health::Health;
 use crate::names::out_of_reach;
 use crate::roles::Keyring;
 use crate::serve::{Accounting, Queue, Routes};
+use crate::settings::Settings;
 use crate::slot::Ending;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;

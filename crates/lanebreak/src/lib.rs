@@ -88,6 +88,7 @@ mod relay;
 mod roles;
 mod serve;
 mod service;
+mod settings;
 mod slot;
 mod slow_steps;
 mod source_ports;
@@ -96,6 +97,7 @@ mod stats;
 mod step;
 mod step_call;
 mod sync;
+mod threads;
 #[cfg(feature = "tower")]
 pub mod tower;
 mod wait;
@@ -128,7 +130,7 @@ pub use lanebreak_proto::{
 pub use lanebreak_udp::{Fallback, SendError};
 
 pub use self::arrivals::Arrivals;
-pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};
+pub use self::builder::{Builder, KEY_FILE_VARIABLE};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
@@ -148,6 +150,7 @@ pub use self::slow_steps::{CallTimes, SlowStep};
 pub use self::stats::Stats;
 pub use self::step::Step;
 pub use self::step_call::StepCall;
+pub use self::threads::{Lane, Polling, Role};
 pub use self::wait::block_for;
 
 /// For state that a child of `fork` must not share with its parent, whose threads it lacks.

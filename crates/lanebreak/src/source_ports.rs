@@ -16,9 +16,10 @@ use lanebreak_proto::{PARTITION_BYTE, Path, Time};
 use lanebreak_udp::{Inert, Options, Socket, Sorting};
 use rustix::event::{Timespec, epoll};
 
-use crate::bulk::MAX_OUTLETS;
 use crate::closable::Closable;
 
+/// So many interfaces have a socket each. Further ones share the last.
+pub(crate) const MAX_OUTLETS: usize = 16;
 /// Longer than any ordinary round trip or pause. A port that could not be opened is tried again after as long.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 

@@ -17,8 +17,8 @@ use lanebreak_proto::reading::GRACE;
 use lanebreak_proto::{MAX_TIMEOUT, Time};
 
 use crate::Role;
-use crate::builder::Hook;
 use crate::clock::Clock;
+use crate::threads::Hook;
 use crate::workers::Workers;
 
 /// The thread is woken to forget the calls that have ended after so many have been added, which bounds their memory.

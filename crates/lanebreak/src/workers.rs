@@ -13,7 +13,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 
 use crate::Role;
-use crate::builder::Hook;
+use crate::threads::Hook;
 
 const MAX_THREADS: usize = 512;
 /// On a busy core a new thread waits milliseconds for its first turn. With more than one, the number of workers

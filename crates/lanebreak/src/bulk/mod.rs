@@ -26,17 +26,16 @@ use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::links::Links;
 use self::mailbox::{Mail, Mailbox};
-pub(crate) use self::outlets::MAX_OUTLETS;
 use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
 use self::thread::Thread;
-use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
 use crate::latest::Latest;
 use crate::memory::BulkMemory;
-use crate::source_ports::SourcePorts;
+use crate::settings::Settings;
+use crate::source_ports::{MAX_OUTLETS, SourcePorts};
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use lanebreak_proto::Time;
 use lanebreak_udp::{NextHop, Options, Socket};
 
-/// Further interfaces share the last.
-pub(crate) const MAX_OUTLETS: usize = 16;
+use crate::source_ports::MAX_OUTLETS;
+
 /// Routes are forgotten this often, since they can change, and when there are so many.
 const FORGET_EVERY: Duration = Duration::from_secs(10);
 const MAX_ROUTES: usize = 16_384;

@@ -1,6 +1,6 @@
 //! What every endpoint answers about itself, to callers that hold its key. `lanebreak doctor` is built on it.
 
-mod watch;
+pub(crate) mod watch;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,9 +8,10 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use lanebreak_proto::Path;
 
-pub(crate) use self::watch::Watch;
-use crate::builder::Settings;
+pub use self::watch::SocketView;
+use self::watch::Watch;
 use crate::serve::Routes;
+use crate::settings::Settings;
 use crate::{Builder, CallError, Endpoint, Failure, Fault, Handler, Method};
 
 const WATCH: Method = Method::named("lanebreak.watch");
@@ -30,26 +31,6 @@ pub struct View {
     pub express: SocketView,
     /// At its bulk socket.
     pub bulk: SocketView,
-}
-
-/// What one socket saw of a peer's packets. All is zero if none came.
-#[derive(Clone, Copy, Debug, Default)]
-#[non_exhaustive]
-pub struct SocketView {
-    /// One bit for each DSCP that they had.
-    pub dscps: u64,
-    /// One bit for each value of the ECN field that they had.
-    pub ecns: u64,
-    /// The most that arrived at once. More than one shows that receive offload works.
-    pub largest_batch: u64,
-    /// The longest UDP payload among them.
-    pub largest_payload: u64,
-    /// Whether the socket's own segmentation offload works.
-    pub sends_batches: bool,
-    /// What the kernel has given the socket.
-    pub receive_buffer_bytes: u64,
-    /// How many packets, from anyone, have ever found the socket full.
-    pub kernel_drops: u64,
 }
 
 /// What both ends saw of some traffic.

@@ -11,7 +11,6 @@ use lanebreak_proto::Route;
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
 
-use super::SocketView;
 use crate::Lane;
 
 const NOBODY: u64 = 0;
@@ -95,4 +94,24 @@ impl SocketView {
         self.largest_payload = self.largest_payload.max(batch.segment_bytes.min(batch.bytes.len()) as u64);
         self.sends_batches = socket.max_segments() > 1;
     }
+}
+
+/// What one socket saw of a peer's packets. All is zero if none came.
+#[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
+pub struct SocketView {
+    /// One bit for each DSCP that they had.
+    pub dscps: u64,
+    /// One bit for each value of the ECN field that they had.
+    pub ecns: u64,
+    /// The most that arrived at once. More than one shows that receive offload works.
+    pub largest_batch: u64,
+    /// The longest UDP payload among them.
+    pub largest_payload: u64,
+    /// Whether the socket's own segmentation offload works.
+    pub sends_batches: bool,
+    /// What the kernel has given the socket.
+    pub receive_buffer_bytes: u64,
+    /// How many packets, from anyone, have ever found the socket full.
+    pub kernel_drops: u64,
 }

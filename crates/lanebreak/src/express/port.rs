@@ -18,7 +18,7 @@ use lanebreak_udp::{Inbox, Inert, Options, Socket, Sorting};
 use crate::Lane;
 use crate::clock::Clock;
 use crate::closable::Closable;
-use crate::diagnosis::Watch;
+use crate::diagnosis::watch::Watch;
 use crate::source_ports::{SourcePort, SourcePorts};
 
 /// The wall clock counts as stepped once it has lost or gained this much against the monotonic one.
