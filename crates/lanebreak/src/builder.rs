@@ -1,10 +1,10 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lanebreak_proto::{Config, Keys, Method, Priority, Rate, partitions_for};
+use lanebreak_proto::{Config, Keys, Method, Rate, partitions_for};
 
 use crate::callbacks::{self, Guarded};
 use crate::key_file::KeyFile;

@@ -9,7 +9,6 @@ use bytes::{Buf, Bytes};
 use lanebreak_proto::Path;
 
 pub use self::watch::SocketView;
-use self::watch::Watch;
 use crate::serve::Routes;
 use crate::settings::Settings;
 use crate::{Builder, CallError, Endpoint, Failure, Fault, Handler, Method};
