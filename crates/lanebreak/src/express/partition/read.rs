@@ -8,7 +8,6 @@ use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ};
 use lanebreak_proto::reading::{Input, LEASE};
 use lanebreak_proto::{Read, Time};
 use lanebreak_udp::Inbox;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::{DRIVE_TIME, Partition, SERVING};
 use crate::express::port::Arrival;
@@ -44,7 +43,7 @@ pub(crate) struct Progress {
 impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
-        let (shared, mut spent, mut until) = (self.shared(), 0, None);
+        let (shared, mut spent, until) = (self.shared(), 0, self.lanes.clock.now() + DRIVE_TIME);
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {
@@ -55,7 +54,7 @@ impl Partition {
             // Requests that would only wait for their handlers are better left in the socket, where their callers see the queue.
             if progress.is_finished
                 || spent >= READER_BUDGET
-                || cpu_time() >= *until.get_or_insert_with(|| cpu_time() + DRIVE_TIME)
+                || self.lanes.clock.now() > until
                 || self.serves() && self.lanes.queue.size().0 > 0
             {
                 break progress.is_finished;
@@ -197,9 +196,4 @@ impl Partition {
         }
         count
     }
-}
-
-/// This thread's. By the wall clock, a reader that often loses its core would get less done between other tasks, just when it is behind.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
