@@ -22,6 +22,8 @@ const PIECES_AMONG_PEERS: usize = 2;
 /// Offers that come together are taken, up to so many more.
 const SPARE_PIECES: usize = 1;
 const NEIGHBOURS: usize = 8;
+/// About so many hosts ask the source at a time. They keep its link full, and more would fill it with their requests.
+const ASKERS_OF_THE_SOURCE: usize = 32;
 /// While there is room and no offer comes, one more host is asked after each such time.
 const ASK_EVERY: Duration = Duration::from_millis(1);
 const FIRST_REST: Duration = Duration::from_secs(1);
@@ -34,6 +36,7 @@ pub struct Crowd {
     /// How many other hosts the source knows of, and how many of those still pull.
     pub others: usize,
     others_pulling: usize,
+    pub asks_the_source: bool,
     /// The oldest first.
     neighbours: Vec<SocketAddr>,
     /// The host of each request for an offer that is open.
@@ -60,13 +63,12 @@ pub struct Claim {
 impl Crowd {
     pub fn new(source: SocketAddr) -> Self {
         let (others, neighbours, asked, resting, coming, unwritten, patience, received) = Default::default();
-        // Until the source has said otherwise, there may be a crowd.
-        let (others_pulling, ask_at, random) =
-            (1, Instant::now(), fastrand::Rng::with_seed(Ticket::random().0));
+        let (ask_at, random) = (Instant::now(), fastrand::Rng::with_seed(Ticket::random().0));
         Self {
             source,
             others,
-            others_pulling,
+            others_pulling: 0,
+            asks_the_source: false,
             neighbours,
             asked,
             ask_at,
@@ -79,9 +81,12 @@ impl Crowd {
         }
     }
 
-    /// Replaces the neighbours that have failed, and the oldest. So hosts that come late are asked too.
+    /// Replaces the neighbours that have failed, and the oldest: as large a part as is new in the crowd, so that those are asked too.
     pub fn meet(&mut self, Introductions { mut some, others, others_pulling }: Introductions, now: Instant) {
-        let kept = self.neighbours.get(1..).unwrap_or_default();
+        self.asks_the_source = self.random.usize(..=others_pulling) < ASKERS_OF_THE_SOURCE;
+        let replaced =
+            1 + self.neighbours.len().saturating_mul(others.saturating_sub(self.others)) / others.max(1);
+        let kept = self.neighbours.get(replaced..).unwrap_or_default();
         some.retain(|host| !kept.contains(host));
         let awake = kept.iter().copied().chain(some).filter(|host| self.is_awake(host, now));
         (self.neighbours, self.others, self.others_pulling) =
@@ -94,8 +99,12 @@ impl Crowd {
         if room == 0 || now < self.ask_at && self.asked.len() >= room {
             return None;
         }
-        let mut hosts =
-            Vec::from_iter(self.neighbours.iter().chain([&self.source]).filter(|it| self.is_awake(it, now)));
+        let mut hosts = Vec::from_iter(
+            self.neighbours
+                .iter()
+                .chain(self.asks_the_source.then_some(&self.source))
+                .filter(|it| self.is_awake(it, now)),
+        );
         let most = room.div_ceil(hosts.len().max(1));
         hosts.retain(|&host| self.asked.iter().filter(|&asked| asked == host).count() < most);
         let host = *self.random.choice(hosts)?;

@@ -20,7 +20,7 @@ use super::crowd::{Claim, Crowd};
 use super::draft::Draft;
 use super::headway::Headway;
 use super::manifest::Part;
-use super::members::JOIN_EVERY;
+use super::members::join_interval;
 use super::parallel::hashing_threads;
 use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
 use crate::error::AttemptError;
@@ -94,6 +94,7 @@ impl<'a> Fetch<'a> {
                 controls.progress().done_bytes = holder.held_bytes();
                 return Ok(());
             }
+            holder.make_offers();
             let now = Instant::now();
             if !is_joining && now >= joined_at + pause {
                 let (hasty, request) =
@@ -113,9 +114,9 @@ impl<'a> Fetch<'a> {
                     // A time in which this host was paused does not count.
                     self.on_joined(answer, joined_at.elapsed().min(SILENT_AFTER / 2))?;
                     // Hosts that start together meet soon.
-                    pause = (2 * pause).clamp(JOIN_EVERY / 8, JOIN_EVERY);
+                    let interval = join_interval(self.crowd.others);
+                    pause = (2 * pause).clamp(interval / 8, interval);
                     (joined_at, is_joining) = (Instant::now(), false);
-                    holder.make_offers();
                 }
                 Some(Event::Offered(host, answer)) => self.on_offer(host, answer),
                 Some(Event::Arrived(claim, Ok(data))) => {
@@ -156,6 +157,7 @@ impl<'a> Fetch<'a> {
         if self.silent_for >= SILENT_AFTER {
             return Err(TransferError::Silent { peer: self.link.peer }.into());
         }
+        self.headway.has_met_load |= !self.crowd.asks_the_source;
         Ok(self.headway.check(self.link.peer, has_gained, took)?)
     }
 

@@ -8,10 +8,15 @@ use super::wire::Introductions;
 use crate::message::Ticket;
 
 pub const JOIN_EVERY: Duration = Duration::from_millis(200);
-const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// The hosts of a large crowd join more rarely, so that the source gets one such call in this time.
+const JOIN_GAP: Duration = Duration::from_millis(5);
+const FORGET_AFTER_JOINS: u32 = 5;
 const MAX_MEMBERS: usize = 20_000;
-/// So that an answer fits one packet.
-const MAX_INTRODUCED: usize = 32;
+const MAX_INTRODUCED: usize = 12;
+
+pub fn join_interval(others: usize) -> Duration {
+    JOIN_EVERY.max(JOIN_GAP * others.min(MAX_MEMBERS) as u32)
+}
 
 pub struct Members {
     /// When each was last heard from, and whether it lacked pieces then.
@@ -32,7 +37,8 @@ impl Members {
     /// Forgets the hosts that have fallen silent. Returns whether any are left.
     pub fn sweep(&mut self, now: Instant) -> bool {
         if now >= self.swept_at + JOIN_EVERY {
-            self.heard.retain(|_, (heard_at, _)| now < *heard_at + FORGET_AFTER);
+            let forget_after = FORGET_AFTER_JOINS * join_interval(self.heard.len());
+            self.heard.retain(|_, (heard_at, _)| now < *heard_at + forget_after);
             self.addresses.retain(|address| self.heard.contains_key(address));
             (self.pulling, self.swept_at) =
                 (self.heard.values().filter(|(_, is_pulling)| *is_pulling).count(), now);

@@ -5,24 +5,20 @@ use std::time::Duration;
 const TIMES_THE_USUAL: u32 = 4;
 /// A thread on a busy host can be this late.
 const LEAST: Duration = Duration::from_millis(150);
-/// What a piece takes on a shared link of 1 Gbit/s.
-const FIRST_GUESS: Duration = Duration::from_millis(60);
+const BEFORE_THE_FIRST: Duration = Duration::from_secs(1);
 
 /// A moving average of what pieces have taken.
-pub struct Patience(Duration);
-
-impl Default for Patience {
-    fn default() -> Self {
-        Self(FIRST_GUESS)
-    }
-}
+#[derive(Default)]
+pub struct Patience(Option<Duration>);
 
 impl Patience {
     pub fn limit(&self) -> Duration {
-        (TIMES_THE_USUAL * self.0).clamp(LEAST, lanebreak::MAX_TIMEOUT)
+        self.0
+            .map_or(BEFORE_THE_FIRST, |usual| (TIMES_THE_USUAL * usual).clamp(LEAST, lanebreak::MAX_TIMEOUT))
     }
 
     pub fn note(&mut self, took: Duration) {
-        self.0 = (7 * self.0 + took.min(self.limit())) / 8;
+        let took = took.min(self.limit());
+        self.0 = Some((7 * self.0.unwrap_or(took) + took) / 8);
     }
 }

@@ -14,7 +14,7 @@ use lanebreak::Endpoint;
 use lanebreak::block_for;
 
 use super::holder::{self, Holder};
-use super::members::JOIN_EVERY;
+use super::members::{JOIN_EVERY, join_interval};
 use super::wire::{self, Introductions, OF_A_PULLER};
 use crate::link::Link;
 use crate::lock;
@@ -54,13 +54,25 @@ impl Sharing {
             return share;
         }
         let serve = move || {
-            let others_pulling = || {
-                let answer = self.endpoint.call(source, wire::JOIN, request.clone()).wait().ok()?;
-                Some(wire::decode::<Introductions>(&answer).ok()?.0.others_pulling)
+            let mut join_at = began;
+            let mut others_pull = || {
+                if Instant::now() < join_at {
+                    return true;
+                }
+                let answer = self
+                    .endpoint
+                    .with_timeout(4 * JOIN_EVERY)
+                    .call(source, wire::JOIN, request.clone())
+                    .wait();
+                let Ok((crowd, _)) = wire::decode::<Introductions>(&answer.unwrap_or_default()) else {
+                    return true;
+                };
+                join_at = Instant::now() + join_interval(crowd.others);
+                crowd.others_pulling > 0
             };
             let is_asked =
                 || self.holder.given_at().map_or(began, |at| at.max(began)).elapsed() < UNASKED_FOR;
-            while others_pulling() != Some(0) && is_asked() && began.elapsed() < LINGER_AT_MOST {
+            while others_pull() && is_asked() && began.elapsed() < LINGER_AT_MOST {
                 std::thread::sleep(JOIN_EVERY);
                 self.holder.make_offers();
             }
