@@ -67,6 +67,7 @@ impl Arguments {
             step_calls: step_calls.into(),
             span: Duration::from_millis((*milliseconds).into()),
             bursts: false,
+            turn: self.options.turn,
         };
         let host = plan.start(lanebreak_cli::keys_from_environment()?)?;
         ensure!(SystemTime::now() < start, "--start-at had passed by the time that all hosts were up");

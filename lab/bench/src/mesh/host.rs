@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 
 use super::messages::Question;
 use super::transport::Client;
-use super::{Report, Transport};
+use super::{Report, Transport, Turn};
 use crate::cores;
 use crate::draws::Arrivals;
 
@@ -46,6 +46,8 @@ pub struct Plan {
     pub span: Duration,
     /// Whether 100 ms at twice the rate follow. Their failures count, and their times do not.
     pub bursts: bool,
+    /// Steps that fall due in another mesh's turn are left out.
+    pub turn: Turn,
 }
 
 /// A host that serves until this is dropped.
@@ -108,8 +110,9 @@ impl Host {
 
     /// Issues steps for `span`, at this share of the plan's rate.
     fn issue(&self, share: f64, span: Duration, is_timed: bool) {
-        let (Plan { servers, rate, step_calls, .. }, end) = (&self.plan, Instant::now() + span);
-        for due in Arrivals::new(share * rate / *step_calls as f64, span).skip(1) {
+        let (Plan { servers, rate, step_calls, turn, .. }, end) = (&self.plan, Instant::now() + span);
+        let arrivals = Arrivals::new(share * rate / *step_calls as f64, span).skip(1);
+        for due in arrivals.filter(|&due| turn.includes(due)) {
             let draw = |_| Question::draw(servers[fastrand::usize(..servers.len())]);
             let questions = (0..*step_calls).map(draw).collect();
             thread::sleep(due.saturating_duration_since(Instant::now()));

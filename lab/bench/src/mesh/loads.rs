@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::{ValueEnum, value_parser};
 
-use super::{Plan, Report, Transport, machine};
+use super::{Plan, Report, Transport, Turn, machine};
 use crate::cores;
 
 /// The search for the highest rate halves its interval, in the logarithm, so many times: to within 9%.
@@ -50,6 +50,9 @@ pub struct Options {
     /// How many turns each transport takes
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     runs: u16,
+    /// Call only in turn K of every N turns of 100 ms. Meshes that run at once so meet the same noise
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    pub turn: Turn,
     /// Print Lanebreak's counters too, each for a thousand calls
     #[arg(long)]
     pub counters: bool,
@@ -152,6 +155,7 @@ impl<'a> Mesh<'a> {
             step_calls: self.step_calls,
             span: Duration::from_millis(self.options.milliseconds.into()),
             bursts: self.load == Load::Hot,
+            turn: self.options.turn,
         };
         if self.load != Load::Hot {
             return (plan, share(self.cores, place, hosts));

@@ -8,8 +8,10 @@ mod machine;
 mod messages;
 mod report;
 mod transport;
+mod turn;
 
 pub use host::{Host, Plan};
 pub use loads::{Load, Options};
 pub use report::Report;
 pub use transport::Transport;
+pub use turn::Turn;
