@@ -5,20 +5,18 @@
 //! Only short calls go through the service. Values go to the address that answered, since the server's name may move meanwhile.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lanebreak::internal::EndpointExt;
 use lanebreak::{
-    Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Service,
+    Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Refusal, Service,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::health::Health;
 use super::lease::Lease;
 use super::streams::Streams;
-use crate::{Error, Stats, wire};
+use crate::epoch::{Epoch, Member, Standing};
+use crate::{Error, Stats, lock, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
 /// there are. A 10 Gbit/s link moves it in a ninth of a second.
@@ -32,33 +30,33 @@ pub(super) type Batch<K, T> = Vec<(K, T)>;
 type Answers<T> = Result<Vec<Result<T, Error>>, Error>;
 
 pub(super) struct Remote {
-    name: String,
-    member: Choice,
-    seed: u64,
+    pub name: String,
+    pub member: Member,
+    choice: Choice,
     streams: Arc<Streams>,
-    health: Arc<Health>,
+    /// Once a call has found the server gone, others fail at once, until it answers the service's probe.
+    outage: Mutex<Option<CallError>>,
 }
 
 impl Remote {
     pub fn new(service: &Service, name: &str, streams: Arc<Streams>) -> Self {
-        let (endpoint, server) = (streams.short_calls.urgent(), service.member(name));
-        let probe = move || endpoint.call(&server, wire::LOOK_UP, Bytes::new());
         Self {
             name: name.into(),
-            member: service.member(name),
-            seed: xxh3_64(name.as_bytes()),
-            health: Health::new(streams.timeout, probe),
+            member: Member::named(name),
+            choice: service.member(name),
+            outage: Mutex::default(),
             streams,
         }
     }
 
-    pub fn name(&self) -> &str {
-        &self.name
+    /// Calls `EPOCH` or `ENTER`, and also gives the rest of the response.
+    pub async fn standing(&self, method: Method, request: Bytes) -> Result<(Standing, Bytes), Error> {
+        let mut response = self.persist(|| self.short_call(method, request.clone())).await?;
+        Ok((Standing::read(&mut response).ok_or_else(|| self.not_a_cache())?, response))
     }
 
-    /// How much this server wants `key`. Every client of every version must work it out alike.
-    pub fn bid(&self, key: &[u8]) -> u64 {
-        xxh3_64_with_seed(key, self.seed)
+    pub async fn epoch(&self) -> Result<Epoch, Error> {
+        Epoch::read(&self.standing(wire::EPOCH, "1".into()).await?.1).ok_or_else(|| self.not_a_cache())
     }
 
     pub async fn exists<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
@@ -67,7 +65,7 @@ impl Remote {
 
     pub async fn delete<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
         let (list, count) = list(&batch);
-        let call = || self.streams.short_calls.call(&self.member, wire::DELETE, list.clone());
+        let call = || self.short_call(wire::DELETE, list.clone());
         let (response, lost) = self.change(call).await?;
         self.read(&response, count, |[found]| match &lost {
             // The call that was lost may have removed it.
@@ -97,14 +95,13 @@ impl Remote {
     }
 
     pub async fn clear(&self) -> Result<(), Error> {
-        let (response, _) =
-            self.change(|| self.streams.short_calls.call(&self.member, wire::CLEAR, "")).await?;
+        let (response, _) = self.change(|| self.short_call(wire::CLEAR, "")).await?;
         self.read(&response, 0, |[_]| ()).map(drop)
     }
 
     pub async fn stats(&self) -> Result<Stats, Error> {
-        let response = self.persist(|| self.streams.short_calls.call(&self.member, wire::STATS, "")).await?;
-        Stats::read(&response).ok_or_else(|| Error::NotACache(self.name.clone()))
+        let response = self.persist(|| self.short_call(wire::STATS, "")).await?;
+        Stats::read(&response).ok_or_else(|| self.not_a_cache())
     }
 
     pub async fn set<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, Payload>) -> Answers<()> {
@@ -114,6 +111,14 @@ impl Remote {
         let stores =
             batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(server, ticket, value));
         Ok(in_window(stores.collect(), largest).await)
+    }
+
+    fn short_call(&self, method: Method, request: impl Into<Payload>) -> Call {
+        self.streams.short_calls.call(&self.choice, method, request)
+    }
+
+    fn not_a_cache(&self) -> Error {
+        Error::NotACache(self.name.clone())
     }
 
     /// Of each key's value, or 0.
@@ -129,7 +134,7 @@ impl Remote {
         read: fn([u8; N]) -> T,
     ) -> Result<(SocketAddr, Vec<T>), Error> {
         let call = || async {
-            let mut call = self.streams.short_calls.call(&self.member, method, list.clone());
+            let mut call = self.short_call(method, list.clone());
             let response = (&mut call).await?;
             Ok((call.peer().expect("a call that was answered has a peer"), response))
         };
@@ -145,7 +150,7 @@ impl Remote {
         read: impl Fn([u8; N]) -> T,
     ) -> Result<Vec<T>, Error> {
         if response.len() != N * count {
-            return Err(Error::NotACache(self.name.clone()));
+            return Err(self.not_a_cache());
         }
         Ok(response.as_chunks().0.iter().copied().map(read).collect())
     }
@@ -222,8 +227,21 @@ impl Remote {
         &self,
         call: impl FnOnce() -> F,
     ) -> F::Output {
-        self.health.admit()?;
-        call().await.inspect_err(|error| self.health.note(error))
+        self.admit()?;
+        call().await.inspect_err(|error| {
+            if means_gone(error) {
+                self.choice.avoid(&self.streams.short_calls, error);
+                *lock(&self.outage) = Some(error.clone());
+            }
+        })
+    }
+
+    fn admit(&self) -> Result<(), CallError> {
+        let outage = &mut *lock(&self.outage);
+        let Some(cause) = outage.take() else { return Ok(()) };
+        let Err(error) = self.choice.address() else { return Ok(()) };
+        // An error with no peer says why the server's name has no address.
+        Err(outage.insert(if error.peer.is_none() { error } else { cause }).clone())
     }
 }
 
@@ -238,4 +256,15 @@ async fn in_window<F: Future>(moves: Vec<F>, largest_bytes: Option<usize>) -> Ve
 
 fn means_restarted(error: &CallError) -> bool {
     error.failure == Failure::Unknown(Doubt::SessionLost)
+}
+
+fn means_gone(error: &CallError) -> bool {
+    use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
+    match &error.failure {
+        Failure::NotExecuted(refusal) => matches!(
+            refusal,
+            Unreachable | Unresolved(_) | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
+        ),
+        failure => *failure == Failure::Unknown(Doubt::TimedOut),
+    }
 }

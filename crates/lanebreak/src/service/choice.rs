@@ -4,7 +4,6 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use lanebreak_proto::{Failure, Refusal};
 
@@ -12,9 +11,6 @@ use super::keeper::Probe;
 use super::placement::KeySlot;
 use super::{Members, Service};
 use crate::{CallError, Endpoint, Peer, Target, ToPeer};
-
-/// A ping cannot tell when such a drain has ended, so a call has to try again after this long.
-const REPORTED_DRAIN: Duration = Duration::from_millis(100);
 
 /// A way to choose a member of a [`Service`]. It goes wherever a peer does, and chooses anew for each call.
 ///
@@ -54,7 +50,12 @@ pub(super) enum Obstacle {
     /// The member with this index may yet return, or be replaced.
     Away(usize),
     NoMember,
+    /// No member is left but the one that refused the call as overloaded.
+    Overloaded(Overload),
 }
+
+/// The address of a member that has refused a call as overloaded, and its refusal.
+pub(super) type Overload = Box<(SocketAddr, Refusal)>;
 
 impl Choice {
     pub(super) fn new(service: &Service, rule: Rule) -> Self {
@@ -86,25 +87,36 @@ impl Choice {
         }
     }
 
-    /// Tells the service that the member at `address` is draining, for a protocol whose servers say so in a response.
-    /// Calls avoid that member for a tenth of a second, and then until it answers a ping.
-    pub fn report_draining(&self, endpoint: &Endpoint, address: SocketAddr) {
-        let probe = Probe::after(REPORTED_DRAIN, endpoint.lanes().caller());
-        self.service.0.keeper.avoid(&self.service, address, &Refusal::Draining, probe);
+    /// Tells the service of a failure that it has not seen itself, as when a server says in a response that it is draining.
+    /// Calls avoid the error's peer for a tenth of a second, and then until it answers a ping from `endpoint`.
+    pub fn avoid(&self, endpoint: &Endpoint, error: &CallError) {
+        let Some(address) = error.peer else { return };
+        let is_draining = error.failure == Failure::NotExecuted(Refusal::Draining);
+        let reason = if is_draining { Refusal::Draining } else { Refusal::Unreachable };
+        self.service.0.keeper.avoid(
+            &self.service,
+            address,
+            &reason,
+            Probe::reported(endpoint.lanes().caller()),
+        );
     }
 
     pub(super) fn may_move(&self) -> bool {
         matches!(self.rule, Rule::OwnerOrNext(_) | Rule::Any)
     }
 
-    /// `shunned` is the address of a member that this call should not go back to.
+    /// The call does not go back to the member of an `overload`.
     pub(super) fn choose(
         &self,
         members: &Members,
-        shunned: Option<SocketAddr>,
+        overload: Option<&Overload>,
     ) -> Result<Destination, Obstacle> {
+        let shunned = overload.map(|overload| overload.0);
         let address = |index: usize| members.all[index].usable_address().filter(|&it| Some(it) != shunned);
         let first = self.first(members, |index| address(index).is_some());
+        if let (None, Some(overload)) = (first, overload) {
+            return Err(Obstacle::Overloaded(overload.clone()));
+        }
         let index = first.or_else(|| self.first(members, |_| true)).ok_or(Obstacle::NoMember)?;
         let member = &members.all[index];
         match (&member.address, &member.avoided_for) {
@@ -143,6 +155,7 @@ impl Choice {
                 (Err(miss), _) => (None, miss.refusal(&members.names[index])),
                 (&Ok(peer), reason) => (Some(peer), reason.clone().unwrap_or(Refusal::Unreachable)),
             },
+            Obstacle::Overloaded(ref overload) => (Some(overload.0), overload.1.clone()),
             Obstacle::NoMember => {
                 let source = self.service.0.source.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
                 let lack = match (&self.rule, &members.complaint) {
