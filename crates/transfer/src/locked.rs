@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
-use lanebreak::internal::Process;
+use lanebreak::fork::Process;
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::lock;

@@ -8,7 +8,7 @@
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
-use lanebreak::internal::Process;
+use lanebreak::fork::Process;
 use memmap2::{Advice, MmapMut};
 
 /// The largest burst that finds all its memory ready.

@@ -11,7 +11,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use lanebreak::Method;
-use lanebreak::internal::Process;
+use lanebreak::fork::Process;
 
 /// Beyond this the oldest tickets are void.
 pub(super) const MAX_BYTES: usize = 32 << 20;
