@@ -17,7 +17,7 @@ use crate::express::{self, Command, ExpressLane, Port};
 use crate::health::Health;
 use crate::names::out_of_reach;
 use crate::roles::Keyring;
-use crate::serve::{Accounting, Queue, Routes};
+use crate::serve::{Accounting, Routes};
 use crate::slot::Ending;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;
@@ -38,7 +38,6 @@ pub(crate) struct Lanes {
     /// Takes the place of each socket at the close.
     pub inert: Closable<Inert>,
     pub workers: Workers,
-    pub queue: Arc<Queue>,
     /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
     pub one_way_handlers: AtomicUsize,
     pub accounting: Arc<Accounting>,
@@ -66,7 +65,7 @@ impl Lanes {
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
-        let accounting = Arc::new(Accounting::new(&settings.config));
+        let accounting = Arc::new(Accounting::new(&settings.config, settings.handler_queue));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock)
             .map_err(BindError::Threads)?;
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
@@ -87,7 +86,6 @@ impl Lanes {
             bulk,
             inert,
             workers,
-            queue: Arc::default(),
             one_way_handlers: 0.into(),
             accounting,
             slow_steps: SlowSteps::default(),

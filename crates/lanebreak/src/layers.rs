@@ -103,7 +103,7 @@ impl Request {
 
     /// Until this instant the caller surely waits. Work that is passed on should not be started later.
     pub fn start_by(&self) -> Instant {
-        self.start_by
+        self.clock.instant(self.start_by)
     }
 
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,

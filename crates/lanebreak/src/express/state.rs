@@ -17,7 +17,7 @@ use super::Partition;
 use super::drain::Drain;
 use super::port::Arrival;
 use crate::meter::Meter;
-use crate::serve::{Cancellation, Dispatcher};
+use crate::serve::{Cancellation, Dispatcher, Responses};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};
 
@@ -57,6 +57,8 @@ pub(super) struct State {
     dispatcher: Dispatcher,
     meter: Meter,
     drain: Drain,
+    /// Empty, and kept for its memory.
+    responses: Vec<(RequestId, Bytes)>,
     /// [`Express::suspect_changes`], when the suspects were last listed.
     listed_changes: u64,
     /// The time for which the lock has been held in turns that did something.
@@ -65,7 +67,15 @@ pub(super) struct State {
 
 impl State {
     pub fn new(express: Express<Ending>, dispatcher: Dispatcher, meter: Meter) -> Self {
-        Self { express, dispatcher, meter, drain: Drain::default(), listed_changes: 0, busy: Duration::ZERO }
+        Self {
+            express,
+            dispatcher,
+            meter,
+            drain: Drain::default(),
+            responses: Vec::new(),
+            listed_changes: 0,
+            busy: Duration::ZERO,
+        }
     }
 
     pub fn obey(&mut self, now: Time, command: Command) {
@@ -82,11 +92,7 @@ impl State {
                     self.express.cancel(now, handle);
                 }
             }
-            Command::Answer(id, answer) => {
-                self.dispatcher.answered(id);
-                self.meter.request_answered(now, id, &answer);
-                self.express.answer(now, id, answer);
-            }
+            Command::Answer(id, answer) => self.answer(now, id, answer),
             Command::FromBulk(report) => self.express.handle_handoff(now, report),
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
             Command::SetKeys(keys) => self.express.set_keys(*keys),
@@ -97,6 +103,19 @@ impl State {
                 self.drain.add_waiter(now, ending);
             }
         }
+    }
+
+    pub fn take_responses(&mut self, now: Time, responses: &Responses) {
+        let mut taken = std::mem::take(&mut self.responses);
+        responses.take(&mut taken);
+        taken.drain(..).for_each(|(id, response)| self.answer(now, id, Answer::Response(response.into())));
+        self.responses = taken;
+    }
+
+    fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
+        self.dispatcher.answered(id);
+        self.meter.request_answered(now, id, &answer);
+        self.express.answer(now, id, answer);
     }
 
     fn step(&mut self, now: Time, calls: impl IntoIterator<Item = (NewCall, Ending)>) {
@@ -129,7 +148,7 @@ impl State {
     pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
         for _ in 0..REFUSALS_PER_TURN {
             let Some(id) = self.dispatcher.worker_waits.pop_expired(now) else { break };
-            self.obey(now, Command::Answer(id, Answer::Verdict(Verdict::Expired)));
+            self.answer(now, id, Answer::Verdict(Verdict::Expired));
         }
         if self.drain.is_out_of_patience(now) {
             // Or withdrawals could keep it from ending.

@@ -8,12 +8,14 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
 use lanebreak_proto::{Answer, Config, Payload, Verdict};
+
+use super::load::Load;
 
 /// The multiple for starting a request. A lone peer is refused, "not executed", at half of the limit.
 const REQUEST_ALPHA: usize = 1;
@@ -27,8 +29,11 @@ const PRUNE_ABOVE: usize = 14_000;
 /// One for each endpoint.
 pub(crate) struct Accounting {
     limit: usize,
+    max_waiting: usize,
     short_bytes: usize,
-    held: AtomicUsize,
+    /// While it is light, no limit is near.
+    load: Load,
+    next_shard: AtomicU8,
     /// The responses that are held, by address and length, so that a shard which goes to many callers counts once.
     /// Letting go of a response does not take this lock, so the bulk lane never holds it.
     responses: Mutex<HashMap<(u64, usize), Weak<Charge>>>,
@@ -46,24 +51,40 @@ struct Account {
 pub(super) struct Charge {
     account: Arc<Account>,
     bytes: usize,
+    shard: u8,
+    /// Its request counts among those whose handlers have not started.
+    is_waiting: bool,
 }
 
 /// The accounts of one partition's peers.
 pub(super) struct Accounts {
     accounting: Arc<Accounting>,
+    shard: u8,
     by_peer: HashMap<SocketAddr, Arc<Account>>,
     /// That of the latest request. A peer's requests come in runs, and hashing an address is slow.
     latest: Option<(SocketAddr, Arc<Account>)>,
 }
 
 impl Accounting {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, max_waiting: usize) -> Self {
         let (limit, short_bytes) = (config.memory_bytes, config.tuning.short_bytes);
-        Self { limit, short_bytes, held: 0.into(), responses: Mutex::default(), accounts: Mutex::default() }
+        let load = Load::new((limit / 2).min(max_waiting.saturating_mul(REQUEST_OVERHEAD_BYTES)));
+        let (next_shard, responses, accounts) = Default::default();
+        Self { limit, max_waiting, short_bytes, load, next_shard, responses, accounts }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held.load(Relaxed)
+        self.load.sum(|shard| &shard.held_bytes)
+    }
+
+    /// How many requests wait for their handlers.
+    pub fn waiting(&self) -> usize {
+        self.load.sum(|shard| &shard.waiting)
+    }
+
+    #[cfg(feature = "metrics")]
+    pub fn waiting_bytes(&self) -> usize {
+        self.load.sum(|shard| &shard.waiting_bytes)
     }
 
     fn account_of(self: &Arc<Self>, peer: SocketAddr) -> Arc<Account> {
@@ -84,7 +105,8 @@ impl Accounting {
 
 impl Accounts {
     pub fn new(accounting: Arc<Accounting>) -> Self {
-        Self { accounting, by_peer: HashMap::new(), latest: None }
+        let shard = accounting.next_shard.fetch_add(1, Relaxed);
+        Self { accounting, shard, by_peer: HashMap::new(), latest: None }
     }
 
     /// Whether a request of this length would find no room even if nothing were held.
@@ -92,13 +114,17 @@ impl Accounts {
         bytes >= self.accounting.limit
     }
 
-    /// Whether `peer` may bring a request of this length.
-    pub fn has_room(&self, peer: SocketAddr, bytes: usize) -> bool {
-        let held = self.accounting.held_bytes();
-        let free = self.accounting.limit.saturating_sub(held);
-        let of_peer = || self.by_peer.get(&peer).map_or(0, |account| account.held.load(Relaxed));
-        // No peer holds more than all together, so there is seldom any need to look this one up.
-        bytes < free && (held < REQUEST_ALPHA * free || of_peer() < REQUEST_ALPHA * free)
+    /// Whether `peer` may bring a request of this length, which perhaps `waits` for its handler.
+    pub fn has_room(&self, peer: SocketAddr, bytes: usize, waits: bool) -> bool {
+        let accounting = &*self.accounting;
+        if accounting.load.is_light() && bytes < accounting.limit / 2 {
+            return true;
+        }
+        let free = accounting.limit.saturating_sub(accounting.held_bytes());
+        let of_peer = self.by_peer.get(&peer).map_or(0, |account| account.held.load(Relaxed));
+        bytes < free
+            && of_peer < REQUEST_ALPHA * free
+            && (!waits || accounting.waiting() < accounting.max_waiting)
     }
 
     pub fn charge_request(&mut self, peer: SocketAddr, bytes: usize) -> Charge {
@@ -107,15 +133,23 @@ impl Accounts {
             prune(&mut self.by_peer, |account| account.held.load(Relaxed) > 0);
             (peer, self.by_peer.entry(peer).or_insert_with(|| self.accounting.account_of(peer)).clone())
         });
-        Charge::new(account, bytes + REQUEST_OVERHEAD_BYTES)
+        Charge::new(account, self.shard, bytes + REQUEST_OVERHEAD_BYTES)
     }
 }
 
 impl Charge {
-    fn new(account: &Arc<Account>, bytes: usize) -> Self {
+    fn new(account: &Arc<Account>, shard: u8, bytes: usize) -> Self {
         account.held.fetch_add(bytes, Relaxed);
-        account.accounting.held.fetch_add(bytes, Relaxed);
-        Self { account: account.clone(), bytes }
+        account.accounting.load.hold(shard, bytes);
+        Self { account: account.clone(), bytes, shard, is_waiting: false }
+    }
+
+    /// Says whether the request that this is for waits for its handler.
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
+            let count = if is_waiting { Load::begin_wait } else { Load::end_wait };
+            count(&self.account.accounting.load, self.shard, self.bytes - REQUEST_OVERHEAD_BYTES);
+        }
     }
 
     /// Whether a request that has waited may still start. Others' responses may have filled the memory meanwhile.
@@ -136,7 +170,9 @@ impl Charge {
         let known = responses.entry(identity).or_default();
         let charge = match known.upgrade() {
             Some(charge) => charge,
-            None if self.is_below(RESPONSE_ALPHA) => Arc::new(Self::new(&self.account, response.len())),
+            None if self.is_below(RESPONSE_ALPHA) => {
+                Arc::new(Self::new(&self.account, self.shard, response.len()))
+            }
             None => return Answer::Verdict(Verdict::ResponseRefused),
         };
         *known = Arc::downgrade(&charge);
@@ -149,15 +185,16 @@ impl Charge {
     /// Whether, but for this charge, its peer holds less than `alpha` times what is free.
     fn is_below(&self, alpha: usize) -> bool {
         let Account { accounting, held } = &*self.account;
-        let free = accounting.limit.saturating_sub(accounting.held_bytes() - self.bytes);
-        held.load(Relaxed) - self.bytes < free.saturating_mul(alpha)
+        let free = || accounting.limit.saturating_sub(accounting.held_bytes() - self.bytes);
+        accounting.load.is_light() || held.load(Relaxed) - self.bytes < free().saturating_mul(alpha)
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        self.set_waiting(false);
         self.account.held.fetch_sub(self.bytes, Relaxed);
-        self.account.accounting.held.fetch_sub(self.bytes, Relaxed);
+        self.account.accounting.load.release(self.shard, self.bytes);
     }
 }
 

@@ -2,53 +2,15 @@
 //!
 //! [`Job::start`] is the one moment at which "not executed" stops being true of it.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use bytes::Bytes;
-use lanebreak_proto::{Answer, Verdict};
+use lanebreak_proto::{Answer, Time, Verdict};
 
 use super::dispatch::OVERLOADED;
 use super::handler::Kind;
 use super::request::{Request, Responder};
 use crate::spans;
-
-/// Counts the requests, over all of an endpoint's threads, whose handlers have not started.
-#[derive(Default)]
-pub(crate) struct Queue {
-    requests: AtomicUsize,
-    bytes: AtomicUsize,
-}
-
-impl Queue {
-    /// In requests and in bytes.
-    pub fn size(&self) -> (usize, usize) {
-        (self.requests.load(Relaxed), self.bytes.load(Relaxed))
-    }
-}
-
-/// A place in the [`Queue`], which is given up when this is dropped.
-pub(super) struct Place {
-    queue: Arc<Queue>,
-    bytes: usize,
-}
-
-impl Place {
-    pub fn take(queue: &Arc<Queue>, bytes: usize) -> Self {
-        queue.requests.fetch_add(1, Relaxed);
-        queue.bytes.fetch_add(bytes, Relaxed);
-        Self { queue: queue.clone(), bytes }
-    }
-}
-
-impl Drop for Place {
-    fn drop(&mut self) {
-        self.queue.requests.fetch_sub(1, Relaxed);
-        self.queue.bytes.fetch_sub(self.bytes, Relaxed);
-    }
-}
 
 /// A request on its way to its handler. Until it is started it counts as waiting, and has not been executed.
 /// Dropping it tells its caller so.
@@ -58,20 +20,20 @@ pub struct Job {
     pub(super) one_way: bool,
     /// It is answered at once and keeps nothing, so it needs no room.
     pub(super) is_urgent: bool,
-    /// `None` for a job that starts at once, on the thread that read it.
-    pub(super) place: Option<Place>,
 }
 
 impl Job {
     /// What to run the handler with, unless it is too late to (rule D2) or its caller has no memory left.
     pub fn start(self) -> Option<(Request, Responder)> {
-        self.start_at(Instant::now())
+        let now = self.request.clock.now();
+        self.start_at(now)
     }
 
     /// The same, for a caller that has just read the clock.
-    pub(super) fn start_at(self, now: Instant) -> Option<(Request, Responder)> {
-        let Self { request, mut responder, one_way, is_urgent, place } = self;
-        drop(place);
+    #[inline]
+    pub(super) fn start_at(self, now: Time) -> Option<(Request, Responder)> {
+        let Self { request, mut responder, one_way, is_urgent } = self;
+        responder.charge.set_waiting(false);
         if !responder.cancellation.claim() {
             // It has been refused already.
             responder.unanswered = None;
@@ -101,7 +63,7 @@ impl Job {
     /// Tells the caller of a job that was cancelled while it waited that it was not executed.
     #[cfg(feature = "tokio")]
     pub(super) fn cancel(mut self) {
-        let expired = Instant::now() >= self.request.start_by;
+        let expired = self.request.clock.now() >= self.request.start_by;
         self.responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
     }
 

@@ -5,7 +5,9 @@ mod dispatch;
 mod fair_queue;
 mod handler;
 mod job;
+mod load;
 mod request;
+mod responses;
 #[cfg(feature = "tokio")]
 mod spawner;
 #[cfg(feature = "tokio")]
@@ -18,9 +20,9 @@ pub(crate) use self::dispatch::{Accepted, Dispatcher, Routes};
 pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
 pub use self::job::Job;
-pub(crate) use self::job::Queue;
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
+pub(crate) use self::responses::Responses;
 #[cfg(feature = "tokio")]
 pub(crate) use self::spawner::{Spawner, Waiter};
 #[cfg(feature = "tower")]

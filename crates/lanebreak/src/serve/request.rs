@@ -15,6 +15,7 @@ use lanebreak_proto::{Answer, CallerId, Ledger, Method, Payload, RequestId, Time
 use super::accounting::Charge;
 use super::handler::Reply;
 use crate::callbacks::{self, Guarded};
+use crate::clock::Clock;
 use crate::express::{Command, Partition};
 use crate::health::Unfinished;
 use crate::roles::Access;
@@ -53,8 +54,9 @@ pub struct Request {
     pub(super) access: Access,
     pub(super) body: Bytes,
     pub(super) metadata: Option<Box<Bytes>>,
-    pub(super) deadline: Instant,
-    pub(crate) start_by: Instant,
+    pub(crate) clock: Clock,
+    pub(super) deadline: Time,
+    pub(crate) start_by: Time,
     pub(super) cancellation: Arc<Cancellation>,
     /// Only an urgent request has it, with the time of its arrival.
     pub(crate) ledger: Option<(Arc<Ledger>, Time)>,
@@ -106,20 +108,20 @@ impl Request {
     ///
     /// An open bug, listed in `docs/known-issues.md`, makes it late by the time that the request spent on its way.
     pub fn deadline(&self) -> Instant {
-        self.deadline
+        self.clock.instant(self.deadline)
     }
 
     /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and
     /// then.
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_set() || Instant::now() >= self.deadline
+        self.cancellation.is_set() || self.clock.now() >= self.deadline
     }
 }
 
 /// The duty to answer one request. Dropping it fails the call as a panic would.
 pub struct Responder {
     pub(super) id: RequestId,
-    pub(super) partition: Partition,
+    pub(super) partition: Arc<Partition>,
     pub(super) cancellation: Arc<Cancellation>,
     /// The request counts for as long as its handler has this.
     pub(super) charge: Charge,
@@ -142,7 +144,13 @@ impl Responder {
 
     /// Gives a response that may lie in many buffers. The lanes drop them once they have finished with them.
     pub fn respond_gathered(mut self, response: Payload) {
-        self.answer(Answer::Response(self.partition.lanes().guard_message(response)));
+        let lanes = self.partition.lanes();
+        let response = lanes.guard_message(response);
+        if response.len() > lanes.settings.config.tuning.short_bytes {
+            self.answer(Answer::Response(response));
+        } else if self.unanswered.take().is_some() {
+            self.partition.respond(self.id, response.joined());
+        }
     }
 
     /// Whether the caller has cancelled or given up.

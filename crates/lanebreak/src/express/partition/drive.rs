@@ -88,6 +88,7 @@ impl Partition {
         // A route or a drain that was asked for before a packet was sent must apply to that packet, so commands come first.
         let obey = |state: &mut State| shared.state.commands().for_each(|command| state.obey(now, command));
         obey(state);
+        state.take_responses(now, &shared.responses);
         for (arrival, packet) in shared.unopened.take() {
             obey(state);
             state.receive(now, arrival, &packet);
@@ -214,6 +215,7 @@ impl Partition {
         while shared.jobs.pop().is_some() {}
         let (deferral, Some(mut held)) = (Deferral::begin(), self.wait_for_lock()) else { return };
         shared.state.commands().for_each(|command| held.state().obey(clock.now(), command));
+        held.state().take_responses(clock.now(), &shared.responses);
         // The totals of a closed partition stay, but it suspects nobody.
         shared.figures.publish(held.state().stats(), Some(Arc::default()));
         shared.due.store(Time::NEVER.0, SeqCst);

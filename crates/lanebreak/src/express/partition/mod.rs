@@ -31,7 +31,7 @@ use crate::Stats;
 use crate::closable::Closable;
 use crate::lanes::Lanes;
 use crate::meter::Latencies;
-use crate::serve::{Accepted, FairQueue};
+use crate::serve::{Accepted, FairQueue, Responses};
 use crate::yield_budget::YieldBudget;
 
 /// After this long a thread begins no further pass or read. It may have only a tenth of a core, and other tasks with deadlines.
@@ -58,6 +58,7 @@ pub(super) struct Shared {
     pub unopened: Unopened,
     /// Requests that have yet to be given to their handlers. Only a reader or the background thread does that.
     pub jobs: FairQueue<Accepted>,
+    pub responses: Responses,
     sender: Sender,
     yields: YieldBudget<YIELD_PARTS>,
     /// Readable when the state machine's next timer is due.
@@ -96,6 +97,7 @@ impl Shared {
             state: Combiner::new(state),
             unopened: Unopened::default(),
             jobs: FairQueue::default(),
+            responses: Responses::default(),
             sender: Sender::default(),
             yields: YieldBudget::default(),
             alarm: Closable::new(alarm),
@@ -137,7 +139,11 @@ impl Shared {
     }
 
     fn has_input(&self) -> bool {
-        self.state.has_commands() || !self.unopened.is_empty()
+        self.has_commands() || !self.unopened.is_empty()
+    }
+
+    fn has_commands(&self) -> bool {
+        !self.responses.is_empty() || self.state.has_commands()
     }
 }
 

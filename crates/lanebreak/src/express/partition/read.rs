@@ -55,7 +55,7 @@ impl Partition {
             if progress.is_finished
                 || spent >= READER_BUDGET
                 || self.lanes.clock.now() > began + DRIVE_TIME
-                || self.lanes.queue.size().0 > 0
+                || self.lanes.accounting.waiting() > 0
             {
                 break progress.is_finished;
             }
@@ -151,16 +151,17 @@ impl Partition {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
         while !shared.jobs.is_empty() {
             let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
-            let (outer, until) = (SERVING.replace(shared), clock.now() + batch_time);
+            let mut now = clock.now();
+            let (outer, until) = (SERVING.replace(shared), now + batch_time);
             while let Some(job) = shared.jobs.pop() {
-                job.dispatch(&self.lanes, count < 2 * READER_BUDGET);
+                now = job.dispatch(&self.lanes, count < 2 * READER_BUDGET, now);
                 count += 1;
-                if shared.jobs.is_empty() || clock.now() >= until {
+                if now >= until {
                     break;
                 }
             }
             SERVING.set(outer);
-            if shared.state.has_commands() {
+            if shared.has_commands() {
                 self.flush();
             }
             if until >= stop_at {

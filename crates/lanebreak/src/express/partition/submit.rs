@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 #[cfg(feature = "tokio")]
 use lanebreak_proto::reading::Input;
-use lanebreak_proto::{NewCall, Read};
+use lanebreak_proto::{Answer, NewCall, Read, RequestId};
 
 use super::drive::OUTPUT;
 use super::{Partition, SERVING};
+use crate::Bytes;
 #[cfg(feature = "tokio")]
 use crate::express::cork;
 use crate::express::state::Command;
@@ -56,6 +57,14 @@ impl Partition {
                 shared.state.push(command);
                 self.flush();
             }
+        }
+    }
+
+    /// Like [`Self::submit`], for a short response.
+    pub fn respond(&self, id: RequestId, response: Bytes) {
+        match SERVING.get() == self.shared() {
+            true => self.shared().responses.push(id, response),
+            false => self.submit(Command::Answer(id, Answer::Response(response.into()))),
         }
     }
 

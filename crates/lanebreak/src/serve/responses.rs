@@ -1,0 +1,37 @@
+//! The short responses that handlers have given to the thread which read their requests. The next pass takes them all.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, PoisonError};
+
+use bytes::Bytes;
+use lanebreak_proto::RequestId;
+
+#[derive(Default)]
+pub(crate) struct Responses {
+    list: Mutex<Vec<(RequestId, Bytes)>>,
+    has_any: AtomicBool,
+}
+
+impl Responses {
+    pub fn is_empty(&self) -> bool {
+        !self.has_any.load(SeqCst)
+    }
+
+    pub fn push(&self, id: RequestId, response: Bytes) {
+        let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);
+        if list.is_empty() {
+            self.has_any.store(true, SeqCst);
+        }
+        list.push((id, response));
+    }
+
+    /// Exchanges them for an `empty` list, so that nothing is allocated.
+    pub fn take(&self, empty: &mut Vec<(RequestId, Bytes)>) {
+        if !self.is_empty() {
+            let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);
+            self.has_any.store(false, SeqCst);
+            std::mem::swap(&mut *list, empty);
+        }
+    }
+}
