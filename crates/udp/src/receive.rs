@@ -4,7 +4,6 @@
 //! which took a tenth of a polling thread's time.
 
 use std::io;
-use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::SystemTime;
@@ -16,13 +15,15 @@ use crate::{Ecn, Socket};
 /// Holds the largest datagram or batch, so nothing is ever cut short.
 const SLOT_BYTES: usize = 1 << 16;
 
-/// The most batches that one system call takes. Their headers are built on the stack.
+/// The most batches that one system call takes.
 const MAX_SLOTS: usize = 64;
 
 /// Room for the batches of one [`Socket::receive`]. Its pages are touched only as they fill.
 pub struct Inbox {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
+    /// They point into `bytes` and `slots`, and are written again only for the slots that have been used.
+    headers: Vec<libc::mmsghdr>,
     /// How many batches the last receive brought, and how many it asked for.
     filled: usize,
     asked: usize,
@@ -49,8 +50,8 @@ pub(crate) struct Description {
     pub arrived: Option<SystemTime>,
 }
 
-// SAFETY: the pointer in `buffer` is set before each system call and is never used after it.
-unsafe impl Send for Slot {}
+// SAFETY: its pointers are to its own memory on the heap, and only the kernel follows them.
+unsafe impl Send for Inbox {}
 
 /// Packets that arrived together.
 #[derive(Debug)]
@@ -114,6 +115,7 @@ impl Inbox {
         Self {
             bytes: vec![0; slots * SLOT_BYTES],
             slots: (0..slots).map(|_| Slot::new()).collect(),
+            headers: Vec::new(),
             filled: 0,
             asked: 1,
             is_eager: false,
@@ -134,6 +136,7 @@ impl Inbox {
     /// Takes the page faults now, rather than when the slots first fill.
     pub fn touch(&mut self) {
         self.bytes.fill(1);
+        self.headers.clear();
     }
 
     /// Whether the last receive brought nothing.
@@ -148,6 +151,7 @@ impl Inbox {
 
     /// Replaces its contents with as many of `batches` as it has room for, and returns how many that is.
     pub(crate) fn fill_from(&mut self, batches: impl Iterator<Item = (Description, Vec<u8>)>) -> usize {
+        self.headers.clear();
         (self.filled, self.asked) = (0, self.slots.len());
         let rooms = self.slots.iter_mut().zip(self.bytes.chunks_exact_mut(SLOT_BYTES));
         for ((slot, room), (description, bytes)) in rooms.zip(batches) {
@@ -156,6 +160,17 @@ impl Inbox {
             self.filled += 1;
         }
         self.filled
+    }
+
+    /// Makes the headers ready for the kernel. Writing all of them for each receive would touch 10 KB.
+    fn renew_headers(&mut self) {
+        let rooms = self.slots.iter_mut().zip(self.bytes.chunks_exact_mut(SLOT_BYTES));
+        let new = rooms.map(|(slot, bytes)| libc::mmsghdr { msg_hdr: slot.header(bytes), msg_len: 0 });
+        if self.headers.is_empty() {
+            self.headers.extend(new);
+        } else {
+            self.headers[..self.filled.max(1)].iter_mut().zip(new).for_each(|(header, new)| *header = new);
+        }
     }
 
     /// The batches of the last receive, in order of arrival.
@@ -170,27 +185,21 @@ impl Socket {
     ///
     /// A short count does not mean that the socket is empty. [`Inbox::emptied_socket`] tells that.
     pub fn receive(&self, inbox: &mut Inbox) -> io::Result<usize> {
+        inbox.renew_headers();
         // After a poll that found nothing, the next batch is most likely alone, so only one is asked for. Asking for
-        // more would delay it while the kernel looked for a second, and would make every empty poll build the headers.
+        // more would delay it while the kernel looked for a second.
         inbox.asked =
             if std::mem::take(&mut inbox.filled) == 0 && !inbox.is_eager { 1 } else { inbox.slots.len() };
         if inbox.asked == 1 {
             inbox.filled = self.receive_one(&mut inbox.slots[0], &mut inbox.bytes[..SLOT_BYTES])?.into();
             return Ok(inbox.filled);
         }
-        let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; MAX_SLOTS];
-        let rooms = inbox.slots.iter_mut().zip(inbox.bytes.chunks_exact_mut(SLOT_BYTES));
-        for (header, (slot, bytes)) in headers.iter_mut().zip(rooms) {
-            header.write(libc::mmsghdr { msg_hdr: slot.header(bytes), msg_len: 0 });
-        }
         let (fd, slots) = (self.inner.as_raw_fd(), inbox.slots.len());
-        // SAFETY: the first `slots` headers are written, and each points at parts of `inbox` of its own.
+        // SAFETY: there are `slots` headers, and each points at parts of `inbox` of its own.
         let result =
-            unsafe { libc::syscall(libc::SYS_recvmmsg, fd, headers.as_mut_ptr(), slots, 0, 0_usize) };
+            unsafe { libc::syscall(libc::SYS_recvmmsg, fd, inbox.headers.as_mut_ptr(), slots, 0, 0_usize) };
         inbox.filled = unless_empty(check(result))?.unwrap_or(0) as usize;
-        for (slot, header) in inbox.slots[..inbox.filled].iter_mut().zip(&headers) {
-            // SAFETY: there is a written header for every slot.
-            let header = unsafe { header.assume_init_ref() };
+        for (slot, header) in inbox.slots[..inbox.filled].iter_mut().zip(&inbox.headers) {
             slot.note_lengths(&header.msg_hdr, header.msg_len as usize);
         }
         Ok(inbox.filled)
