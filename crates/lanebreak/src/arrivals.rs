@@ -107,7 +107,8 @@ impl<T> Drop for Arrivals<T> {
     fn drop(&mut self) {
         self.partition.iter().for_each(|partition| express::end_polls(partition, &mut self.polls));
         self.calls.drain(..).flatten().for_each(Call::drop_in_background);
-        self.partition.iter().for_each(|partition| slow_steps::observe(partition, self.slots.iter()));
+        let calls = self.slots.iter().map(|slot| (&**slot, slot.deadline()));
+        self.partition.as_ref().inspect(|partition| slow_steps::observe(partition, calls));
     }
 }
 

@@ -11,7 +11,7 @@ use tracing::Span;
 
 use crate::express::{self, Command, Partition, Polls, Summons};
 use crate::names::Name;
-use crate::slot::Slot;
+use crate::slot::{Cell, Slot};
 use crate::{CallError, spans, wait};
 
 /// A call under way. It is a future, on any executor, and can also be waited for without one.
@@ -80,7 +80,7 @@ impl<T> Call<T> {
     /// The address that the call went to, or `None` while its peer's name is unresolved. A name or a service may move, so
     /// calls that must reach the same process as this one should use this.
     pub fn peer(&self) -> Option<SocketAddr> {
-        self.slot.peer.load()
+        self.slot.peer()
     }
 
     /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler
@@ -100,6 +100,28 @@ impl<T> Call<T> {
 
     pub(crate) fn partition(&self) -> &Partition {
         &self.partition
+    }
+
+    /// Leaves the call to its step, which keeps only this of it.
+    pub(crate) fn into_span(mut self) -> Span {
+        (self.cancel_on_drop, self.result_taken) = (false, true);
+        std::mem::replace(&mut self.span, Span::none())
+    }
+
+    /// From a latch, one of its step's calls.
+    pub(crate) fn member(&self, index: usize) -> Self {
+        Self::new(self.slot.of_call(index), self.partition.clone(), None, self.output)
+    }
+
+    /// From a latch that has ended, the results of its step's calls.
+    pub(crate) fn take_results(mut self, spans: &mut [Span]) -> Vec<Result<T, CallError>> {
+        self.result_taken = true;
+        let take = |(index, cell): (usize, &Cell)| {
+            let result = cell.take_result().expect("a latch ends after its calls");
+            spans.get_mut(index).into_iter().for_each(|span| spans::end_call(span, &result));
+            result.map(|response| (self.output)(response, &self.slot))
+        };
+        self.slot.calls().iter().enumerate().map(take).collect()
     }
 
     /// For a call that has ended.

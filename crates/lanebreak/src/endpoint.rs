@@ -159,30 +159,40 @@ impl Endpoint {
         };
         let usable =
             |peer: Peer<'_>| Some(dialled(known(peer)?.1)).filter(|&address| lanes.can_reach(address));
-        let start = |(index, call): (usize, C)| {
+        let mut start = |index, call: C| {
             let (slot, (target, method, request, metadata)) = (latch.of_call(index), call.into_parts());
             let ((peer, backup), mut call) =
                 (target.peers(), self.call_at(issued, method, request, metadata));
             slot.timeline.on_issue(&call);
             if let (Peer::Service(choice), None) = (peer, backup) {
                 let span = spans::call(peer, &call);
-                together.extend(Attempt::begin(choice, &partition, call, Ending::new(slot.clone())));
-                return Call::new(slot, partition.clone(), None, |response, _| response).within(span);
+                together.extend(Attempt::begin(choice, &partition, call, Ending::new(slot)));
+                return span;
             }
             call.backup = backup.and_then(|backup| usable(peer).and(usable(backup)));
             let Some((name, address)) = known(peer).filter(|_| call.backup.is_some() == backup.is_some())
             else {
                 // The others do not wait for its lookup.
-                return self.submit_to(partition.clone(), &target, slot, call);
+                return self.submit_to(partition.clone(), &target, slot, call).into_span();
             };
             let span = spans::call(peer, &call);
-            let addressed = lanes.address_call(address, Ending::new(slot.clone()));
-            together.extend(addressed.map(|(peer, ending)| (NewCall { peer, ..call }, ending)));
-            Call::new(slot, partition.clone(), name, |response, _| response).within(span)
+            name.inspect(|name| slot.report_to(name));
+            if let Some((peer, ending)) = lanes.address_call(address, Ending::new(slot)) {
+                call.peer = peer;
+                together.push((call, ending));
+            }
+            span
         };
-        let calls = calls.into_iter().enumerate().map(start).collect();
+        let mut spans = Vec::new();
+        for (index, call) in calls.into_iter().enumerate() {
+            let span = start(index, call);
+            if !span.is_disabled() {
+                spans.resize_with(index, Span::none);
+                spans.push(span);
+            }
+        }
         partition.start(Command::Step(together));
-        Step::new(calls, Call::new(latch, partition, None, |_, _| ()).detached())
+        Step::new(Call::new(latch, partition, None, |response, _| response).detached(), spans)
     }
 
     /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result,

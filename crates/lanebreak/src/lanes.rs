@@ -110,7 +110,7 @@ impl Lanes {
     /// Notes a call's peer, and returns the address to dial. If there is none, the call is ended instead.
     pub fn address_call(&self, peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
         let peer = dialled(peer);
-        ending.slot().peer.store(Some(peer));
+        ending.slot().set_peer(Some(peer));
         if self.can_reach(peer) {
             return Some((peer, ending));
         }

@@ -53,15 +53,20 @@ pub(crate) struct Cell {
     cancelled: AtomicBool,
     departure: Departure,
     contents: Mutex<Contents>,
-    /// Set once the peer's name, if any, is resolved. A service sets this and the handle anew for each try.
-    pub peer: AtomicCell<Option<SocketAddr>>,
-    /// Set once the protocol has the call.
-    pub handle: AtomicCell<Option<CallHandle>>,
+    handle: AtomicCell<Handle>,
     pub timeline: Timeline,
 }
 
+/// With less alignment, an [`AtomicCell`] would take a lock that the whole process shares.
+#[derive(Clone, Copy, Default)]
+#[repr(align(8))]
+struct Handle(Option<CallHandle>);
+
+const _: () = assert!(AtomicCell::<Handle>::is_lock_free());
+
 #[derive(Default)]
 struct Contents {
+    peer: Option<SocketAddr>,
     result: Option<Result<Bytes, Box<CallError>>>,
     /// How one leg of a hedged call has failed, while the other goes on.
     foreseen: Option<Box<Failure>>,
@@ -95,6 +100,11 @@ impl Slot {
     /// From a latch, the slot of one of its step's calls.
     pub fn of_call(&self, index: usize) -> Self {
         Self { group: self.group.clone(), index }
+    }
+
+    /// From a latch, the cells of its step's calls.
+    pub fn calls(&self) -> &[Cell] {
+        &self.group.cells[..self.index]
     }
 
     pub fn deadline(&self) -> Time {
@@ -171,6 +181,24 @@ impl Deadline for Group {
 }
 
 impl Cell {
+    /// Set once the peer's name, if any, is resolved. A service sets this and the handle anew for each try.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        self.contents().peer
+    }
+
+    pub fn set_peer(&self, peer: Option<SocketAddr>) {
+        self.contents().peer = peer;
+    }
+
+    /// Set once the protocol has the call.
+    pub fn handle(&self) -> Option<CallHandle> {
+        self.handle.load().0
+    }
+
+    pub fn set_handle(&self, handle: CallHandle) {
+        self.handle.store(Handle(Some(handle)));
+    }
+
     /// Has `waker` woken when the call ends. Returns whether it has already.
     pub fn watch(&self, waker: &Waker) -> bool {
         if !self.contents().waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
@@ -216,14 +244,14 @@ impl Cell {
     /// Tells the call's name, if it has one, that its peer has long answered nothing.
     pub fn report_suspect(&self) {
         let name = self.contents().name.upgrade();
-        if let (Some(name), Some(peer)) = (name, self.peer.load()) {
+        if let (Some(name), Some(peer)) = (name, self.peer()) {
             name.report(peer, &Failure::NotExecuted(Refusal::Unreachable));
         }
     }
 
     fn report(&self, contents: &Contents) {
         if let Some(Err(error)) = &contents.result
-            && let Some(peer) = self.peer.load()
+            && let Some(peer) = contents.peer
         {
             contents.name.upgrade().inspect(|name| name.report(peer, &error.failure));
         }
@@ -238,6 +266,7 @@ impl Cell {
         self.contents().foreseen = Some(Box::new(failure.clone()));
     }
 
+    #[inline]
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {
         let result = self.has_ended().then(|| self.contents().result.take())??;
         Some(result.map_err(|error| *error))
@@ -284,7 +313,7 @@ impl Cell {
             return false;
         }
         let unwanted = (contents.buffer.take_if(|_| result.is_err()), contents.attempt.take());
-        let error = |failure| CallError::new(self.peer.load(), failure).with_send_error();
+        let error = |failure| CallError::new(contents.peer, failure).with_send_error();
         contents.result = Some(result.map_err(error).map_err(Box::new));
         self.report(&contents);
         self.ended.store(true, Release);

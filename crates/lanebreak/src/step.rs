@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use tracing::Span;
 
 use crate::express::{self, Polls};
 use crate::{Arrivals, Call, CallError, Quorum, slow_steps, wait};
@@ -14,17 +15,21 @@ use crate::{Arrivals, Call, CallError, Quorum, slow_steps, wait};
 /// Any calls can be [collected](Iterator::collect) into a step.
 #[derive(Debug)]
 pub struct Step<T = Bytes> {
+    /// Calls that were made together are only their slots, and this ends when all of them have.
+    latch: Option<Call<T>>,
+    /// Theirs, up to the last that is enabled.
+    spans: Vec<Span>,
+    /// Calls that were collected.
     calls: Vec<Call<T>>,
-    /// Ends when all of them have, if they were made together.
-    latch: Option<Call<()>>,
     /// The calls from here on are known to have ended.
     ended_from: usize,
     polls: Polls,
 }
 
 impl<T> Step<T> {
-    pub(crate) fn new(calls: Vec<Call<T>>, latch: Call<()>) -> Self {
-        Self { latch: (!calls.is_empty()).then_some(latch), ..Self::from_iter(calls) }
+    pub(crate) fn new(latch: Call<T>, spans: Vec<Span>) -> Self {
+        let latch = Some(latch).filter(|latch| !latch.slot.calls().is_empty());
+        Self { latch, spans, calls: Vec::new(), ended_from: 0, polls: Polls::default() }
     }
 
     /// Blocks this thread until every call has ended.
@@ -35,7 +40,7 @@ impl<T> Step<T> {
     /// The results as they arrive, each with the index of its call.
     #[must_use = "dropping the arrivals cancels their calls"]
     pub fn arrivals(self) -> Arrivals<T> {
-        Arrivals::new(self.calls)
+        Arrivals::new(self.into_calls())
     }
 
     /// Ends as soon as `needed` calls have succeeded, or so many have failed that they cannot. The rest are then
@@ -45,15 +50,27 @@ impl<T> Step<T> {
     }
 
     /// The calls, to wait for one by one.
-    pub fn into_calls(self) -> Vec<Call<T>> {
-        self.calls
+    pub fn into_calls(mut self) -> Vec<Call<T>> {
+        self.take_calls()
+    }
+
+    fn take_calls(&mut self) -> Vec<Call<T>> {
+        let Some(latch) = self.latch.take() else { return std::mem::take(&mut self.calls) };
+        self.spans.resize_with(latch.slot.calls().len(), Span::none);
+        self.spans.drain(..).enumerate().map(|(index, span)| latch.member(index).within(span)).collect()
+    }
+}
+
+impl<T> Drop for Step<T> {
+    fn drop(&mut self) {
+        self.take_calls();
     }
 }
 
 impl<T> FromIterator<Call<T>> for Step<T> {
     fn from_iter<I: IntoIterator<Item = Call<T>>>(calls: I) -> Self {
         let calls: Vec<_> = calls.into_iter().collect();
-        Self { ended_from: calls.len(), calls, latch: None, polls: Polls::default() }
+        Self { ended_from: calls.len(), calls, latch: None, spans: Vec::new(), polls: Polls::default() }
     }
 }
 
@@ -63,18 +80,26 @@ impl<T> Future for Step<T> {
     type Output = Vec<Result<T, CallError>>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { calls, latch, ended_from, polls } = self.get_mut();
+        let Self { latch, spans, calls, ended_from, polls } = self.get_mut();
         if let Some(latch) = latch {
             ready!(latch.poll_ended(context, polls));
         }
-        *latch = None;
+        if let Some(latch) = latch.take() {
+            express::end_polls(latch.partition(), polls);
+            slow_steps::observe(
+                latch.partition(),
+                latch.slot.calls().iter().map(|it| (it, latch.slot.deadline())),
+            );
+            return Poll::Ready(latch.take_results(spans));
+        }
         // The last call made is likely the last to end. Waiting for it first saves waking for each of the others.
         while let Some(call) = calls[..*ended_from].last_mut() {
             ready!(call.poll_ended(context, polls));
             *ended_from -= 1;
         }
         calls.first().inspect(|call| express::end_polls(call.partition(), polls));
-        calls.first().inspect(|call| slow_steps::observe(call.partition(), calls.iter().map(|it| &it.slot)));
+        let slots = calls.iter().map(|call| (&*call.slot, call.slot.deadline()));
+        calls.first().inspect(|call| slow_steps::observe(call.partition(), slots));
         Poll::Ready(calls.drain(..).map(|mut call| call.take_result()).collect())
     }
 }

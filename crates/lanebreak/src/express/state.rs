@@ -88,7 +88,7 @@ impl State {
                 self.started(now, &slot, handle);
             }
             Command::Cancel(slot) => {
-                if let Some(handle) = slot.handle.load() {
+                if let Some(handle) = slot.handle() {
                     self.express.cancel(now, handle);
                 }
             }
@@ -126,7 +126,7 @@ impl State {
         });
         let mut cancelled = Vec::new();
         self.express.step(now, calls, |ending, handle| {
-            ending.slot().handle.store(Some(handle));
+            ending.slot().set_handle(handle);
             cancelled.extend(ending.slot().is_cancelled().then_some(handle));
         });
         cancelled.into_iter().for_each(|handle| self.express.cancel(now, handle));
@@ -134,7 +134,7 @@ impl State {
 
     /// A call that was cancelled on its way here had no handle to be cancelled by.
     fn started(&mut self, now: Time, slot: &Slot, handle: CallHandle) {
-        slot.handle.store(Some(handle));
+        slot.set_handle(handle);
         if slot.is_cancelled() {
             self.express.cancel(now, handle);
         }
@@ -168,7 +168,7 @@ impl State {
         // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
         for (ending, result) in &*ended {
             if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
-                && ending.slot().peer.load().is_some_and(|peer| express.is_suspect(peer))
+                && ending.slot().peer().is_some_and(|peer| express.is_suspect(peer))
             {
                 ending.slot().report_suspect();
             }

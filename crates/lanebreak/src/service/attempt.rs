@@ -117,7 +117,7 @@ impl Attempt {
                 self.fail(ending, Failure::NotExecuted(Refusal::Closed))
             }
             Some(error) => {
-                ending.slot().peer.store(error.peer);
+                ending.slot().set_peer(error.peer);
                 self.fail(ending, error.failure)
             }
             None => Progress::Waiting(self, ending),

@@ -18,7 +18,7 @@ pub use self::report::{CallTimes, SlowStep};
 pub(crate) use self::timeline::Timeline;
 use crate::callbacks;
 use crate::express::Partition;
-use crate::slot::Slot;
+use crate::slot::Cell;
 
 /// Well above a step that repairs a loss or waits for a core.
 const DEFAULT_THRESHOLD: Duration = Duration::from_millis(20);
@@ -85,18 +85,19 @@ impl SlowSteps {
     }
 }
 
-/// Takes the calls of a step that has ended, or whose waiter wants no more of it.
-pub(crate) fn observe<'a>(partition: &Partition, calls: impl Iterator<Item = &'a Slot> + Clone) {
+/// Takes the calls of a step that has ended, or whose waiter wants no more of it, each with its deadline.
+pub(crate) fn observe<'a>(partition: &Partition, calls: impl Iterator<Item = (&'a Cell, Time)> + Clone) {
     let lanes = partition.lanes();
-    let latest = |call: &Slot| lanes.clock.now().min(call.deadline());
+    let latest = |deadline| lanes.clock.now().min(deadline);
     // A drain is a step too, but has no deadline and is no call.
-    let calls = calls.filter(|call| call.deadline() != Time::NEVER);
-    let spans = calls.clone().map(|call| call.timeline.span(|| latest(call)));
+    let calls = calls.filter(|&(_, deadline)| deadline != Time::NEVER);
+    let spans = calls.clone().map(|(call, deadline)| call.timeline.span(|| latest(deadline)));
     let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else { return };
     let duration = ended - began;
     partition.latencies().count_step(duration);
     if duration.as_nanos() as u64 >= lanes.slow_steps.threshold_ns.load(Relaxed) {
-        let calls = calls.map(|call| call.timeline.split(call.peer.load(), latest(call))).collect();
+        let calls =
+            calls.map(|(call, deadline)| call.timeline.split(call.peer(), latest(deadline))).collect();
         lanes.slow_steps.report(&SlowStep { duration, calls }, ended);
     }
 }

@@ -1,6 +1,7 @@
 //! When each thing befell one call. It lies in the call's slot, and costs a call a few stores and no reading of the clock.
 
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -22,6 +23,12 @@ pub(crate) struct Timeline {
     served_ns: AtomicU64,
     was_repaired: AtomicBool,
     is_by_backup: AtomicBool,
+    detours: OnceLock<Box<Detours>>,
+}
+
+/// Few calls have any.
+#[derive(Default)]
+struct Detours {
     backup: AtomicCell<Option<SocketAddr>>,
     /// The first member of a service that did not take the call.
     refused_by: AtomicCell<Option<SocketAddr>>,
@@ -35,7 +42,7 @@ impl Timeline {
 
     pub fn on_start(&self, call: &NewCall) {
         if call.backup.is_some() {
-            self.backup.store(call.backup);
+            self.detours().backup.store(call.backup);
         }
     }
 
@@ -51,7 +58,12 @@ impl Timeline {
     /// The call has not ended after all, since its service will send it again.
     pub fn on_refusal(&self, member: SocketAddr) {
         self.on_end(Time(0), Timing::default());
-        self.refused_by.store(self.refused_by.load().or(Some(member)));
+        let refused_by = &self.detours().refused_by;
+        refused_by.store(refused_by.load().or(Some(member)));
+    }
+
+    fn detours(&self) -> &Detours {
+        self.detours.get_or_init(Box::default)
     }
 
     pub fn has_left(&self) -> bool {
@@ -71,14 +83,15 @@ impl Timeline {
         let (issued_at, ended_at) = self.span(|| latest);
         let away = time(&self.answered_at).unwrap_or(ended_at) - time(&self.left_at).unwrap_or(ended_at);
         let handler = Duration::from_nanos(self.served_ns.load(Relaxed)).min(away);
-        let (peer, outrun) = if self.is_by_backup() { (self.backup.load(), peer) } else { (peer, None) };
+        let (peer, outrun) =
+            if self.is_by_backup() { (self.detours().backup.load(), peer) } else { (peer, None) };
         CallTimes {
             peer,
             method: Method(self.method.load(Relaxed)),
             caller: (ended_at - issued_at).saturating_sub(away),
             network: away - handler,
             handler,
-            waited_for: self.refused_by.load().or(outrun),
+            waited_for: self.detours.get().and_then(|detours| detours.refused_by.load()).or(outrun),
             lost_packets: self.was_repaired.load(Relaxed),
         }
     }
