@@ -43,6 +43,7 @@ impl Ranges {
         wanted.is_empty() || candidate.is_some_and(|range| range.start <= wanted.start)
     }
 
+    #[inline]
     pub fn insert(&mut self, new: Range<u64>) {
         if new.is_empty() {
             return;
@@ -65,7 +66,16 @@ impl Ranges {
         self.0.drain(from + 1..to);
     }
 
+    #[inline]
     pub fn remove(&mut self, old: Range<u64>) {
+        match &self.0[..] {
+            [] => {}
+            [only] if old.start <= only.start && only.end <= old.end => self.0.clear(),
+            _ => self.remove_anywhere(old),
+        }
+    }
+
+    fn remove_anywhere(&mut self, old: Range<u64>) {
         let from = self.0.partition_point(|range| range.end <= old.start);
         let to = self.0.partition_point(|range| range.start < old.end);
         if from >= to || old.is_empty() {

@@ -16,11 +16,20 @@ impl Time {
     pub const NEVER: Self = Self(u64::MAX);
 }
 
+#[inline]
+fn nanos(span: Duration) -> u64 {
+    const PER_SECOND: u64 = 1_000_000_000;
+    match span.as_secs() {
+        seconds if seconds < u64::MAX / PER_SECOND => seconds * PER_SECOND + u64::from(span.subsec_nanos()),
+        _ => u64::MAX,
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 
     fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+        Self(self.0.saturating_add(nanos(span)))
     }
 }
 
@@ -28,7 +37,7 @@ impl Sub<Duration> for Time {
     type Output = Self;
 
     fn sub(self, span: Duration) -> Self {
-        Self(self.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+        Self(self.0.saturating_sub(nanos(span)))
     }
 }
 
@@ -53,7 +62,7 @@ impl Span {
 
 impl From<Duration> for Span {
     fn from(span: Duration) -> Self {
-        Self(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX))
+        Self(nanos(span))
     }
 }
 

@@ -283,6 +283,7 @@ fn verdicts(retry_after: Duration) -> [Verdict; 13] {
 impl Frame {
     /// Writes the frame with as much of `data` as fits. `out` has at least [`MAX_FRAME_BYTES`].
     /// Returns the bytes written, and how many of them were data.
+    #[inline(always)]
     pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes, piece) = match self.says {
@@ -340,6 +341,7 @@ impl Frame {
     }
 
     /// Takes the next known frame and its data off the front of `body`. `None` at its end or at padding.
+    #[inline(always)]
     pub fn read<'a>(body: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Dropped> {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let length: U16 = take(body)?;
@@ -352,6 +354,7 @@ impl Frame {
     }
 
     /// Parses what follows a frame's length.
+    #[inline(always)]
     fn parse<'a>(kind: u8, body: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Dropped> {
         let seq = checked_seq(take(body)?)?;
         let mut data: &[u8] = &[];
@@ -423,6 +426,7 @@ impl From<Echo> for RawEcho {
     }
 }
 
+#[inline(always)]
 fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
     let RawEcho { stamp, waited_us, held_us } = take(body)?;
     Ok(Echo { stamp, waited: Duration::from_micros(waited_us.get().into()), held: from_micros(held_us) })
@@ -439,10 +443,12 @@ fn take<T: FromBytes>(body: &mut &[u8]) -> Result<T, Dropped> {
     Ok(value)
 }
 
+#[inline(always)]
 fn checked_seq(raw: U64) -> Result<Seq, Dropped> {
     if raw.get() < MAX_SEQ { Ok(Seq(raw.get())) } else { Err(Dropped::Malformed) }
 }
 
+#[inline(always)]
 fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8), Dropped> {
     let raw: RawPiece = take(body)?;
     *data = std::mem::take(body);
