@@ -25,8 +25,9 @@ pub(super) struct Shard {
 
 impl Load {
     pub fn new(light_bytes: usize) -> Self {
-        let high_bytes = (light_bytes / MAX_EXPRESS_PARTITIONS).max(1);
-        Self { shards: Default::default(), high_bytes, high_shards: 0.into() }
+        let high_bytes = light_bytes / MAX_EXPRESS_PARTITIONS;
+        let high_shards = if high_bytes == 0 { MAX_EXPRESS_PARTITIONS } else { 0 };
+        Self { shards: Default::default(), high_bytes, high_shards: high_shards.into() }
     }
 
     /// If so, fewer than `light_bytes` are held.
@@ -66,3 +67,7 @@ impl Load {
         &self.shards[usize::from(shard) % MAX_EXPRESS_PARTITIONS]
     }
 }
+
+#[cfg(test)]
+#[path = "load_tests.rs"]
+mod tests;
