@@ -133,7 +133,7 @@ fn encode_counters(encoder: &mut DescriptorEncoder<'_>, stats: &Stats) -> fmt::R
 }
 
 fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lanes) -> fmt::Result {
-    let (waiting_requests, waiting_bytes) = (lanes.accounting.waiting(), lanes.accounting.waiting_bytes());
+    let (waiting_requests, waiting_bytes) = lanes.accounting.waiting();
     for (name, help, value) in [
         ("sessions", "Open sessions, as caller and as server.", stats.sessions),
         ("unfinished_calls", "Calls under way, as caller and as server.", stats.unfinished_calls),

@@ -125,6 +125,7 @@ impl ExpressLane {
                 Dispatcher::new(
                     if index < each { Routes::default() } else { routes.clone() },
                     accounting.clone(),
+                    index,
                 ),
                 Meter::new(latencies.clone(), clock),
             );

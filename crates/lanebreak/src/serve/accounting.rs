@@ -8,8 +8,8 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
@@ -33,7 +33,6 @@ pub(crate) struct Accounting {
     short_bytes: usize,
     /// While it is light, no limit is near.
     load: Load,
-    next_shard: AtomicU8,
     /// The responses that are held, by address and length, so that a shard which goes to many callers counts once.
     /// Letting go of a response does not take this lock, so the bulk lane never holds it.
     responses: Mutex<HashMap<(u64, usize), Weak<Charge>>>,
@@ -69,22 +68,23 @@ impl Accounting {
     pub fn new(config: &Config, max_waiting: usize) -> Self {
         let (limit, short_bytes) = (config.memory_bytes, config.tuning.short_bytes);
         let load = Load::new((limit / 2).min(max_waiting.saturating_mul(REQUEST_OVERHEAD_BYTES)));
-        let (next_shard, responses, accounts) = Default::default();
-        Self { limit, max_waiting, short_bytes, load, next_shard, responses, accounts }
+        let (responses, accounts) = Default::default();
+        Self { limit, max_waiting, short_bytes, load, responses, accounts }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.load.sum(|shard| &shard.held_bytes)
     }
 
-    /// How many requests wait for their handlers.
-    pub fn waiting(&self) -> usize {
-        self.load.sum(|shard| &shard.waiting)
+    /// How many of a partition's requests wait for their handlers.
+    pub fn waiting_in(&self, partition: usize) -> usize {
+        self.load.shard(partition as u8).waiting.load(Relaxed)
     }
 
+    /// All the requests that do, and their bytes.
     #[cfg(feature = "metrics")]
-    pub fn waiting_bytes(&self) -> usize {
-        self.load.sum(|shard| &shard.waiting_bytes)
+    pub fn waiting(&self) -> (usize, usize) {
+        (self.load.sum(|shard| &shard.waiting), self.load.sum(|shard| &shard.waiting_bytes))
     }
 
     fn account_of(self: &Arc<Self>, peer: SocketAddr) -> Arc<Account> {
@@ -104,9 +104,8 @@ impl Accounting {
 }
 
 impl Accounts {
-    pub fn new(accounting: Arc<Accounting>) -> Self {
-        let shard = accounting.next_shard.fetch_add(1, Relaxed);
-        Self { accounting, shard, by_peer: HashMap::new(), latest: None }
+    pub fn new(accounting: Arc<Accounting>, partition: usize) -> Self {
+        Self { accounting, shard: partition as u8, by_peer: HashMap::new(), latest: None }
     }
 
     /// Whether a request of this length would find no room even if nothing were held.

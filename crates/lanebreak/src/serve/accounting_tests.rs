@@ -3,7 +3,7 @@ use super::*;
 #[test]
 fn peers_and_responses_that_have_come_and_gone_leave_no_charge_and_a_bounded_table() {
     let accounting = Arc::new(Accounting::new(&Config::default(), usize::MAX));
-    let (mut accounts, memory) = (Accounts::new(accounting.clone()), Bytes::from(vec![0; 110_000]));
+    let (mut accounts, memory) = (Accounts::new(accounting.clone(), 0), Bytes::from(vec![0; 110_000]));
     let lasting = accounts.charge_request(([10, 0, 0, 0], 1).into(), 0);
     for nth in 0..100_000 {
         let peer = (std::net::Ipv4Addr::from_bits(nth as u32), 2).into();
@@ -18,7 +18,7 @@ fn peers_and_responses_that_have_come_and_gone_leave_no_charge_and_a_bounded_tab
 #[test]
 fn a_gathered_response_counts_once_however_many_callers_get_it_and_another_counts_again() {
     let accounting = Arc::new(Accounting::new(&Config::default(), usize::MAX));
-    let (mut accounts, memory) = (Accounts::new(accounting.clone()), Bytes::from(vec![0; 30_000]));
+    let (mut accounts, memory) = (Accounts::new(accounting.clone(), 0), Bytes::from(vec![0; 30_000]));
     let mut answer = |pages: [usize; 2]| {
         let pages = pages.into_iter().map(|page| memory.slice(page * 10_000..(page + 1) * 10_000));
         accounts.charge_request(([10, 0, 0, 0], 1).into(), 0).settle(Answer::Response(pages.collect()))

@@ -63,7 +63,7 @@ impl Load {
         self.shard(shard).waiting_bytes.fetch_sub(bytes, Relaxed);
     }
 
-    fn shard(&self, shard: u8) -> &Shard {
+    pub fn shard(&self, shard: u8) -> &Shard {
         &self.shards[usize::from(shard) % MAX_EXPRESS_PARTITIONS]
     }
 }

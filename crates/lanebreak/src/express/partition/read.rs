@@ -55,7 +55,7 @@ impl Partition {
             if progress.is_finished
                 || spent >= READER_BUDGET
                 || self.lanes.clock.now() > until
-                || self.serves() && self.lanes.accounting.waiting() > 0
+                || self.serves() && self.lanes.accounting.waiting_in(self.index) > 0
             {
                 break progress.is_finished;
             }
@@ -95,7 +95,9 @@ impl Partition {
     /// the backlog, the less a request costs. Slow requests stay in the socket, where their callers see the queue.
     fn reads_before_jobs(&self) -> usize {
         let shared = self.shared();
-        match shared.has_quick_jobs.load(Relaxed) && self.lanes.accounting.waiting() <= shared.jobs.len() {
+        match shared.has_quick_jobs.load(Relaxed)
+            && self.lanes.accounting.waiting_in(self.index) <= shared.jobs.len()
+        {
             true if shared.jobs.is_empty() => ROUND_REQUESTS / BATCHES_PER_READ,
             true => 0,
             false => 1,
