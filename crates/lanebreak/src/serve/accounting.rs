@@ -123,7 +123,7 @@ impl Accounts {
         let of_peer = self.by_peer.get(&peer).map_or(0, |account| account.held.load(Relaxed));
         bytes < free
             && of_peer < REQUEST_ALPHA * free
-            && (!waits || accounting.waiting() < accounting.max_waiting)
+            && (!waits || accounting.load.sum(|shard| &shard.waiting) < accounting.max_waiting)
     }
 
     pub fn charge_request(&mut self, peer: SocketAddr, bytes: usize) -> Charge {
