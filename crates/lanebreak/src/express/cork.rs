@@ -4,6 +4,8 @@
 //! It queues its calls and answers, and the runtime's reading task takes them in one pass when the worker next looks for I/O. So
 //! what is for one peer leaves in one send, and the further a runtime falls behind, the less a call costs it. A runtime with an
 //! idle worker corks only if it is far behind, and a corked command never waits for a timer.
+//!
+//! Streams have no steps, and each has tasks of its own. So their calls and answers are also corked just after any send.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -13,7 +15,10 @@ use std::time::{Duration, Instant};
 const SEND_PARTS: u32 = 8;
 /// So much time can be saved up, which lets a few wide steps leave at once, and twice as much more can be owed.
 const SAVINGS: Duration = Duration::from_millis(6);
+/// Streams cork for so long after a send: about what a dozen of their calls take. A quarter of it gained half as much.
+const BURST: Duration = Duration::from_micros(200);
 
+thread_local!(static SENT_AT: Cell<Option<Instant>> = const { Cell::new(None) });
 thread_local!(static BUDGET: Cell<SendBudget> = const { Cell::new(SendBudget { paid_at: None }) });
 
 /// One thread's time for sends, as a token bucket.
@@ -37,6 +42,11 @@ impl SendBudget {
 /// Counts one of this thread's sends.
 pub(super) fn on_send(began: Instant, took: Duration) {
     BUDGET.set(BUDGET.get().spend(began, took));
+    SENT_AT.set(Some(began));
+}
+
+pub(super) fn this_thread_has_just_sent(now: Instant) -> bool {
+    SENT_AT.get().is_some_and(|at| now < at + BURST)
 }
 
 pub(super) fn this_thread_sends_much(now: Instant) -> bool {

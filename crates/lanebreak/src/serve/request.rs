@@ -129,6 +129,7 @@ pub struct Responder {
     pub(super) unanswered: Option<Verdict>,
     /// It counts among the `one_way_handlers`.
     pub(super) is_one_way: bool,
+    pub(super) is_of_stream: bool,
     /// Only if the endpoint reports its readiness.
     pub(super) unfinished: Option<Unfinished>,
 }
@@ -149,7 +150,7 @@ impl Responder {
         if response.len() > lanes.settings.config.tuning.short_bytes {
             self.answer(Answer::Response(response));
         } else if self.unanswered.take().is_some() {
-            self.partition.respond(self.id, response.joined());
+            self.partition.respond(self.id, response.joined(), self.is_of_stream);
         }
     }
 

@@ -14,6 +14,7 @@ use crate::Bytes;
 #[cfg(feature = "tokio")]
 use crate::express::cork;
 use crate::express::state::Command;
+use crate::metadata::STREAM_ENVELOPE;
 use crate::slot::Ending;
 
 impl Partition {
@@ -42,6 +43,13 @@ impl Partition {
 
     /// Carries out a command, and sends what comes of it.
     pub fn submit(&self, command: Command) {
+        let is_of_stream =
+            matches!(&command, Command::Call(call, _) if call.method == STREAM_ENVELOPE && !call.urgent);
+        self.submit_as(command, is_of_stream && self.shared().has_open_calls());
+    }
+
+    #[cfg_attr(not(feature = "tokio"), expect(unused_variables))]
+    fn submit_as(&self, command: Command, is_of_stream: bool) {
         // A thread's first pass maps memory, which can wait long for other threads. It must not hold the lock then.
         let _ = OUTPUT.try_with(|_| ());
         let (shared, is_answer) = (self.shared(), matches!(command, Command::Answer(..)));
@@ -49,7 +57,7 @@ impl Partition {
             return shared.state.push(command);
         }
         #[cfg(feature = "tokio")]
-        let Some(command) = self.offer_to_task(command) else { return };
+        let Some(command) = self.offer_to_task(command, is_of_stream) else { return };
         // Many tasks may answer at once. Their answers are cheaper in one pass than in one each.
         match if is_answer { shared.state.try_lock() } else { self.lock() } {
             Some(held) => _ = self.drive(held, Read::Skipped, |state, now, _| state.obey(now, command)),
@@ -61,10 +69,10 @@ impl Partition {
     }
 
     /// Like [`Self::submit`], for a short response.
-    pub fn respond(&self, id: RequestId, response: Bytes) {
+    pub fn respond(&self, id: RequestId, response: Bytes, is_of_stream: bool) {
         match SERVING.get() == self.shared() {
             true => self.shared().responses.push(id, response),
-            false => self.submit(Command::Answer(id, Answer::Response(response.into()))),
+            false => self.submit_as(Command::Answer(id, Answer::Response(response.into())), is_of_stream),
         }
     }
 
@@ -79,7 +87,7 @@ impl Partition {
 
     /// On the runtime that reads this partition, may [cork](cork) a command. Otherwise gives it back.
     #[cfg(feature = "tokio")]
-    fn offer_to_task(&self, command: Command) -> Option<Command> {
+    fn offer_to_task(&self, command: Command, is_of_stream: bool) -> Option<Command> {
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (task, is_answer) = (&shared.readers.task, matches!(command, Command::Answer(..)));
         let runtime = task.exists().then(tokio::runtime::Handle::try_current).and_then(Result::ok);
@@ -95,11 +103,11 @@ impl Partition {
         if is_answer && !shared.lease.get().is_watched() {
             self.update_lease(now, Input::Read);
         }
-        let corks = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
+        let is_pressed = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
             && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
-            && tokio::task::try_id().is_some()
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
-        if !corks {
+        let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
+        if !(is_pressed || is_in_burst) || tokio::task::try_id().is_none() {
             return Some(command);
         }
         shared.state.push(command);
