@@ -22,3 +22,12 @@ fn a_thread_that_keeps_sending_corks_until_it_has_rested() {
     assert!(budget.is_spent(now));
     assert!(!budget.is_spent(now + 2 * SAVINGS));
 }
+
+#[test]
+fn streams_cork_only_just_after_a_send_of_their_own_thread() {
+    let sent_at = Instant::now();
+    let corks = |after| this_thread_has_just_sent(sent_at + after);
+    on_send(sent_at, Duration::ZERO);
+    assert_eq!([BURST / 2, BURST].map(corks), [true, false]);
+    std::thread::scope(|scope| assert!(!scope.spawn(|| corks(Duration::ZERO)).join().unwrap()));
+}
