@@ -55,7 +55,7 @@ impl Partition {
             if progress.is_finished
                 || spent >= READER_BUDGET
                 || self.lanes.clock.now() > until
-                || self.serves() && self.lanes.queue.size().0 > 0
+                || self.serves() && self.lanes.accounting.waiting_in(self.index) > 0
             {
                 break progress.is_finished;
             }
@@ -95,7 +95,9 @@ impl Partition {
     /// the backlog, the less a request costs. Slow requests stay in the socket, where their callers see the queue.
     fn reads_before_jobs(&self) -> usize {
         let shared = self.shared();
-        match shared.has_quick_jobs.load(Relaxed) && self.lanes.queue.size().0 <= shared.jobs.len() {
+        match shared.has_quick_jobs.load(Relaxed)
+            && self.lanes.accounting.waiting_in(self.index) <= shared.jobs.len()
+        {
             true if shared.jobs.is_empty() => ROUND_REQUESTS / BATCHES_PER_READ,
             true => 0,
             false => 1,
@@ -178,15 +180,15 @@ impl Partition {
                 && count < 2 * READER_BUDGET
                 && let Some(job) = shared.jobs.pop_in_turn(are_quick)
             {
-                job.dispatch(&self.lanes, true);
-                let began = std::mem::replace(&mut now, clock.now());
+                let began = now;
+                now = job.dispatch(&self.lanes, began);
                 // One slow request among quick ones has most likely lost its core.
                 are_quick = std::mem::replace(&mut was_quick, now - began < BATCH_TIME) | was_quick;
                 count += 1;
             }
             SERVING.set(outer);
             shared.has_quick_jobs.store(are_quick, Relaxed);
-            if shared.state.has_commands() {
+            if shared.has_commands() {
                 self.flush();
             }
             // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
