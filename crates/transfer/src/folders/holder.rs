@@ -25,10 +25,9 @@ use crate::lock;
 use crate::quota::Quota;
 use crate::service::{PULL, answering};
 
-/// While several hosts ask, so many pieces are sent at once on a slow link. More would only make each later, and with it every copy of it.
-const MAX_SENDS: usize = 2;
-/// Every new piece comes from the source, so its link must not wait for a busy receiver.
-const MORE_FOR_THE_FIRST_COPY: usize = 2;
+/// While several hosts ask, so many pieces are sent at once on a slow link. That is as many as a puller takes, so that no puller
+/// can run ahead and leave another's link idle. More would only make each piece later, and with it every copy of it.
+const MAX_SENDS: usize = 3;
 /// A piece of up to this length keeps no place. The endpoint learns of its arrival only with the next call (rule G2).
 const SMALL_BYTES: usize = 256 << 10;
 const HOLD: Duration = Duration::from_millis(500);
@@ -197,8 +196,6 @@ impl Holder {
         sending.extract_if(.., |it| now > it.since + limit).for_each(|_| patience.note(limit));
         let is_contended = state.contended_at.is_some_and(|at| now < at + ALONE_AFTER);
         let places = if is_contended { MAX_SENDS + state.sent.recent_pieces(now) } else { MAX_READS.0 };
-        let is_first_copy = self.is_source && state.times_given.last() == Some(&0);
-        let places = places + if is_first_copy { MORE_FOR_THE_FIRST_COPY } else { 0 };
         for waiting in std::mem::take(&mut state.waiting) {
             let has_place = state.sending.len() < places && !waiting.responder.is_cancelled();
             match has_place.then(|| state.choose(&waiting, self.is_source, now)).flatten() {
