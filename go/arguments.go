@@ -1,6 +1,7 @@
 package lanebreak
 
 // #include <lanebreak.h>
+// #include <string.h>
 import "C"
 
 import (
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"unsafe"
 )
+
+const quickCopyBytes = 256 << 10
 
 // arguments pins the memory that C is given.
 type arguments struct {
@@ -49,5 +52,11 @@ func first[T any](array []T) *T { return unsafe.SliceData(array) }
 
 // clone copies the library's memory.
 func clone(bytes C.lb_bytes) []byte {
-	return C.GoBytes(bytes.data, C.int(bytes.length))
+	if bytes.length <= quickCopyBytes {
+		return C.GoBytes(bytes.data, C.int(bytes.length))
+	}
+	// Go cannot stop a goroutine during a copy of its own, so a collection would stop all others for that long.
+	data := make([]byte, bytes.length)
+	C.memcpy(unsafe.Pointer(&data[0]), bytes.data, bytes.length)
+	return data
 }

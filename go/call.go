@@ -4,9 +4,9 @@ package lanebreak
 #include <lanebreak.h>
 
 static lb_error *submit(lb_endpoint *endpoint, bool is_grpc, uintptr_t calls, uintptr_t results, size_t count,
-                        uint64_t timeout_us, uint64_t token) {
+                        uint64_t timeout_us, uint64_t token, bool *has_completed) {
 	return is_grpc ? lb_submit_grpc(endpoint, (lb_call *)calls, (lb_result *)results, token)
-	               : lb_submit(endpoint, (lb_call *)calls, (lb_result *)results, count, timeout_us, token);
+	               : lb_step_or_submit(endpoint, (lb_call *)calls, (lb_result *)results, count, timeout_us, token, has_completed);
 }
 
 static void free_results(uintptr_t results, size_t count) { lb_results_free((lb_result *)results, count); }
@@ -119,12 +119,17 @@ func (e *Endpoint) exchange(ctx context.Context, calls []Call, isGRPC C.bool) ([
 		timeout = C.uint64_t(max(time.Until(deadline).Microseconds(), 0) + 1)
 	}
 
+	var hasCompleted C.bool
 	completed := make(chan struct{})
 	token, err := e.submit(func() { close(completed) }, func(token C.uint64_t) *C.lb_error {
-		return C.submit(e.handle, isGRPC, address(raw), address(results), C.size_t(len(calls)), timeout, token)
+		return C.submit(e.handle, isGRPC, address(raw), address(results), C.size_t(len(calls)), timeout, token, &hasCompleted)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if hasCompleted {
+		e.waiters.remove(token)
+		return results, nil
 	}
 	select {
 	case <-completed:

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // Config has an endpoint's settings. With the zero value it only calls, and its keys are in the file that
@@ -105,6 +106,11 @@ type Endpoint struct {
 	handle *C.lb_endpoint
 	closed bool
 
+	// requests goes to the goroutines that have served one request, and wait for another. idle counts them.
+	requests chan *C.lb_request
+	idle     atomic.Int32
+	outbox   outbox
+
 	waiters waiters
 	polling sync.WaitGroup
 	closing sync.Once
@@ -135,6 +141,7 @@ func Open(address string, config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), grpc: config.GRPC, handle: handle}
+	e.requests = make(chan *C.lb_request)
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)
 		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}

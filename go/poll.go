@@ -87,6 +87,7 @@ func (e *Endpoint) startPolling() error {
 	}
 	e.polling.Go(func() {
 		defer file.Close()
+		defer close(e.requests)
 		var batch batch
 		if err := connection.Read(func(uintptr) bool { return e.poll(&batch) }); err != nil {
 			// Nothing could complete any more, so every call would hang.
@@ -106,7 +107,7 @@ func (e *Endpoint) poll(b *batch) bool {
 	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
 	for _, completion := range b.completions[:b.count] {
 		if completion.request != nil {
-			go e.serve(completion.request)
+			e.dispatch(completion.request)
 		} else if wake := e.waiters.remove(completion.token); wake != nil {
 			wake()
 		}

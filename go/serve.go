@@ -3,9 +3,8 @@ package lanebreak
 /*
 #include <lanebreak.h>
 
-static lb_error *respond(lb_request *request, const char *data, size_t length, uint64_t token) {
-	lb_bytes response = {data, length};
-	return token ? lb_respond_lent(request, response, token) : lb_respond(request, response);
+static lb_error *respond_lent(lb_request *request, const char *data, size_t length, uint64_t token) {
+	return lb_respond_lent(request, (lb_bytes){data, length}, token);
 }
 */
 import "C"
@@ -17,14 +16,16 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"strings"
-	"time"
 	"unsafe"
 )
 
 // Up to this length a copy costs less than a loan.
 const copyBytes = 8192
 
-// A Handler serves a method, on a goroutine for each request. Its context ends when the caller gives up. If it panics, only its
+// So many goroutines stay for another request, since a new one must first grow its stack.
+const maxIdle = 128
+
+// A Handler serves a method, and each request has a goroutine to itself. Its context ends when the caller gives up. If it panics, only its
 // own call fails. Its response is sent with no copy, so it may be shared but must not be changed afterwards.
 type Handler func(ctx context.Context, request *Request) ([]byte, error)
 
@@ -44,25 +45,39 @@ type Request struct {
 
 var errNoAnswer = errors.New("the handler gave no answer")
 
+// dispatch gives a request to an idle goroutine, or else to a new one.
+func (e *Endpoint) dispatch(raw *C.lb_request) {
+	e.outbox.unstarted.Add(1)
+	select {
+	case e.requests <- raw:
+	default:
+		go func(raw *C.lb_request) {
+			for ; raw != nil; e.idle.Add(-1) {
+				e.serve(raw)
+				if raw = nil; e.idle.Add(1) <= maxIdle {
+					raw = <-e.requests
+				}
+			}
+		}(raw)
+	}
+}
+
 // serve runs a request's handler, and answers once however that ends.
 func (e *Endpoint) serve(raw *C.lb_request) {
-	ctx, cancel := contextOf(raw)
-	defer cancel()
+	e.outbox.unstarted.Add(-1)
+	ctx := newContext(e, raw)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
 	var headers, response []byte
-	token, err := e.submit(cancel, func(token C.uint64_t) *C.lb_error { return C.lb_watch(raw, token) })
+	err := errNoAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
 			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", reason, "stack", string(debug.Stack()))
 			err = fmt.Errorf("panic: %v", reason)
 		}
+		ctx.end()
 		e.answer(raw, headers, response, err)
-		e.waiters.remove(token)
 	}()
-	if err != nil {
-		return
-	}
-	if err = errNoAnswer; raw.is_grpc {
+	if raw.is_grpc {
 		headers, response = e.grpc(ctx, request)
 		err = nil
 	} else {
@@ -70,18 +85,11 @@ func (e *Endpoint) serve(raw *C.lb_request) {
 	}
 }
 
-func contextOf(raw *C.lb_request) (context.Context, context.CancelFunc) {
-	if raw.is_grpc {
-		return context.WithCancel(context.Background())
-	}
-	return context.WithTimeout(context.Background(), time.Duration(raw.time_left_us)*time.Microsecond)
-}
-
 // answer frees the request. If the answer is unusable, the caller learns that there was none.
 func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
 	if err == nil && !raw.is_grpc && length <= copyBytes {
-		C.lb_error_free(C.respond(raw, data, length, 0))
+		e.outbox.send(raw, response)
 		return
 	}
 	args := new(arguments)
@@ -102,7 +110,7 @@ func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error
 		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {
 			request := raw
 			raw = nil
-			return C.respond(request, data, length, token)
+			return C.respond_lent(request, data, length, token)
 		}); err == nil {
 			return
 		}

@@ -9,19 +9,18 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 BUILT = ROOT / "target/languages"
+GO_VARIANTS = ["go-into", "lbgrpc", "grpc"]
 COMMANDS: dict[str, list[str | Path]] = {
     "rust": [BUILT / "host-rust"],
     "python": [sys.executable, HERE / "host.py"],
     "c": [BUILT / "host-c"],
-    "go": [BUILT / "host-go"],
-    "lbgrpc": [BUILT / "host-go"],
-    "grpc": [BUILT / "host-go"],
+    **{kind: [BUILT / "host-go"] for kind in ["go", *GO_VARIANTS]},
 }
 
 
 class Host:
     def __init__(self, language: str, address: str, wrapper: Sequence[str] = ()) -> None:
-        command = [*wrapper, *COMMANDS[language], address, *([language] if "grpc" in language else [])]
+        command = [*wrapper, *COMMANDS[language], address, *([language] if language in GO_VARIANTS else [])]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert self.hear() == "ready"
 

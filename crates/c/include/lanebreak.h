@@ -209,6 +209,16 @@ lb_error *lb_submit(const lb_endpoint *endpoint,
                     uint64_t timeout_us,
                     uint64_t token);
 
+// Like lb_submit, but it first polls for up to 0.2 ms, as lb_step would before it slept. If that sets `has_completed`, no
+// completion follows. It is for runtimes with coroutines, where a quick reply then needs no thread to be woken.
+lb_error *lb_step_or_submit(const lb_endpoint *endpoint,
+                            const lb_call *calls,
+                            lb_result *results,
+                            size_t count,
+                            uint64_t timeout_us,
+                            uint64_t token,
+                            bool *has_completed);
+
 // Frees what these results point to, errors included, and leaves them empty. A result of all zeros is ignored.
 void lb_results_free(lb_result *results, size_t count);
 
@@ -261,6 +271,11 @@ lb_error *lb_submit_grpc(const lb_endpoint *endpoint,
 
 // Answers with a copy of `response`.
 lb_error *lb_respond(lb_request *request, lb_bytes response);
+
+// Like lb_respond for each of `count` requests. The answers to one caller share their packets, which costs both ends much less.
+lb_error *lb_respond_all(lb_request *const *requests,
+                         const lb_bytes *responses,
+                         size_t count);
 
 // Answers with no copy. Unless this fails, `response` is lent until lb_poll gives `token`. It may lie in the request's body.
 lb_error *lb_respond_lent(lb_request *request,

@@ -1,6 +1,7 @@
 //! Calls and steps. A mistake in any call stops the step before the first has left.
 
 use std::ffi::c_char;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use lanebreak::{Bytes, Choice, Endpoint, MAX_TIMEOUT, Method, Payload, Peer, Step, ToPeer, WithBackup};
@@ -292,6 +293,33 @@ pub unsafe extern "C" fn lb_submit(
         this.read_replies();
         // SAFETY: the caller's pointers are null or valid.
         this.queue.submit(token, unsafe { start(&this.endpoint, calls, results, count, timeout_us) }?);
+        Ok(())
+    })
+}
+
+/// Like lb_submit, but it first polls for up to 0.2 ms, as lb_step would before it slept. If that sets `has_completed`, no
+/// completion follows. It is for runtimes with coroutines, where a quick reply then needs no thread to be woken.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_step_or_submit(
+    endpoint: Option<&lb_endpoint>,
+    calls: *const lb_call,
+    results: *mut lb_result,
+    count: usize,
+    timeout_us: u64,
+    token: u64,
+    has_completed: Option<&mut MaybeUninit<bool>>,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let (has_completed, this) =
+            (required(has_completed, "has_completed")?.write(false), lb_endpoint::checked(endpoint)?);
+        this.read_replies();
+        // SAFETY: the caller's pointers are null or valid.
+        let mut operation = unsafe { start(&this.endpoint, calls, results, count, timeout_us) }?;
+        // A wait polls, if polling has been paying, whenever it has any time at all.
+        *has_completed = operation.wait(Duration::from_nanos(1));
+        if !*has_completed {
+            this.queue.submit(token, operation);
+        }
         Ok(())
     })
 }

@@ -31,7 +31,6 @@ const PREFIX_BYTES: usize = 5;
 const REQUESTS_BYTES: usize = 2 << 30;
 /// A request this short never waits for that. Its stream could buffer as much.
 const ALLOWANCE_BYTES: usize = 64 << 10;
-const MAX_THREADS: usize = 4;
 
 /// cbindgen:ignore
 type Response =
@@ -72,9 +71,9 @@ impl Grpc {
         if let Some(runtime) = &*runtime {
             return Ok(runtime.handle().clone());
         }
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        // With more threads, each call wakes several, and answers no longer leave together.
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let started = builder.worker_threads(threads).thread_name("lb-grpc").enable_all().build();
+        let started = builder.worker_threads(1).thread_name("lb-grpc").enable_all().build();
         Ok(runtime.insert(started.map_err(setup)?).handle().clone())
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use lanebreak::{Bytes, Request, Responder, Status};
 use lanebreak_completion::{Loans, Operation};
 
-use crate::arguments::{lb_bytes, required};
+use crate::arguments::{array, lb_bytes, required, text};
 use crate::endpoint::{Event, Queue};
 use crate::error::{self, Result, guard, invalid, lb_error};
 use crate::grpc;
@@ -105,11 +105,30 @@ fn view(
 /// Answers with a copy of `response`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_respond(request: *mut lb_request, response: lb_bytes) -> Option<Box<lb_error>> {
+    // SAFETY: the caller's pointers are null or valid.
+    unsafe { lb_respond_all(&request, &response, 1) }
+}
+
+/// Like lb_respond for each of `count` requests. The answers to one caller share their packets, which costs both ends much less.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_respond_all(
+    requests: *const *mut lb_request,
+    responses: *const lb_bytes,
+    count: usize,
+) -> Option<Box<lb_error>> {
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
-        let (mut request, response) = unsafe { (Incoming::take(request)?, response.slice("response")?) };
-        request.responder()?.respond(Ok(Bytes::copy_from_slice(response)));
-        Ok(())
+        let answers = unsafe {
+            let requests =
+                Vec::from_iter((*array(requests, count, "requests")?).iter().map(|&it| Incoming::take(it)));
+            let responses = (*array(responses, count, "responses")?).iter().map(|it| it.slice("response"));
+            requests.into_iter().zip(responses)
+        };
+        let answers = answers.map(|(request, response)| Ok((request?, Bytes::copy_from_slice(response?))));
+        // A response may lie in any of the requests, so none is freed before all have been copied.
+        let answers = answers.collect::<Result<Vec<_>>>()?.into_iter();
+        let answers = answers.map(|(mut request, response)| Ok((request.responder()?, response.into())));
+        answers.collect::<Result<_>>().map(Responder::respond_all)
     })
 }
 
@@ -146,8 +165,7 @@ pub unsafe extern "C" fn lb_fail(
 ) -> Option<Box<lb_error>> {
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
-        let (mut request, message) =
-            unsafe { (Incoming::take(request)?, crate::arguments::text(message, "message")?) };
+        let (mut request, message) = unsafe { (Incoming::take(request)?, text(message, "message")?) };
         request.responder()?.respond(Err(Status::new(code, message).into()));
         Ok(())
     })

@@ -31,7 +31,9 @@ pub fn block_for<F: Future + ?Sized>(mut future: Pin<&mut F>, timeout: Duration)
         if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             break Some(output);
         }
-        if timeout.is_zero() || !sleeper.sleep(polling.end(), || timeout.checked_sub(began.elapsed())) {
+        if began.elapsed() >= timeout
+            || !sleeper.sleep(polling.end(), || timeout.checked_sub(began.elapsed()))
+        {
             break None;
         }
     };

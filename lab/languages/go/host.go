@@ -1,4 +1,5 @@
 // The host in Go: see ../README.md. A second argument chooses gRPC, "lbgrpc" or "grpc", in place of the package lanebreak.
+// With "go-into", the long responses of a trace go into buffers that are used again.
 package main
 
 import (
@@ -71,12 +72,13 @@ func native(address string) transport {
 }
 
 func main() {
-	start := map[string]func(string) transport{"": native, "lbgrpc": overLanebreak, "grpc": overHTTP2}
-	step := start[strings.Join(os.Args[2:], "")](os.Args[1])
+	start := map[string]func(string) transport{"": native, "go-into": native, "lbgrpc": overLanebreak, "grpc": overHTTP2}
+	kind := strings.Join(os.Args[2:], "")
+	step := start[kind](os.Args[1])
 	fmt.Println("ready")
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		if words := strings.Fields(lines.Text()); words[0] == "play" {
-			fmt.Println(play(step, string(must(os.ReadFile(words[1])))))
+			fmt.Println(play(step, string(must(os.ReadFile(words[1]))), kind == "go-into"))
 		} else {
 			fmt.Println(repeat(step, words))
 		}
@@ -130,7 +132,11 @@ func check(response []byte, length int) {
 // A call by way of a variable is not inlined, so the goroutine can be stopped there.
 var equal = bytes.Equal
 
-func play(step transport, trace string) string {
+// play makes the steps of a trace. If it reuses buffers, at most maxRooms long calls may be open.
+func play(step transport, trace string, reuses bool) string {
+	const maxRooms = 100
+	var rooms [][]byte
+	long := 0
 	var starts []time.Duration
 	var steps [][]call
 	for line := range strings.Lines(trace) {
@@ -138,7 +144,14 @@ func play(step transport, trace string) string {
 		var calls []call
 		for _, word := range words[1:] {
 			parts := strings.Split(word, ",")
-			calls = append(calls, newCall(parts[0], "get", parts[1], parts[2]))
+			call := newCall(parts[0], "get", parts[1], parts[2])
+			if reuses && call.responseBytes > shortBytes {
+				if long++; len(rooms) < maxRooms {
+					rooms = append(rooms, bytes.Repeat([]byte{1}, len(pattern)))
+				}
+				call.Into = rooms[(long-1)%maxRooms]
+			}
+			calls = append(calls, call)
 		}
 		starts, steps = append(starts, time.Duration(must(strconv.Atoi(words[0])))), append(steps, calls)
 	}

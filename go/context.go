@@ -1,0 +1,68 @@
+package lanebreak
+
+// #include <lanebreak.h>
+import "C"
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A handlerContext sets its timer and its watch only when it is first asked whether it has ended. A quick handler seldom asks,
+// and a timer wakes a thread.
+type handlerContext struct {
+	endpoint *Endpoint
+	request  *C.lb_request
+	// deadline is zero for gRPC, which has its own.
+	deadline time.Time
+
+	starting sync.Once
+	started  context.Context
+	cancel   context.CancelFunc
+	token    C.uint64_t
+}
+
+var cancelled = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func newContext(endpoint *Endpoint, request *C.lb_request) *handlerContext {
+	ctx := &handlerContext{endpoint: endpoint, request: request}
+	if !request.is_grpc {
+		ctx.deadline = time.Now().Add(time.Duration(request.time_left_us) * time.Microsecond)
+	}
+	return ctx
+}
+
+func (c *handlerContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+func (c *handlerContext) Done() <-chan struct{}       { return c.start().Done() }
+func (c *handlerContext) Err() error                  { return c.start().Err() }
+func (c *handlerContext) Value(key any) any           { return c.start().Value(key) }
+
+func (c *handlerContext) start() context.Context {
+	c.starting.Do(func() {
+		if c.deadline.IsZero() {
+			c.started, c.cancel = context.WithCancel(context.Background())
+		} else {
+			c.started, c.cancel = context.WithDeadline(context.Background(), c.deadline)
+		}
+		var err error
+		c.token, err = c.endpoint.submit(c.cancel, func(token C.uint64_t) *C.lb_error { return C.lb_watch(c.request, token) })
+		if err != nil {
+			c.cancel()
+		}
+	})
+	return c.started
+}
+
+// end must come before the request is answered, which frees it.
+func (c *handlerContext) end() {
+	c.starting.Do(func() { c.started = cancelled })
+	if c.cancel != nil {
+		c.cancel()
+		c.endpoint.waiters.remove(c.token)
+	}
+}
