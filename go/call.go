@@ -3,10 +3,9 @@ package lanebreak
 /*
 #include <lanebreak.h>
 
-static lb_error *submit(lb_endpoint *endpoint, bool is_grpc, uintptr_t calls, uintptr_t results, size_t count,
+static lb_error *submit(lb_endpoint *endpoint, uintptr_t calls, uintptr_t results, size_t count,
                         uint64_t timeout_us, uint64_t token, bool *has_completed) {
-	return is_grpc ? lb_submit_grpc(endpoint, (lb_call *)calls, (lb_result *)results, token)
-	               : lb_step_or_submit(endpoint, (lb_call *)calls, (lb_result *)results, count, timeout_us, token, has_completed);
+	return lb_step_or_submit(endpoint, (lb_call *)calls, (lb_result *)results, count, timeout_us, token, has_completed);
 }
 
 static void free_results(uintptr_t results, size_t count) { lb_results_free((lb_result *)results, count); }
@@ -36,6 +35,8 @@ type Call struct {
 type Result struct {
 	Response []byte
 	Err      error
+	// Member is the address that responded to a lone call to a service, if that had no Into and no backup.
+	Member string
 }
 
 // Call gives the response to request. It ends with ctx, and within two seconds.
@@ -58,7 +59,7 @@ func (e *Endpoint) CallInto(ctx context.Context, peer Peer, method string, reque
 // argument fails them all before any has left, and a cancellation of ctx fails them all too.
 func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 	results := make([]Result, len(calls))
-	raw, err := e.exchange(ctx, calls, false)
+	raw, err := e.exchange(ctx, calls)
 	defer free(raw)
 	for i := range results {
 		switch {
@@ -69,27 +70,14 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		case calls[i].Into != nil:
 			results[i].Response = calls[i].Into[:raw[i].response.length]
 		default:
-			results[i].Response = clone(raw[i].response)
+			results[i] = Result{Response: clone(raw[i].response), Member: C.GoString(raw[i].peer)}
 		}
 	}
 	return results
 }
 
-// CallGRPC is C's lb_submit_grpc, for package lbgrpc. It gives the response's headers and trailers, and its body.
-func (e *Endpoint) CallGRPC(ctx context.Context, call Call) (headers, body []byte, err error) {
-	raw, err := e.exchange(ctx, []Call{call}, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer free(raw)
-	if raw[0].error != nil {
-		return nil, nil, callError(ctx, raw[0].error)
-	}
-	return clone(raw[0].headers), clone(raw[0].response), nil
-}
-
 // exchange returns only once the library has let go of the calls' memory. The results must be freed.
-func (e *Endpoint) exchange(ctx context.Context, calls []Call, isGRPC C.bool) ([]C.lb_result, error) {
+func (e *Endpoint) exchange(ctx context.Context, calls []Call) ([]C.lb_result, error) {
 	if err := ended(ctx); err != nil {
 		kind := ErrExpired
 		if errors.Is(err, context.Canceled) {
@@ -122,7 +110,7 @@ func (e *Endpoint) exchange(ctx context.Context, calls []Call, isGRPC C.bool) ([
 	var hasCompleted C.bool
 	completed := make(chan struct{})
 	token, err := e.submit(func() { close(completed) }, func(token C.uint64_t) *C.lb_error {
-		return C.submit(e.handle, isGRPC, address(raw), address(results), C.size_t(len(calls)), timeout, token, &hasCompleted)
+		return C.submit(e.handle, address(raw), address(results), C.size_t(len(calls)), timeout, token, &hasCompleted)
 	})
 	if err != nil {
 		return nil, err

@@ -14,7 +14,6 @@ import (
 type handlerContext struct {
 	endpoint *Endpoint
 	request  *C.lb_request
-	// deadline is zero for gRPC, which has its own.
 	deadline time.Time
 
 	starting sync.Once
@@ -30,25 +29,18 @@ var cancelled = func() context.Context {
 }()
 
 func newContext(endpoint *Endpoint, request *C.lb_request) *handlerContext {
-	ctx := &handlerContext{endpoint: endpoint, request: request}
-	if !request.is_grpc {
-		ctx.deadline = time.Now().Add(time.Duration(request.time_left_us) * time.Microsecond)
-	}
-	return ctx
+	deadline := time.Now().Add(time.Duration(request.time_left_us) * time.Microsecond)
+	return &handlerContext{endpoint: endpoint, request: request, deadline: deadline}
 }
 
-func (c *handlerContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+func (c *handlerContext) Deadline() (time.Time, bool) { return c.deadline, true }
 func (c *handlerContext) Done() <-chan struct{}       { return c.start().Done() }
 func (c *handlerContext) Err() error                  { return c.start().Err() }
 func (c *handlerContext) Value(key any) any           { return c.start().Value(key) }
 
 func (c *handlerContext) start() context.Context {
 	c.starting.Do(func() {
-		if c.deadline.IsZero() {
-			c.started, c.cancel = context.WithCancel(context.Background())
-		} else {
-			c.started, c.cancel = context.WithDeadline(context.Background(), c.deadline)
-		}
+		c.started, c.cancel = context.WithDeadline(context.Background(), c.deadline)
 		var err error
 		c.token, err = c.endpoint.submit(c.cancel, func(token C.uint64_t) *C.lb_error { return C.lb_watch(c.request, token) })
 		if err != nil {

@@ -24,8 +24,6 @@ import (
 type Config struct {
 	// Handlers serve the methods of these names.
 	Handlers map[string]Handler
-	// GRPC serves gRPC's unary calls. Package lbgrpc sets it.
-	GRPC GRPCHandler
 
 	// KeyFile names a file of keys, whose changes the endpoint follows. Give at most one of this, Key and WithoutKeys.
 	KeyFile string
@@ -62,7 +60,7 @@ func (c *Config) settings() (settings [][2]string) {
 	for name, value := range map[string]any{
 		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
-		"handler_queue": c.HandlerQueue, "serve_grpc": c.GRPC != nil,
+		"handler_queue": c.HandlerQueue,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))
@@ -99,7 +97,6 @@ func (c *Config) settings() (settings [][2]string) {
 type Endpoint struct {
 	address  string
 	handlers map[string]Handler
-	grpc     GRPCHandler
 
 	// life guards the two fields below. Whoever uses the handle holds it for reading, except for the goroutine that polls.
 	life   sync.RWMutex
@@ -140,7 +137,7 @@ func Open(address string, config Config) (*Endpoint, error) {
 	if err := takeError(C.lb_open(text, first(settings), C.size_t(len(settings)), &handle)); err != nil {
 		return nil, err
 	}
-	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), grpc: config.GRPC, handle: handle}
+	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
 	e.requests = make(chan *C.lb_request)
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)

@@ -29,9 +29,6 @@ const maxIdle = 128
 // own call fails. Its response is sent with no copy, so it may be shared but must not be changed afterwards.
 type Handler func(ctx context.Context, request *Request) ([]byte, error)
 
-// A GRPCHandler answers as for C's lb_respond_grpc.
-type GRPCHandler func(ctx context.Context, request *Request) (headers, body []byte)
-
 // A Request is a whole request. It may be kept.
 type Request struct {
 	Method   string
@@ -67,7 +64,7 @@ func (e *Endpoint) serve(raw *C.lb_request) {
 	e.outbox.unstarted.Add(-1)
 	ctx := newContext(e, raw)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
-	var headers, response []byte
+	var response []byte
 	err := errNoAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
@@ -75,20 +72,15 @@ func (e *Endpoint) serve(raw *C.lb_request) {
 			err = fmt.Errorf("panic: %v", reason)
 		}
 		ctx.end()
-		e.answer(raw, headers, response, err)
+		e.answer(raw, response, err)
 	}()
-	if raw.is_grpc {
-		headers, response = e.grpc(ctx, request)
-		err = nil
-	} else {
-		response, err = e.handlers[request.Method](ctx, request)
-	}
+	response, err = e.handlers[request.Method](ctx, request)
 }
 
 // answer frees the request. If the answer is unusable, the caller learns that there was none.
-func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error) {
+func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
-	if err == nil && !raw.is_grpc && length <= copyBytes {
+	if err == nil && length <= copyBytes {
 		e.outbox.send(raw, response)
 		return
 	}
@@ -101,10 +93,6 @@ func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error
 		}
 		message := strings.ReplaceAll(strings.ToValidUTF8(status.Message, "\uFFFD"), "\x00", "\uFFFD")
 		C.lb_error_free(C.lb_fail(raw, C.uint16_t(status.Code), args.text(message)))
-	case bool(raw.is_grpc):
-		if err := takeError(C.lb_respond_grpc(raw, args.bytes(headers), args.bytes(response))); err != nil {
-			slog.Error("lanebreak: a gRPC handler's metadata is unusable", "error", err)
-		}
 	default:
 		args.Pin(data)
 		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {

@@ -39,8 +39,8 @@ const (
 	prefixBytes = 5
 	// This is gRPC's own default.
 	maxReceiveBytes = 4 << 20
-	// A call that waits for its server to be ready tries again after this long.
-	retryAfter = 100 * time.Millisecond
+	// A call that was not executed waits at most this long before it tries again.
+	maxBackoff = 256 * time.Millisecond
 )
 
 // shared is the endpoint of every connection that NewClient makes. It lasts as long as the process.
@@ -121,10 +121,14 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 	binary.BigEndian.PutUint32(call.Request[1:], uint32(message.CopyTo(call.Request[prefixBytes:])))
 
 	body, err := c.attempt(ctx, call)
-	for c.waitsForReady && status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed") {
+	for backoff := time.Millisecond; status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed"); backoff = min(2*backoff, maxBackoff) {
+		// A server that is stopping soon drains its endpoint, and a service then moves the call by itself.
+		if !c.waitsForReady && (c.trailers[stoppingKey] == nil || backoff == maxBackoff) {
+			break
+		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(retryAfter):
+		case <-time.After(backoff):
 		}
 		body, err = c.attempt(ctx, call)
 	}
@@ -185,24 +189,53 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	if call.Metadata, err = requestHeaders(ctx, c.contentType, c.metadata); err != nil {
 		return nil, err
 	}
-	lines, body, err := c.endpoint.CallGRPC(ctx, call)
-	if err != nil {
-		outcome := "unknown"
-		if errors.Is(err, lanebreak.ErrNotExecuted) {
-			outcome = "not-executed"
+	result := c.endpoint.Step(ctx, call)[0]
+	if result.Member != "" {
+		call.Peer = lanebreak.At(result.Member)
+	}
+	for hasBegun := false; ; hasBegun = true {
+		if result.Err != nil {
+			return nil, c.fail(ctx, result.Err, hasBegun)
 		}
-		c.trailers = metadata.Pairs(OutcomeKey, outcome)
-		return nil, status.FromContextError(err).Err()
+		if body, c.headers, c.trailers, err = decodeResponse(result.Response); err != nil {
+			return nil, status.Errorf(codes.Internal, "lbgrpc: the response is malformed: %v", err)
+		}
+		ticket := c.trailers[ticketKey]
+		if ticket == nil || c.trailers["grpc-status"] != nil {
+			return body, takeStatus(c.trailers).Err()
+		}
+		call.Request, call.Metadata = []byte(ticket[0]), nil
+		result = c.endpoint.Step(ctx, call)[0]
 	}
-	headers, rest := parseLines(string(lines))
-	trailers, _ := parseLines(rest)
-	if len(trailers) == 0 {
-		// gRPC calls this "trailers only".
-		headers, trailers = trailers, headers
+}
+
+// fail gives the status for a failure of the transport. Clients retry Unavailable, so that is only for a handler that has not run.
+func (c *unaryCall) fail(ctx context.Context, err error, hasBegun bool) error {
+	code, outcome, message := codes.Unavailable, "not-executed", err.Error()
+	switch {
+	case hasBegun:
+		code, outcome, message = codes.Unknown, "unknown", "lbgrpc: the handler began, but asking for its response failed: "+message
+	case errors.Is(err, lanebreak.ErrOutcomeUnknown):
+		code, outcome = codes.Unknown, "unknown"
+	case errors.Is(err, lanebreak.ErrExecuted):
+		code, outcome = codes.Internal, "executed"
+	case errors.Is(err, lanebreak.ErrUnknownMethod):
+		code = codes.Unimplemented
+	case errors.Is(err, lanebreak.ErrForbidden):
+		code = codes.PermissionDenied
+	case errors.Is(err, lanebreak.ErrRequestTooLarge):
+		code = codes.ResourceExhausted
+	case errors.Is(err, lanebreak.ErrInvalidArgument):
+		code = codes.Internal
+	case errors.Is(err, lanebreak.ErrClosed):
+		code = codes.Canceled
 	}
-	if err := errors.Join(decodeBinary(headers), decodeBinary(trailers)); err != nil {
-		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's binary metadata is malformed: %v", err)
+	// The library ends a call a moment before its time is up.
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < time.Second/10 && errors.Is(err, context.DeadlineExceeded) {
+		code = codes.DeadlineExceeded
+	} else if errors.Is(err, context.Canceled) {
+		code = codes.Canceled
 	}
-	c.headers, c.trailers = headers, trailers
-	return body, takeStatus(trailers).Err()
+	c.headers, c.trailers = nil, metadata.Pairs(OutcomeKey, outcome)
+	return status.Error(code, message)
 }

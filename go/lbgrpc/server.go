@@ -3,8 +3,8 @@ package lbgrpc
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -23,6 +23,8 @@ type Server struct {
 	*grpc.Server
 	// Config has the settings of the endpoint. It may be changed before Serve.
 	Config lanebreak.Config
+
+	jobs jobs
 
 	mutex     sync.Mutex
 	endpoints []*lanebreak.Endpoint
@@ -55,6 +57,7 @@ func (s *Server) Stop() {
 
 // GracefulStop refuses new calls as not executed, and waits for those that have begun: first on Lanebreak, and then on HTTP/2.
 func (s *Server) GracefulStop() {
+	s.jobs.drain()
 	for _, endpoint := range s.stop() {
 		// It fails only if the endpoint has been closed already.
 		_ = endpoint.Drain(context.Background())
@@ -72,19 +75,15 @@ func (s *Server) stop() []*lanebreak.Endpoint {
 }
 
 func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
-	streams := map[string]bool{}
+	config := s.Config
+	config.Handlers = map[string]lanebreak.Handler{}
+	maps.Copy(config.Handlers, s.Config.Handlers)
 	for name, service := range s.GetServiceInfo() {
 		for _, method := range service.Methods {
-			streams["/"+name+"/"+method.Name] = method.IsClientStream || method.IsServerStream
+			if !method.IsClientStream && !method.IsServerStream {
+				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(s.handle)
+			}
 		}
-	}
-	config := s.Config
-	config.GRPC = func(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
-		// An unknown method may have a handler too, and that takes a stream.
-		if isStream, known := streams[request.Method]; isStream || !known {
-			return failure(codes.Unimplemented, "this server has no such unary method, and serves streams only on HTTP/2"), nil
-		}
-		return s.handle(ctx, request)
 	}
 
 	s.mutex.Lock()
@@ -100,7 +99,7 @@ func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
 }
 
 // handle gives a call to the gRPC server as a request of HTTP/2.
-func (s *Server) handle(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
+func (s *Server) handle(ctx context.Context, request *lanebreak.Request) []byte {
 	md, _ := parseLines(string(request.Metadata))
 	header := make(http.Header, len(md))
 	for name, values := range md {
@@ -112,15 +111,11 @@ func (s *Server) handle(ctx context.Context, request *lanebreak.Request) (header
 		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
 	}).WithContext(ctx))
 	if response.refused {
-		return failure(codes.Internal, response.body.String()), nil
+		return failure(codes.Internal, "not-executed", response.body.String())
 	}
 	response.WriteHeader(http.StatusOK)
 	response.endSection()
-	return response.lines, response.body.Bytes()
-}
-
-func failure(code codes.Code, message string) []byte {
-	return fmt.Appendf(nil, "content-type:application/grpc\n\ngrpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))
+	return encodeResponse(response.body.Bytes(), response.lines)
 }
 
 // A recorder is an [http.ResponseWriter] that writes the lines of the headers, and takes whatever is set later for trailers.
@@ -152,9 +147,9 @@ func (r *recorder) WriteHeader(code int) {
 func (r *recorder) endSection() {
 	for name, values := range r.header {
 		for _, value := range values {
-			// A newline must not begin another field. The library refuses the NUL that takes its place.
-			line := strings.TrimPrefix(name, http.TrailerPrefix) + ":" + value
-			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", "\x00")...), '\n')
+			// A newline must not begin another field.
+			line := strings.ToLower(strings.TrimPrefix(name, http.TrailerPrefix)) + ":" + value
+			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", " ")...), '\n')
 		}
 	}
 	r.lines = append(r.lines, '\n')

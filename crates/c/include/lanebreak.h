@@ -151,8 +151,8 @@ typedef struct {
   lb_error *error;
   // It lies in the call's `into`, if that was given.
   lb_bytes response;
-  // Only for lb_submit_grpc.
-  lb_bytes headers;
+  // For a lone call to a service, with no `into` and no backup: the address of the member that responded. Otherwise NULL.
+  const char *peer;
   lb_memory *memory;
 } lb_result;
 
@@ -174,9 +174,6 @@ typedef struct {
   const char *role;
   // For how long after lb_poll the caller still waits.
   uint64_t time_left_us;
-  // Only with the setting serve_grpc. The method is then a path, the metadata is the headers and the body a framed message, as
-  // for lb_submit_grpc. The headers have any role and timeout.
-  bool is_grpc;
 } lb_request;
 
 // Either something that was submitted has completed, or a request has arrived.
@@ -259,16 +256,6 @@ void lb_free(lb_endpoint *endpoint);
 // Frees an error that a function returned. NULL is ignored.
 void lb_error_free(lb_error *error);
 
-// For gRPC libraries: like lb_submit, for one unary call that any of Lanebreak's gRPC servers and proxies takes.
-//
-// The method is "/package.Service/Method". The metadata is the headers, each a line "name:value\n", and their grpc-timeout is
-// the only limit on time. The request, which is copied, and the response each have gRPC's prefix of five bytes. The result's
-// headers are followed by an empty line and the trailers. A failure of the transport is a status there, as docs/grpc.md lists.
-lb_error *lb_submit_grpc(const lb_endpoint *endpoint,
-                         const lb_call *call,
-                         lb_result *result,
-                         uint64_t token);
-
 // Answers with a copy of `response`.
 lb_error *lb_respond(lb_request *request, lb_bytes response);
 
@@ -284,9 +271,6 @@ lb_error *lb_respond_lent(lb_request *request,
 
 // Answers with an error. The meaning of `code` is your own, and 0 is none. The first 1,024 bytes of `message` travel.
 lb_error *lb_fail(lb_request *request, uint16_t code, const char *message);
-
-// Answers a request of gRPC, in the form of lb_submit_grpc's result.
-lb_error *lb_respond_grpc(lb_request *request, lb_bytes headers, lb_bytes response);
 
 // Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 bool lb_is_cancelled(const lb_request *request);

@@ -1,7 +1,9 @@
 //! Calls and steps. A mistake in any call stops the step before the first has left.
 
-use std::ffi::c_char;
+use std::ffi::{CString, c_char};
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::ptr;
 use std::time::Duration;
 
 use lanebreak::{Bytes, Choice, Endpoint, MAX_TIMEOUT, Method, Payload, Peer, Step, ToPeer, WithBackup};
@@ -47,28 +49,28 @@ pub struct lb_result {
     pub error: Option<Box<lb_error>>,
     /// It lies in the call's `into`, if that was given.
     pub response: lb_bytes,
-    /// Only for lb_submit_grpc.
-    pub headers: lb_bytes,
+    /// For a lone call to a service, with no `into` and no backup: the address of the member that responded. Otherwise NULL.
+    pub peer: *const c_char,
     pub memory: Option<Box<lb_memory>>,
 }
 
 /// The library's own memory behind a result.
-pub struct lb_memory([Bytes; 2]);
+pub struct lb_memory(Bytes, Option<CString>);
 
 impl lb_result {
-    pub fn of(response: Bytes, headers: Bytes) -> Self {
-        let memory = Box::new(lb_memory([response, headers]));
-        let [response, headers] = memory.0.each_ref().map(|bytes| lb_bytes::of(bytes));
-        Self { error: None, response, headers, memory: Some(memory) }
+    fn of(response: Bytes, peer: Option<SocketAddr>) -> Self {
+        let memory = Box::new(lb_memory(response, peer.and_then(|peer| CString::new(peer.to_string()).ok())));
+        let peer = memory.1.as_ref().map_or(ptr::null(), |peer| peer.as_ptr());
+        Self { error: None, response: lb_bytes::of(&memory.0), peer, memory: Some(memory) }
     }
 
-    pub fn empty(error: Option<Box<lb_error>>) -> Self {
-        Self { error, response: lb_bytes::of(&[]), headers: lb_bytes::of(&[]), memory: None }
+    fn empty(error: Option<Box<lb_error>>) -> Self {
+        Self { error, response: lb_bytes::of(&[]), peer: ptr::null(), memory: None }
     }
 }
 
 /// The caller's array of results. Those that have not been written when this is dropped say that their calls were cancelled.
-pub struct Results {
+struct Results {
     array: *mut [lb_result],
     written: usize,
 }
@@ -78,11 +80,11 @@ unsafe impl Send for Results {}
 
 impl Results {
     /// The array must stay valid until this is dropped.
-    pub unsafe fn new(array: *mut [lb_result]) -> Self {
+    unsafe fn new(array: *mut [lb_result]) -> Self {
         Self { array, written: 0 }
     }
 
-    pub fn push(&mut self, result: lb_result) {
+    fn push(&mut self, result: lb_result) {
         assert!(self.written < self.array.len());
         // SAFETY: it lies within the array.
         unsafe { self.array.cast::<lb_result>().add(self.written).write(result) };
@@ -99,7 +101,7 @@ impl Drop for Results {
     }
 }
 
-pub enum Target<'a> {
+enum Target<'a> {
     Named(&'a str, Option<&'a str>),
     Member(Choice),
     Members(WithBackup),
@@ -117,17 +119,17 @@ impl lanebreak::Target for Target<'_> {
 
 impl Target<'_> {
     /// For a call that cannot be hedged.
-    pub fn only_peer(&self) -> Result<&dyn ToPeer> {
+    fn only_peer(&self) -> Result<&dyn ToPeer> {
         match self {
             Self::Named(peer, None) => Ok(peer),
             Self::Member(choice) => Ok(choice),
-            _ => Err(invalid("neither a call into a buffer nor one of gRPC can have a backup")),
+            _ => Err(invalid("a call into a buffer cannot have a backup")),
         }
     }
 }
 
 impl lb_call {
-    pub unsafe fn target(&self) -> Result<Target<'_>> {
+    unsafe fn target(&self) -> Result<Target<'_>> {
         // SAFETY: the caller's pointers are null or valid.
         let (peer, backup, service, key) = unsafe {
             (
@@ -218,6 +220,7 @@ unsafe fn start(
     let endpoint =
         endpoint.with_timeout(if timeout_us == 0 { MAX_TIMEOUT } else { Duration::from_micros(timeout_us) });
     let (mut plain, filling): (Vec<_>, Vec<_>) = checked.into_iter().partition(|call| call.room.is_none());
+    let names_peer = matches!(plain[..], [Checked { target: Target::Member(_), .. }]);
     // A lone call is no step, and so is never reported as a slow one.
     let lone = plain
         .pop_if(|_| count == 1)
@@ -238,17 +241,20 @@ unsafe fn start(
     // SAFETY: the caller lends the array until the operation completes, by when its work has been dropped.
     let mut results = unsafe { Results::new(results) };
     Ok(Operation::new(loans, async move {
-        let responses = if let Some(call) = lone { vec![call.await] } else { plain.await };
+        let (responses, peer) = match lone {
+            Some(mut call) => (vec![(&mut call).await], call.peer().filter(|_| names_peer)),
+            None => (plain.await, None),
+        };
         let mut lengths = Vec::with_capacity(filling.len());
         for call in filling {
             lengths.push(call.await.map(|(_, length)| length));
         }
         let (mut responses, mut lengths) = (responses.into_iter(), lengths.into_iter());
         for (method, address) in places {
-            let data = std::ptr::with_exposed_provenance(address);
+            let data = ptr::with_exposed_provenance(address);
             let filled = |length| lb_result { response: lb_bytes { data, length }, ..lb_result::empty(None) };
             let result = match address {
-                0 => responses.next().map(|it| it.map(|response| lb_result::of(response, Bytes::new()))),
+                0 => responses.next().map(|it| it.map(|response| lb_result::of(response, peer))),
                 _ => lengths.next().map(|it| it.map(filled)),
             };
             let failed = |error| lb_result::empty(Some(lb_error::of_call(&error, method)));

@@ -13,7 +13,6 @@ use lanebreak_completion::{Loans, Operation};
 
 use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
-use crate::grpc::{self, Grpc};
 use crate::requests::{Incoming, lb_request};
 use crate::settings::{self, Settings, lb_setting};
 
@@ -29,14 +28,12 @@ pub enum Event {
     },
     /// Its token is the position of its method.
     Call(Job),
-    Grpc(grpc::Request),
 }
 
 /// One UDP address that both calls and serves.
 pub struct lb_endpoint {
     pub endpoint: Endpoint,
     pub queue: Arc<Queue>,
-    pub grpc: Grpc,
     address: CString,
     methods: Vec<String>,
     /// A program that only makes blocking calls never polls, so the queue reads no replies until the first submission.
@@ -56,15 +53,12 @@ impl lb_endpoint {
     }
 
     fn open(address: &str, settings: Settings) -> Result<Self> {
-        let Settings { mut builder, methods, serves_grpc, fails_fast } = settings;
-        let (queue, mut grpc) = (Queue::new().map_err(setup)?, Grpc::default());
+        let Settings { mut builder, methods, fails_fast } = settings;
+        let queue = Queue::new().map_err(setup)?;
         for (position, method) in (0..).zip(&methods) {
             let queue = Arc::downgrade(&queue);
             let enqueue = move |job| _ = queue.upgrade().map(|queue| queue.post(position, Event::Call(job)));
             builder = builder.handle(method.as_str(), Handler::queued(enqueue));
-        }
-        if serves_grpc {
-            builder = builder.handle(lanebreak_grpc::METHOD, grpc.handler(Arc::downgrade(&queue))?);
         }
         let endpoint = builder.bind(address).map_err(setup)?;
         if !methods.is_empty() {
@@ -75,7 +69,6 @@ impl lb_endpoint {
         Ok(Self {
             endpoint,
             queue,
-            grpc,
             address,
             methods,
             reply_reader: Once::new(),
@@ -85,20 +78,15 @@ impl lb_endpoint {
 
     /// `None` for a request whose caller has given up.
     fn complete(&self, token: u64, event: Option<Event>) -> Option<lb_completion> {
-        let request = match event {
-            Some(Event::Call(job)) => {
-                Incoming::of_call(&self.methods[token as usize], job.start()?, &self.queue)
-            }
-            Some(Event::Grpc(request)) if request.answer.is_closed() => return None,
-            Some(Event::Grpc(request)) => Incoming::of_grpc(request, &self.queue),
-            _ => return Some(lb_completion { token, request: ptr::null_mut() }),
+        let Some(Event::Call(job)) = event else {
+            return Some(lb_completion { token, request: ptr::null_mut() });
         };
+        let request = Incoming::release(&self.methods[token as usize], job.start()?, &self.queue);
         Some(lb_completion { token: 0, request })
     }
 
     fn close(&self) {
         self.endpoint.close();
-        self.grpc.close();
         self.queue.close();
     }
 }
@@ -223,14 +211,9 @@ pub extern "C" fn lb_cancel(endpoint: Option<&lb_endpoint>, token: u64) -> Optio
 pub extern "C" fn lb_drain(endpoint: Option<&lb_endpoint>, token: u64) -> Option<Box<lb_error>> {
     guard(|| {
         let this = lb_endpoint::checked(endpoint)?;
-        this.endpoint.set_ready(false);
-        // gRPC's streams need the endpoint to go on taking calls.
-        let (endpoint, grpc) = (this.endpoint.clone(), this.grpc.server.clone());
+        let drain = this.endpoint.drain();
         let draining = async move {
-            if let Some(server) = grpc {
-                server.drain().await;
-            }
-            endpoint.drain().await;
+            drain.await;
             Event::Done
         };
         this.queue.submit(token, Operation::new(Loans::default(), draining));

@@ -9,7 +9,6 @@ mod arguments;
 mod calls;
 mod endpoint;
 mod error;
-mod grpc;
 mod requests;
 mod service;
 mod settings;

@@ -1,19 +1,17 @@
 //! A request from when C is given it until C answers it.
 
 use std::ffi::c_char;
-use std::net::SocketAddr;
 use std::ptr;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lanebreak::{Bytes, Request, Responder, Status};
 use lanebreak_completion::{Loans, Operation};
 
 use crate::arguments::{array, lb_bytes, required, text};
 use crate::endpoint::{Event, Queue};
-use crate::error::{self, Result, guard, invalid, lb_error};
-use crate::grpc;
+use crate::error::{self, Result, guard, lb_error};
 
 /// A whole request. It lasts until it is answered, which any thread may do, but only one may use it at a time.
 /// Each way to answer frees it even if it fails, and the caller then learns that the handler gave no answer.
@@ -28,9 +26,6 @@ pub struct lb_request {
     pub role: *const c_char,
     /// For how long after lb_poll the caller still waits.
     pub time_left_us: u64,
-    /// Only with the setting serve_grpc. The method is then a path, the metadata is the headers and the body a framed message, as
-    /// for lb_submit_grpc. The headers have any role and timeout.
-    pub is_grpc: bool,
 }
 
 /// C has a pointer to its first field.
@@ -39,40 +34,34 @@ pub struct Incoming {
     view: lb_request,
     /// The view's text.
     _text: String,
-    source: Source,
+    request: Request,
+    /// `None` once it has been answered.
+    responder: Option<Responder>,
     queue: Weak<Queue>,
 }
 
-#[allow(clippy::large_enum_variant, reason = "it lies in a box already")]
-enum Source {
-    Call(Request, Option<Responder>),
-    Grpc(grpc::Request),
-}
-
 impl Incoming {
-    pub fn of_call(
+    /// Gives a request to C.
+    pub fn release(
         method: &str,
         (request, responder): (Request, Responder),
         queue: &Arc<Queue>,
     ) -> *mut lb_request {
-        let left = request.deadline().saturating_duration_since(Instant::now());
-        let view = view(
-            method,
-            request.peer(),
-            request.role().unwrap_or(""),
-            [request.body(), request.metadata()],
-            Some(left),
-        );
-        Self::release(view, Source::Call(request, Some(responder)), queue)
-    }
-
-    pub fn of_grpc(request: grpc::Request, queue: &Arc<Queue>) -> *mut lb_request {
-        let view = view(&request.path, request.peer, "", [&request.body, &request.headers], None);
-        Self::release(view, Source::Grpc(request), queue)
-    }
-
-    fn release((view, _text): (lb_request, String), source: Source, queue: &Arc<Queue>) -> *mut lb_request {
-        Box::into_raw(Box::new(Self { view, _text, source, queue: Arc::downgrade(queue) })).cast()
+        let role = request.role().unwrap_or("");
+        let _text = format!("{method}\0{role}\0{}\0", request.peer());
+        let [method, role, peer] =
+            [0, method.len() + 1, method.len() + role.len() + 2].map(|at| _text[at..].as_ptr().cast());
+        let (body, metadata) = (lb_bytes::of(request.body()), lb_bytes::of(request.metadata()));
+        let time_left_us = request.deadline().saturating_duration_since(Instant::now()).as_micros() as u64;
+        let view = lb_request { method, body, metadata, peer, role, time_left_us };
+        Box::into_raw(Box::new(Self {
+            view,
+            _text,
+            request,
+            responder: Some(responder),
+            queue: Arc::downgrade(queue),
+        }))
+        .cast()
     }
 
     unsafe fn take(request: *mut lb_request) -> Result<Box<Self>> {
@@ -80,26 +69,9 @@ impl Incoming {
         Ok(unsafe { Box::from_raw(required(ptr::NonNull::new(request), "request")?.as_ptr().cast()) })
     }
 
-    fn responder(&mut self) -> Result<Responder> {
-        let responder =
-            if let Source::Call(_, responder) = &mut self.source { responder.take() } else { None };
-        responder.ok_or_else(|| invalid("a request of gRPC is answered with lb_respond_grpc"))
+    fn responder(&mut self) -> Responder {
+        self.responder.take().expect("C loses a request by answering it")
     }
-}
-
-fn view(
-    method: &str,
-    peer: SocketAddr,
-    role: &str,
-    bytes: [&[u8]; 2],
-    left: Option<Duration>,
-) -> (lb_request, String) {
-    let text = format!("{method}\0{role}\0{peer}\0");
-    let [method, role, peer] =
-        [0, method.len() + 1, method.len() + role.len() + 2].map(|at| text[at..].as_ptr().cast());
-    let ([body, metadata], time_left_us) =
-        (bytes.map(lb_bytes::of), left.unwrap_or_default().as_micros() as u64);
-    (lb_request { method, body, metadata, peer, role, time_left_us, is_grpc: left.is_none() }, text)
 }
 
 /// Answers with a copy of `response`.
@@ -127,8 +99,9 @@ pub unsafe extern "C" fn lb_respond_all(
         let answers = answers.map(|(request, response)| Ok((request?, Bytes::copy_from_slice(response?))));
         // A response may lie in any of the requests, so none is freed before all have been copied.
         let answers = answers.collect::<Result<Vec<_>>>()?.into_iter();
-        let answers = answers.map(|(mut request, response)| Ok((request.responder()?, response.into())));
-        answers.collect::<Result<_>>().map(Responder::respond_all)
+        let answers = answers.map(|(mut request, response)| (request.responder(), response.into()));
+        Responder::respond_all(answers.collect());
+        Ok(())
     })
 }
 
@@ -145,7 +118,7 @@ pub unsafe extern "C" fn lb_respond_lent(
         let (mut request, response) =
             unsafe { (Incoming::take(request)?, loans.payload(&[response.memory("response")?])) };
         let queue = request.queue.upgrade().filter(|queue| !queue.is_closed()).ok_or_else(error::closed)?;
-        let responder = request.responder()?;
+        let responder = request.responder();
         // It is submitted first, so that a close which comes in between waits for the loan.
         queue.submit(token, Operation::new(loans, std::future::ready(Event::Returned { _request: request })));
         responder.respond_gathered(response);
@@ -166,29 +139,7 @@ pub unsafe extern "C" fn lb_fail(
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
         let (mut request, message) = unsafe { (Incoming::take(request)?, text(message, "message")?) };
-        request.responder()?.respond(Err(Status::new(code, message).into()));
-        Ok(())
-    })
-}
-
-/// Answers a request of gRPC, in the form of lb_submit_grpc's result.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn lb_respond_grpc(
-    request: *mut lb_request,
-    headers: lb_bytes,
-    response: lb_bytes,
-) -> Option<Box<lb_error>> {
-    guard(|| {
-        // SAFETY: the caller's pointers are null or valid.
-        let (request, response) = unsafe {
-            (
-                Incoming::take(request)?,
-                grpc::response(headers.slice("headers")?, response.slice("response")?)?,
-            )
-        };
-        let Source::Grpc(request) = request.source else { return Err(invalid("the request is not of gRPC")) };
-        // It fails if the caller has given up.
-        let _ = request.answer.send(response);
+        request.responder().respond(Err(Status::new(code, message).into()));
         Ok(())
     })
 }
@@ -197,10 +148,7 @@ pub unsafe extern "C" fn lb_respond_grpc(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {
     // SAFETY: the caller's pointer is null, or comes from `Incoming::release`.
-    unsafe { request.cast::<Incoming>().as_ref() }.is_some_and(|request| match &request.source {
-        Source::Call(request, _) => request.is_cancelled(),
-        Source::Grpc(request) => request.answer.is_closed(),
-    })
+    unsafe { request.cast::<Incoming>().as_ref() }.is_some_and(|request| request.request.is_cancelled())
 }
 
 /// Has lb_poll give `token` if the caller gives up before the request is answered, and otherwise never. The request must still
@@ -216,13 +164,7 @@ pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Optio
             once: std::sync::Once::new(),
         }));
         let context = &mut Context::from_waker(&waker);
-        let is_cancelled = match &mut request.source {
-            Source::Call(_, responder) => {
-                responder.as_mut().is_some_and(|it| it.poll_cancelled(context).is_ready())
-            }
-            Source::Grpc(request) => request.answer.poll_closed(context).is_ready(),
-        };
-        if is_cancelled {
+        if request.responder.as_mut().is_some_and(|it| it.poll_cancelled(context).is_ready()) {
             waker.wake();
         }
         Ok(())

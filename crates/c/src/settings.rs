@@ -19,7 +19,6 @@ pub struct lb_setting {
 pub struct Settings {
     pub builder: Builder,
     pub methods: Vec<String>,
-    pub serves_grpc: bool,
     pub fails_fast: bool,
 }
 
@@ -34,17 +33,16 @@ impl Settings {
             return Err(invalid("give only one of key, key_file and without_keys"));
         }
         let (mut builder, mut methods) = (lanebreak::Endpoint::builder(), Vec::new());
-        let (mut serves_grpc, mut fails_fast) = (false, false);
+        let mut fails_fast = false;
         for &(name, value) in pairs {
             let given = Given { name, value };
             match name {
                 "serve" => methods.push(value.to_owned()),
-                "serve_grpc" => serves_grpc = given.flag()?,
                 "fail_fast" => fails_fast = given.flag()?,
                 _ => builder = given.apply(builder)?,
             }
         }
-        Ok(Self { builder, methods, serves_grpc, fails_fast })
+        Ok(Self { builder, methods, fails_fast })
     }
 }
 

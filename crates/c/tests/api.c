@@ -79,7 +79,7 @@ static void a_handler_sees_its_whole_request_and_its_error_reaches_the_caller(vo
     lb_request *request = next(server).request;
     assert(is(request->body, "body") && is(request->metadata, "trace") && !lb_is_cancelled(request));
     assert(!strcmp(request->method, "work") && !strcmp(request->peer, lb_address(client)) && !strcmp(request->role, "tester"));
-    assert(request->time_left_us > 0 && request->time_left_us <= 1500000 && !request->is_grpc);
+    assert(request->time_left_us > 0 && request->time_left_us <= 1500000);
     OK(lb_fail(request, 404, "no such key"));
     completes(client, 7);
     assert(result.error->kind == LB_KIND_HANDLER_FAILED && result.error->outcome == LB_OUTCOME_EXECUTED);
@@ -260,9 +260,7 @@ static void every_function_refuses_what_it_cannot_use(void) {
     INVALID(lb_step(client, NULL, &result, 1, 0));
     INVALID(lb_step(client, &call, NULL, 1, 0));
     INVALID(lb_step(client, &call, &result, SIZE_MAX, 0));
-    INVALID(lb_submit_grpc(client, NULL, &result, 1));
-    call.metadata = (lb_bytes){"no colon", 8};
-    INVALID(lb_submit_grpc(client, &call, &result, 1));
+    INVALID(lb_step_or_submit(client, &call, &result, 1, 0, 1, NULL));
     lb_completion completion;
     size_t count;
     INVALID(lb_poll(client, &completion, 0, -1, &count));
@@ -272,7 +270,7 @@ static void every_function_refuses_what_it_cannot_use(void) {
     INVALID(lb_drain(NULL, 1));
     INVALID(lb_respond(NULL, call.request));
     INVALID(lb_respond_lent(NULL, call.request, 1));
-    INVALID(lb_respond_grpc(NULL, call.request, call.request));
+    INVALID(lb_respond_all(NULL, NULL, 1));
     INVALID(lb_fail(NULL, 0, ""));
     INVALID(lb_watch(NULL, 1));
     lb_service *service;

@@ -3,6 +3,8 @@ package lbgrpc
 import (
 	"context"
 	"encoding/base64"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -15,6 +17,39 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
+
+// A gRPC call is a Lanebreak call to its full method name. Its metadata is the headers, each a line "name:value".
+//
+//	request  = message, with gRPC's prefix
+//	response = message headers "\n" trailers "\n" length:u32, where the big-endian length is the message's, with its prefix
+//
+// If the handler is slow, the response has only the trailer ticketKey. The client then calls the method again, with that ticket
+// for its request and no metadata, until it gets a status.
+const (
+	ticketKey = "lanebreak-ticket"
+	// This trailer says that the server refused the call because it is stopping.
+	stoppingKey = "lanebreak-stopping"
+)
+
+func encodeResponse(message, lines []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(message, lines...), uint32(len(message)))
+}
+
+// failure is a response with a status that the transport made. More trailers may follow the outcome.
+func failure(code codes.Code, outcome, message string) []byte {
+	return encodeResponse(nil, fmt.Appendf(nil, "\ngrpc-status:%d\ngrpc-message:%s\n%s:%s\n", code, url.PathEscape(message), OutcomeKey, outcome))
+}
+
+func decodeResponse(response []byte) (message []byte, headers, trailers metadata.MD, err error) {
+	end := len(response) - 4
+	if end < 0 || int(binary.BigEndian.Uint32(response[end:])) > end {
+		return nil, nil, nil, errors.New("its length is wrong")
+	}
+	message = response[:binary.BigEndian.Uint32(response[end:])]
+	headers, rest := parseLines(string(response[len(message):end]))
+	trailers, _ = parseLines(rest)
+	return message, headers, trailers, errors.Join(decodeBinary(headers), decodeBinary(trailers))
+}
 
 // gRPC's transport writes these headers itself, and drops them from a call's metadata. It also drops those that begin with a colon.
 var reserved = map[string]bool{
