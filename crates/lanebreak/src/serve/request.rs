@@ -150,16 +150,6 @@ impl Responder {
         self.cancellation.is_set()
     }
 
-    /// Gives several responses at once. Those for one caller share their packets, which costs both ends much less.
-    pub fn respond_all(mut responses: Vec<(Self, Payload)>) {
-        while let Some(partition) = responses.first().map(|(responder, _)| responder.partition.clone()) {
-            let own = responses.extract_if(.., |(responder, _)| responder.partition.is(&partition));
-            partition.answer_together(|| {
-                own.for_each(|(responder, response)| responder.respond_gathered(response))
-            });
-        }
-    }
-
     /// Ready once the caller has cancelled or given up.
     pub fn poll_cancelled(&mut self, context: &mut Context<'_>) -> Poll<()> {
         self.cancellation.waker.register(context.waker());

@@ -105,14 +105,6 @@ impl Partition {
         None
     }
 
-    /// Runs `answer`, and sends together all that it has answered here.
-    pub fn answer_together(&self, answer: impl FnOnce()) {
-        let outer = SERVING.replace(self.shared());
-        answer();
-        SERVING.set(outer);
-        self.flush();
-    }
-
     /// Has a pass made for the commands, by this thread or by the one that holds the lock.
     pub(super) fn flush(&self) {
         if let Some(held) = self.shared().state.lock_or_ask() {
