@@ -7,6 +7,7 @@ import "C"
 import (
 	"runtime"
 	"strings"
+	"sync"
 	"unsafe"
 )
 
@@ -14,11 +15,29 @@ const quickCopyBytes = 256 << 10
 
 // arguments pins the memory that C is given.
 type arguments struct {
-	runtime.Pinner
+	pinner *runtime.Pinner
 	// arena holds many texts, so that they share an allocation and a pin.
 	arena []byte
 	// err is set if a text cannot be passed.
 	err error
+}
+
+// A new pinner costs a finalizer.
+var pinners = sync.Pool{New: func() any { return new(runtime.Pinner) }}
+
+func (a *arguments) Pin(pointer any) {
+	if a.pinner == nil {
+		a.pinner = pinners.Get().(*runtime.Pinner)
+	}
+	a.pinner.Pin(pointer)
+}
+
+func (a *arguments) Unpin() {
+	if pinner := a.pinner; pinner != nil {
+		a.pinner = nil
+		pinner.Unpin()
+		pinners.Put(pinner)
+	}
 }
 
 func (a *arguments) bytes(data []byte) C.lb_bytes {

@@ -1,23 +1,12 @@
 package lanebreak
 
-/*
-#include <lanebreak.h>
-
-static lb_error *submit(lb_endpoint *endpoint, uintptr_t calls, uintptr_t results, size_t count,
-                        uint64_t timeout_us, uint64_t token, bool *has_completed) {
-	return lb_step_or_submit(endpoint, (lb_call *)calls, (lb_result *)results, count, timeout_us, token, has_completed);
-}
-
-static void free_results(uintptr_t results, size_t count) { lb_results_free((lb_result *)results, count); }
-*/
+// #include <lanebreak.h>
 import "C"
 
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
-	"unsafe"
 )
 
 // A Call is one call of a step. Its slices must be left alone until the step returns, and are not used after that.
@@ -59,81 +48,31 @@ func (e *Endpoint) CallInto(ctx context.Context, peer Peer, method string, reque
 // argument fails them all before any has left, and a cancellation of ctx fails them all too.
 func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 	results := make([]Result, len(calls))
-	raw, err := e.exchange(ctx, calls)
-	defer free(raw)
-	for i := range results {
-		switch {
-		case err != nil:
-			results[i].Err = err
-		case raw[i].error != nil:
-			results[i].Err = callError(ctx, raw[i].error)
-		case calls[i].Into != nil:
-			results[i].Response = calls[i].Into[:raw[i].response.length]
-		default:
-			results[i] = Result{Response: clone(raw[i].response), Member: C.GoString(raw[i].peer)}
-		}
-	}
-	return results
-}
-
-// exchange returns only once the library has let go of the calls' memory. The results must be freed.
-func (e *Endpoint) exchange(ctx context.Context, calls []Call) ([]C.lb_result, error) {
+	s := newSubmission(ctx, calls)
+	defer s.free()
 	if err := ended(ctx); err != nil {
 		kind := ErrExpired
 		if errors.Is(err, context.Canceled) {
 			kind = ErrCancelled
 		}
-		return nil, &Error{Kind: kind, Outcome: ErrNotExecuted, message: "not executed: " + err.Error(), cause: err}
+		s.err = &Error{Kind: kind, Outcome: ErrNotExecuted, message: "not executed: " + err.Error(), cause: err}
 	}
-	var args arguments
-	defer args.Unpin()
-	raw, results := make([]C.lb_call, len(calls)), make([]C.lb_result, len(calls))
-	args.Pin(first(raw))
-	args.Pin(first(results))
-	for i := range calls {
-		call := &calls[i]
-		raw[i] = C.lb_call{method: args.text(call.Method), request: args.bytes(call.Request), metadata: args.bytes(call.Metadata)}
-		call.Peer.fill(&raw[i], &args)
-		if call.Into != nil {
-			args.Pin(first(call.Into))
-			raw[i].into = C.lb_buffer{data: unsafe.Pointer(first(call.Into)), capacity: C.size_t(len(call.Into))}
+	if s.err == nil {
+		e.run(ctx, s)
+	}
+	for i, raw := range s.results {
+		switch {
+		case s.err != nil:
+			results[i].Err = s.err
+		case raw.error != nil:
+			results[i].Err = callError(ctx, raw.error)
+		case calls[i].Into != nil:
+			results[i].Response = calls[i].Into[:raw.response.length]
+		default:
+			results[i] = Result{Response: clone(raw.response), Member: C.GoString(raw.peer)}
 		}
 	}
-	if args.err != nil {
-		return nil, args.err
-	}
-	var timeout C.uint64_t
-	if deadline, ok := ctx.Deadline(); ok {
-		timeout = C.uint64_t(max(time.Until(deadline).Microseconds(), 0) + 1)
-	}
-
-	var hasCompleted C.bool
-	completed := make(chan struct{})
-	token, err := e.submit(func() { close(completed) }, func(token C.uint64_t) *C.lb_error {
-		return C.submit(e.handle, address(raw), address(results), C.size_t(len(calls)), timeout, token, &hasCompleted)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if hasCompleted {
-		e.waiters.remove(token)
-		return results, nil
-	}
-	select {
-	case <-completed:
-	case <-ctx.Done():
-		// At a deadline the library ends each call itself, and says what it knows of each.
-		if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 0 {
-			e.cancel(token)
-		}
-		<-completed
-	}
-	return results, nil
-}
-
-func free(results []C.lb_result) {
-	C.free_results(address(results), C.size_t(len(results)))
-	runtime.KeepAlive(results)
+	return results
 }
 
 // ended is ctx.Err, but does not wait for the context's timer.

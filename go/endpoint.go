@@ -106,7 +106,12 @@ type Endpoint struct {
 	// requests goes to the goroutines that have served one request, and wait for another. idle counts them.
 	requests chan *C.lb_request
 	idle     atomic.Int32
-	outbox   outbox
+	// unstarted counts the requests whose goroutines are about to run.
+	unstarted atomic.Int32
+	responses outbox[shortResponse]
+
+	openSteps atomic.Int32
+	loneCalls outbox[*submission]
 
 	waiters waiters
 	polling sync.WaitGroup

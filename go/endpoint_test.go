@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -289,5 +290,64 @@ func TestUnusableArgumentsAreErrors(t *testing.T) {
 	matches(t, err, ErrResponseTooLarge)
 	if results := endpoint.Step(t.Context()); len(results) != 0 {
 		t.Fatal(results)
+	}
+}
+
+func TestCallsThatLeaveTogetherKeepTheirOwnResults(t *testing.T) {
+	endpoint, peer := open(t, echo)
+	var callers sync.WaitGroup
+	for caller := range 60 {
+		callers.Go(func() {
+			for round := range 50 {
+				ctx, cancel := context.WithCancel(t.Context())
+				request, target := fmt.Append(nil, caller, round), peer
+				switch caller % 3 {
+				case 1:
+					target = peer.OrNext()
+				case 2:
+					go cancel()
+				}
+				response, err := endpoint.Call(ctx, target, "echo", request)
+				isRight := bytes.Equal(response, request)
+				if ![]bool{isRight, errors.Is(err, ErrInvalidArgument), isRight || errors.Is(err, context.Canceled)}[caller%3] {
+					t.Errorf("%s got %q and %v", request, response, err)
+				}
+				cancel()
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// Each round of this scheduler takes 10 ms or more for each goroutine that computes. The test counts rounds, and not time.
+func TestABusySchedulerEndsThousandsOfCallsInAFewRounds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	endpoint, _ := open(t, echo)
+	dead, nobody := open(t, echo)
+	dead.Close()
+	var calls, ending sync.WaitGroup
+	for range 4000 {
+		calls.Go(func() { endpoint.Step(t.Context(), Call{Peer: nobody, Method: "echo"}) })
+	}
+	time.Sleep(500 * time.Millisecond)
+	var ended atomic.Bool
+	ending.Go(func() {
+		endpoint.Close()
+		calls.Wait()
+		ended.Store(true)
+	})
+	for range 4 {
+		ending.Go(func() {
+			for !ended.Load() {
+			}
+		})
+	}
+	rounds := 0
+	for ; !ended.Load(); rounds++ {
+		runtime.Gosched()
+	}
+	ending.Wait()
+	if t.Log(rounds, "rounds"); rounds > 40 {
+		t.Fail()
 	}
 }

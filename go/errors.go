@@ -129,6 +129,10 @@ func takeError(c *C.lb_error) error {
 	return copyError(c)
 }
 
+func closedError() error {
+	return &Error{Kind: ErrClosed, Outcome: ErrNotExecuted, message: "not executed: this endpoint is closed"}
+}
+
 func invalid(why string) error {
 	return &Error{Kind: ErrInvalidArgument, Outcome: ErrNotExecuted, message: why}
 }

@@ -1,59 +1,36 @@
 package lanebreak
 
-/*
-#include <lanebreak.h>
-
-static void respond_all(lb_request **requests, uintptr_t responses, size_t count) {
-	lb_error_free(lb_respond_all(requests, (lb_bytes *)responses, count));
-}
-*/
-import "C"
-
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 )
 
-// A response waits for others for at most so many turns of the scheduler.
-const maxYields = 4
-
-// An outbox lets the short responses to requests that came together leave together. None waits for a timer, or for a handler
-// that has started.
-type outbox struct {
-	// unstarted counts the requests whose goroutines are about to run.
-	unstarted atomic.Int32
+// An outbox lets the calls or responses of many goroutines leave together, in shared packets. Nothing in it waits for a timer.
+type outbox[T any] struct {
+	// One batch fills while the last is being sent.
+	sending sync.Mutex
 
 	mutex sync.Mutex
-	open  *responses
+	open  []T
 }
 
-type responses struct {
-	arguments
-	requests []*C.lb_request
-	bodies   []C.lb_bytes
-}
-
-// send adds a response to the open batch. Whoever opened that sends it.
-func (o *outbox) send(request *C.lb_request, body []byte) {
+// add puts an item in the open batch. Whoever opened that sends it, after letting other goroutines run if more are expected.
+func (o *outbox[T]) add(item T, expectsMore bool, send func([]T)) {
 	o.mutex.Lock()
-	opens := o.open == nil
-	if opens {
-		o.open = new(responses)
-	}
-	batch := o.open
-	batch.requests, batch.bodies = append(batch.requests, request), append(batch.bodies, batch.bytes(body))
+	o.open = append(o.open, item)
+	opened := len(o.open) == 1
 	o.mutex.Unlock()
-	if !opens {
+	if !opened {
 		return
 	}
-	for i := 0; i < maxYields && o.unstarted.Load() > 0; i++ {
+	if expectsMore {
 		runtime.Gosched()
 	}
+	o.sending.Lock()
+	defer o.sending.Unlock()
 	o.mutex.Lock()
+	batch := o.open
 	o.open = nil
 	o.mutex.Unlock()
-	C.respond_all(first(batch.requests), address(batch.bodies), C.size_t(len(batch.bodies)))
-	batch.Unpin()
-	runtime.KeepAlive(batch)
+	send(batch)
 }

@@ -52,7 +52,7 @@ func (e *Endpoint) submit(wake func(), start func(token C.uint64_t) *C.lb_error)
 	e.life.RLock()
 	defer e.life.RUnlock()
 	if e.closed {
-		return 0, &Error{Kind: ErrClosed, Outcome: ErrNotExecuted, message: "not executed: this endpoint is closed"}
+		return 0, closedError()
 	}
 	token := e.waiters.add(wake)
 	err := takeError(start(token))
@@ -102,15 +102,20 @@ type batch struct {
 	count       C.size_t
 }
 
-// poll reports whether the endpoint is closed, and nothing is left to complete.
+// poll takes every completion, since a busy runtime seldom looks at its network poller. It reports whether the endpoint is
+// closed, and nothing is left to complete.
 func (e *Endpoint) poll(b *batch) bool {
-	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
-	for _, completion := range b.completions[:b.count] {
-		if completion.request != nil {
-			e.dispatch(completion.request)
-		} else if wake := e.waiters.remove(completion.token); wake != nil {
-			wake()
+	for {
+		err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
+		if b.count == 0 {
+			return errors.Is(err, ErrClosed)
+		}
+		for _, completion := range b.completions[:b.count] {
+			if completion.request != nil {
+				e.dispatch(completion.request)
+			} else if wake := e.waiters.remove(completion.token); wake != nil {
+				wake()
+			}
 		}
 	}
-	return errors.Is(err, ErrClosed)
 }

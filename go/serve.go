@@ -3,6 +3,18 @@ package lanebreak
 /*
 #include <lanebreak.h>
 
+typedef struct {
+	lb_request *request;
+	lb_bytes response;
+} answer;
+
+// The last of the answers is zero.
+static void respond_each(void *answers) {
+	for (answer *it = answers; it->request; it++) lb_error_free(lb_respond(it->request, it->response));
+}
+
+static void respond_together(uintptr_t answers) { lb_error_free(lb_together(respond_each, (void *)answers)); }
+
 static lb_error *respond_lent(lb_request *request, const char *data, size_t length, uint64_t token) {
 	return lb_respond_lent(request, (lb_bytes){data, length}, token);
 }
@@ -44,7 +56,7 @@ var errNoAnswer = errors.New("the handler gave no answer")
 
 // dispatch gives a request to an idle goroutine, or else to a new one.
 func (e *Endpoint) dispatch(raw *C.lb_request) {
-	e.outbox.unstarted.Add(1)
+	e.unstarted.Add(1)
 	select {
 	case e.requests <- raw:
 	default:
@@ -61,7 +73,7 @@ func (e *Endpoint) dispatch(raw *C.lb_request) {
 
 // serve runs a request's handler, and answers once however that ends.
 func (e *Endpoint) serve(raw *C.lb_request) {
-	e.outbox.unstarted.Add(-1)
+	e.unstarted.Add(-1)
 	ctx := newContext(e, raw)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
 	var response []byte
@@ -77,11 +89,27 @@ func (e *Endpoint) serve(raw *C.lb_request) {
 	response, err = e.handlers[request.Method](ctx, request)
 }
 
+type shortResponse struct {
+	request *C.lb_request
+	body    []byte
+}
+
+func respondTogether(batch []shortResponse) {
+	var args arguments
+	defer args.Unpin()
+	answers := make([]C.answer, len(batch)+1)
+	args.Pin(first(answers))
+	for i, each := range batch {
+		answers[i] = C.answer{request: each.request, response: args.bytes(each.body)}
+	}
+	C.respond_together(address(answers))
+}
+
 // answer frees the request. If the answer is unusable, the caller learns that there was none.
 func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
 	if err == nil && length <= copyBytes {
-		e.outbox.send(raw, response)
+		e.responses.add(shortResponse{raw, response}, e.unstarted.Load() > 0, respondTogether)
 		return
 	}
 	args := new(arguments)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -245,4 +246,43 @@ func TestAClosedConnectionAndAnUnusableTargetAreErrors(t *testing.T) {
 			t.Errorf("%q was taken", target)
 		}
 	}
+}
+
+func TestSlowCallsToAServiceRunOnceEachWhileAMemberStops(t *testing.T) {
+	var runs atomic.Int32
+	var addresses []string
+	servers := []*lbgrpc.Server{lbgrpc.NewServer(), lbgrpc.NewServer()}
+	for _, server := range servers {
+		addresses = append(addresses, freeAddress(t))
+		serve(t, server, addresses[len(addresses)-1], func(context.Context) error {
+			runs.Add(1)
+			time.Sleep(1200 * time.Millisecond)
+			return nil
+		})
+	}
+	endpoint := must(lanebreak.Open("127.0.0.1:0", lanebreak.Config{}))
+	defer endpoint.Close()
+	members := must(lanebreak.NewService(strings.Join(addresses, ",")))
+	client := connect(t, grpc.NewClient, addresses[0], lbgrpc.Over(endpoint, members.Any()))
+	var calls sync.WaitGroup
+	for i := range 200 {
+		calls.Go(func() { expect(t.Context(), t, client, codes.OK, "") })
+		if time.Sleep(5 * time.Millisecond); i == 100 {
+			calls.Go(servers[0].GracefulStop)
+		}
+	}
+	if calls.Wait(); runs.Load() != 200 {
+		t.Error(runs.Load(), "runs")
+	}
+}
+
+func TestASlowCallWhoseServerStopsIsUnknownEvenIfItWaitsForReady(t *testing.T) {
+	address, server := freeAddress(t), lbgrpc.NewServer()
+	serve(t, server, address, func(ctx context.Context) error {
+		time.Sleep(700 * time.Millisecond)
+		go server.Stop()
+		<-ctx.Done()
+		return nil
+	})
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unknown, "unknown", grpc.WaitForReady(true))
 }

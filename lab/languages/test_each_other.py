@@ -1,11 +1,10 @@
 """Every language calls and serves every other, and all see the same outcomes."""
 
-import subprocess
 import time
 from contextlib import ExitStack
 
 import pytest
-from hosts import ROOT, Host
+from hosts import Host
 
 LANGUAGES = ["rust", "python", "c", "go"]
 SERVER = "127.0.0.1:7400"
@@ -69,17 +68,3 @@ def test_all_get_the_same_outcomes_from_a_restart_and_a_kill(language: str) -> N
         tell(strangers, f"call {SERVER} echo 100 100 1")
         all_hear(callers, TIMED_OUT)
         all_hear(strangers, UNREACHABLE)
-
-
-def test_tonic_calls_a_grpc_server_in_go() -> None:
-    with Host("lbgrpc", SERVER):
-        assert subprocess.check_output([ROOT / "target/debug/greeter-client", SERVER]) == b"Hello, Ada!\n"
-
-
-def test_a_grpc_client_in_go_calls_tonic() -> None:
-    with subprocess.Popen([ROOT / "target/debug/greeter-server", SERVER]) as server:
-        try:
-            with Host("lbgrpc", "127.0.0.1:7500") as caller:
-                assert caller.ask(f"call {SERVER} Greet 100 0 3").startswith("ok ")
-        finally:
-            server.kill()

@@ -238,6 +238,11 @@ lb_error *lb_poll(const lb_endpoint *endpoint,
                   int timeout_ms,
                   size_t *count);
 
+// Runs `work(argument)`, and only then sends the calls and answers that it has made. Those for one peer share their packets,
+// which costs both ends much less. `work` must neither wait for any of them, nor throw.
+lb_error *lb_together(void (*work)(void*),
+                      void *argument);
+
 // Cancels whatever is under way with this token. It still completes, soon and without a word from any peer. Unless all of its
 // calls had ended, each then has the error LB_KIND_CANCELLED.
 lb_error *lb_cancel(const lb_endpoint *endpoint,
@@ -258,11 +263,6 @@ void lb_error_free(lb_error *error);
 
 // Answers with a copy of `response`.
 lb_error *lb_respond(lb_request *request, lb_bytes response);
-
-// Like lb_respond for each of `count` requests. The answers to one caller share their packets, which costs both ends much less.
-lb_error *lb_respond_all(lb_request *const *requests,
-                         const lb_bytes *responses,
-                         size_t count);
 
 // Answers with no copy. Unless this fails, `response` is lent until lb_poll gives `token`. It may lie in the request's body.
 lb_error *lb_respond_lent(lb_request *request,

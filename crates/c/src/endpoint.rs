@@ -1,6 +1,6 @@
 //! An endpoint with its one completion queue, from its opening until it is freed.
 
-use std::ffi::{CString, c_char, c_int};
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
@@ -197,6 +197,17 @@ pub unsafe extern "C" fn lb_poll(
         }
         Ok(())
     })
+}
+
+/// Runs `work(argument)`, and only then sends the calls and answers that it has made. Those for one peer share their packets,
+/// which costs both ends much less. `work` must neither wait for any of them, nor throw.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_together(
+    work: Option<unsafe extern "C" fn(*mut c_void)>,
+    argument: *mut c_void,
+) -> Option<Box<lb_error>> {
+    // SAFETY: the caller's function is null, or takes its argument.
+    guard(|| required(work, "work").map(|work| lanebreak::together(|| unsafe { work(argument) })))
 }
 
 /// Cancels whatever is under way with this token. It still completes, soon and without a word from any peer. Unless all of its

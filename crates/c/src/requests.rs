@@ -9,7 +9,7 @@ use std::time::Instant;
 use lanebreak::{Bytes, Request, Responder, Status};
 use lanebreak_completion::{Loans, Operation};
 
-use crate::arguments::{array, lb_bytes, required, text};
+use crate::arguments::{lb_bytes, required, text};
 use crate::endpoint::{Event, Queue};
 use crate::error::{self, Result, guard, lb_error};
 
@@ -77,30 +77,10 @@ impl Incoming {
 /// Answers with a copy of `response`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_respond(request: *mut lb_request, response: lb_bytes) -> Option<Box<lb_error>> {
-    // SAFETY: the caller's pointers are null or valid.
-    unsafe { lb_respond_all(&request, &response, 1) }
-}
-
-/// Like lb_respond for each of `count` requests. The answers to one caller share their packets, which costs both ends much less.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn lb_respond_all(
-    requests: *const *mut lb_request,
-    responses: *const lb_bytes,
-    count: usize,
-) -> Option<Box<lb_error>> {
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
-        let answers = unsafe {
-            let requests =
-                Vec::from_iter((*array(requests, count, "requests")?).iter().map(|&it| Incoming::take(it)));
-            let responses = (*array(responses, count, "responses")?).iter().map(|it| it.slice("response"));
-            requests.into_iter().zip(responses)
-        };
-        let answers = answers.map(|(request, response)| Ok((request?, Bytes::copy_from_slice(response?))));
-        // A response may lie in any of the requests, so none is freed before all have been copied.
-        let answers = answers.collect::<Result<Vec<_>>>()?.into_iter();
-        let answers = answers.map(|(mut request, response)| (request.responder(), response.into()));
-        Responder::respond_all(answers.collect());
+        let (mut request, response) = unsafe { (Incoming::take(request)?, response.slice("response")?) };
+        request.responder().respond(Ok(Bytes::copy_from_slice(response)));
         Ok(())
     })
 }

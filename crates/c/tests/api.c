@@ -270,7 +270,7 @@ static void every_function_refuses_what_it_cannot_use(void) {
     INVALID(lb_drain(NULL, 1));
     INVALID(lb_respond(NULL, call.request));
     INVALID(lb_respond_lent(NULL, call.request, 1));
-    INVALID(lb_respond_all(NULL, NULL, 1));
+    INVALID(lb_together(NULL, NULL));
     INVALID(lb_fail(NULL, 0, ""));
     INVALID(lb_watch(NULL, 1));
     lb_service *service;

@@ -100,3 +100,18 @@ fn a_pool_shares_the_completions_and_leaves_after_the_last_once_the_queue_is_clo
     tokens.sort_unstable();
     assert_eq!(tokens, Vec::from_iter(0..2_000));
 }
+
+#[test]
+fn calls_that_are_made_together_leave_at_the_end_even_after_a_panic() {
+    let (endpoint, responders) = endpoint();
+    endpoint.ping(endpoint.address(), "").wait().unwrap();
+    let mut calls = Vec::new();
+    let call_and_panic = || {
+        calls.extend((0..9).map(|_| endpoint.call(endpoint.address(), "hold", "")));
+        panic!("on purpose")
+    };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| lanebreak::together(call_and_panic))).unwrap_err();
+    let held = [(); 9].map(|()| responders.recv_timeout(LONG).unwrap());
+    lanebreak::together(|| held.map(|responder| responder.respond(Ok("done".into()))));
+    assert!(calls.into_iter().all(|call| call.wait().unwrap() == "done"));
+}

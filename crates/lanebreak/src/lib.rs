@@ -132,7 +132,7 @@ pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
-pub use self::express::Reader;
+pub use self::express::{Reader, together};
 pub use self::health::{Unfinished, WorkTracker};
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;

@@ -15,23 +15,18 @@ import (
 	"lanebreak/lbgrpc"
 )
 
-// On the wire, its messages are the same as those of tonic's Greeter in lab/grpc-testbed.
 type message = wrapperspb.BytesValue
 
 func register(server grpc.ServiceRegistrar) {
-	method := func(name string, answer func([]byte) []byte) grpc.MethodDesc {
-		return grpc.MethodDesc{MethodName: name, Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			var request message
-			if err := decode(&request); err != nil {
-				return nil, err
-			}
-			return &message{Value: answer(request.Value)}, nil
-		}}
+	handler := func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		var request message
+		if err := decode(&request); err != nil {
+			return nil, err
+		}
+		return &message{Value: get(request.Value)}, nil
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: "testbed.Greeter", Methods: []grpc.MethodDesc{method("get", get), method("Greet", greet)}}, nil)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Host", Methods: []grpc.MethodDesc{{MethodName: "get", Handler: handler}}}, nil)
 }
-
-func greet(name []byte) []byte { return []byte("Hello, " + string(name) + "!") }
 
 // stepOver makes each call on a goroutine. Short and long calls have a connection each to every peer.
 func stepOver(dial func(address string, isShort bool) *grpc.ClientConn) transport {
@@ -49,7 +44,7 @@ func stepOver(dial func(address string, isShort bool) *grpc.ClientConn) transpor
 				conn, _ = conns.LoadOrStore(key, dial(key.address, key.isShort))
 			}
 			var response message
-			err := conn.(*grpc.ClientConn).Invoke(context.Background(), "/testbed.Greeter/"+calls[i].Method, &message{Value: calls[i].Request}, &response, grpc.MaxCallRecvMsgSize(len(pattern)))
+			err := conn.(*grpc.ClientConn).Invoke(context.Background(), "/Host/"+calls[i].Method, &message{Value: calls[i].Request}, &response, grpc.MaxCallRecvMsgSize(len(pattern)))
 			results[i] = lanebreak.Result{Response: response.Value, Err: err}
 		}
 		var others sync.WaitGroup

@@ -94,9 +94,7 @@ func newCall(peer, method, requestBytes, responseBytes string) call {
 func repeat(step transport, words []string) string {
 	calls := []call{newCall(words[1], words[2], words[3], words[4])}
 	wanted := pattern[:calls[0].responseBytes]
-	if words[2] == "Greet" {
-		wanted = greet(calls[0].Request)
-	} else if words[2] == "echo" {
+	if words[2] == "echo" {
 		wanted = calls[0].Request
 	}
 	if words[0] == "into" {

@@ -47,6 +47,7 @@ use lanebreak_udp::Alarm;
 pub(crate) use self::background::start;
 pub use self::event_loops::Reader;
 pub(crate) use self::partition::Partition;
+pub use self::partition::together::together;
 pub(crate) use self::polls::Polls;
 pub(crate) use self::port::Port;
 pub(crate) use self::state::Command;

@@ -4,6 +4,7 @@ mod drive;
 mod hand_over;
 mod read;
 mod submit;
+pub(super) mod together;
 
 use std::cell::Cell;
 use std::net::SocketAddr;

@@ -44,7 +44,8 @@ impl Partition {
         // A thread's first pass maps memory, which can wait long for other threads. It must not hold the lock then.
         let _ = OUTPUT.try_with(|_| ());
         let (shared, is_answer) = (self.shared(), matches!(command, Command::Answer(..)));
-        if is_answer && SERVING.get() == shared {
+        let may_wait = is_answer || matches!(command, Command::Call(..) | Command::Step(_));
+        if is_answer && SERVING.get() == shared || may_wait && self.flushes_later() {
             return shared.state.push(command);
         }
         #[cfg(feature = "tokio")]
