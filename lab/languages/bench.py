@@ -106,7 +106,13 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--languages", nargs="+", choices=COMMANDS)
     options = parser.parse_args()
-    languages = options.languages or ["rust", "c" if options.what == "calls" else "go-into", "go", "lbgrpc", "grpc"]
+    languages = options.languages or [
+        "rust",
+        "c" if options.what == "calls" else "go-into",
+        "go",
+        "lbgrpc",
+        "grpc",
+    ]
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     runs = defaultdict(list)
     with tempfile.TemporaryDirectory() as scratch:
