@@ -81,7 +81,7 @@ func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
 	for name, service := range s.GetServiceInfo() {
 		for _, method := range service.Methods {
 			if !method.IsClientStream && !method.IsServerStream {
-				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(s.handle)
+				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(direct)
 			}
 		}
 	}
