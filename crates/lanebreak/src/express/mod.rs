@@ -55,11 +55,11 @@ pub(crate) use self::state::Command;
 pub(crate) use self::task::{is_spinning, read_on};
 pub(crate) use self::waiters::{Leader, Summons, end_polls, has_event_loop, poll_socket};
 use self::{partition::Shared, state::State, threads::Threads};
-use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::lanes::Lanes;
 use crate::meter::{Latencies, Meter};
 use crate::serve::{Accounting, Dispatcher, Routes};
+use crate::settings::Settings;
 use crate::slot::Ending;
 use crate::watchdog::Watchdog;
 use crate::{Polling, Stats, sync};
@@ -126,6 +126,7 @@ impl ExpressLane {
                 Dispatcher::new(
                     if index < each { Routes::default() } else { routes.clone() },
                     accounting.clone(),
+                    index,
                 ),
                 Meter::new(latencies.clone(), clock),
             );
