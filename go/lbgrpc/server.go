@@ -132,6 +132,8 @@ func (r *recorder) Flush() { r.WriteHeader(http.StatusOK) }
 
 func (r *recorder) Write(data []byte) (int, error) {
 	r.WriteHeader(http.StatusOK)
+	// The room is for the lines, which follow the message.
+	r.body.Grow(len(data) + len(r.lines) + 64)
 	return r.body.Write(data)
 }
 

@@ -110,7 +110,8 @@ fn calls_that_are_made_together_leave_at_the_end_even_after_a_panic() {
         calls.extend((0..9).map(|_| endpoint.call(endpoint.address(), "hold", "")));
         panic!("on purpose")
     };
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| lanebreak::together(call_and_panic))).unwrap_err();
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| lanebreak::together(call_and_panic)))
+        .unwrap_err();
     let held = [(); 9].map(|()| responders.recv_timeout(LONG).unwrap());
     lanebreak::together(|| held.map(|responder| responder.respond(Ok("done".into()))));
     assert!(calls.into_iter().all(|call| call.wait().unwrap() == "done"));
