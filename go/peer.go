@@ -88,6 +88,19 @@ func (s *Service) SetMembers(members []string) error {
 	return takeError(C.lb_service_set_members(s.handle, first(texts), C.size_t(len(texts))))
 }
 
+// ReportDraining has the service behind peer, if there is one, avoid a result's Member for a tenth of a second. It is for a
+// protocol whose servers say in a response that they are draining.
+func (e *Endpoint) ReportDraining(peer Peer, member string) {
+	var args arguments
+	defer args.Unpin()
+	e.life.RLock()
+	defer e.life.RUnlock()
+	if peer.service != nil && !e.closed {
+		args.Pin(peer.service)
+		C.lb_error_free(C.lb_service_report_draining(peer.service.handle, e.handle, args.text(member)))
+	}
+}
+
 // ByKey is the member that owns key, which may be any bytes. Every language places keys alike.
 func (s *Service) ByKey(key string) Peer { return Peer{service: s, key: key, flags: C.LB_BY_KEY} }
 

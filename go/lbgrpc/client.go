@@ -71,7 +71,8 @@ func NewClient(target string, options ...grpc.DialOption) (*grpc.ClientConn, err
 }
 
 // Over sends a connection's unary calls to peer from your endpoint. It must come after every option that adds a unary
-// interceptor, since it is one that calls no other.
+// interceptor, since it is one that calls no other. A peer with a backup suits only handlers that take under half a second,
+// and under half of their deadline.
 func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 	return grpc.WithChainUnaryInterceptor(func(
 		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, options ...grpc.CallOption,
@@ -121,11 +122,7 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 	binary.BigEndian.PutUint32(call.Request[1:], uint32(message.CopyTo(call.Request[prefixBytes:])))
 
 	body, err := c.attempt(ctx, call)
-	for backoff := time.Millisecond; status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed"); backoff = min(2*backoff, maxBackoff) {
-		// A server that is stopping soon drains its endpoint, and a service then moves the call by itself.
-		if !c.waitsForReady && (c.trailers[stoppingKey] == nil || backoff == maxBackoff) {
-			break
-		}
+	for backoff := time.Millisecond; c.triesAgain(err, backoff); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-ctx.Done():
 		case <-time.After(backoff):
@@ -144,6 +141,12 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 		return status.Errorf(codes.Internal, "lbgrpc: cannot unmarshal the response: %v", err)
 	}
 	return nil
+}
+
+func (c *unaryCall) triesAgain(err error, backoff time.Duration) bool {
+	// A service avoids a member that has said that it is stopping, and any server may soon have a successor.
+	isPassing := c.trailers[stoppingKey] != nil && backoff < maxBackoff
+	return status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed") && (c.waitsForReady || isPassing)
 }
 
 func (c *unaryCall) configure(ctx context.Context, method string, options []grpc.CallOption) error {
@@ -190,6 +193,7 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 		return nil, err
 	}
 	result := c.endpoint.Step(ctx, call)[0]
+	peer := call.Peer
 	if result.Member != "" {
 		call.Peer = lanebreak.At(result.Member)
 	}
@@ -199,6 +203,9 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 		}
 		if body, c.headers, c.trailers, err = decodeResponse(result.Response); err != nil {
 			return nil, status.Errorf(codes.Internal, "lbgrpc: the response is malformed: %v", err)
+		}
+		if c.trailers[stoppingKey] != nil {
+			c.endpoint.ReportDraining(peer, result.Member)
 		}
 		ticket := c.trailers[ticketKey]
 		if ticket == nil || c.trailers["grpc-status"] != nil {

@@ -182,13 +182,14 @@ func TestAPolicyJudgesEachMethodAndTheRoleCannotBeForged(t *testing.T) {
 	address, server := freeAddress(t), lbgrpc.NewServer()
 	server.Config.Allow = map[string][]string{"tester": {pb.TestService_EmptyCall_FullMethodName}}
 	serve(t, server, address, func(ctx context.Context) error {
-		if roles := fmt.Sprint(metadata.ValueFromIncomingContext(ctx, "lanebreak-role")); roles != "[tester]" {
-			return errors.New(roles)
+		if role, _ := lbgrpc.Role(ctx); role != "tester" {
+			return status.Error(codes.Unauthenticated, role)
 		}
 		return nil
 	})
 	client := connect(t, lbgrpc.NewClient, address)
 	expect(metadata.AppendToOutgoingContext(t.Context(), "lanebreak-role", "admin"), t, client, codes.OK, "")
+	expect(t.Context(), t, connect(t, grpc.NewClient, address), codes.Unauthenticated, "")
 	if _, err := client.UnaryCall(t.Context(), nil); status.Code(err) != codes.PermissionDenied {
 		t.Fatal(err)
 	}
@@ -286,4 +287,17 @@ func TestASlowCallWhoseServerStopsIsUnknownEvenIfItWaitsForReady(t *testing.T) {
 		return nil
 	})
 	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unknown, "unknown", grpc.WaitForReady(true))
+}
+
+func TestAHandlerCannotPassOnTheOutcomeOfAnotherCall(t *testing.T) {
+	address := freeAddress(t)
+	var runs atomic.Int32
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		if runs.Add(1) > 1 {
+			return errors.New("it ran twice")
+		}
+		must(0, grpc.SetTrailer(ctx, metadata.Pairs(lbgrpc.OutcomeKey, "not-executed")))
+		return status.Error(codes.Unavailable, "as my own call was")
+	})
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unavailable, "", grpc.WaitForReady(true))
 }

@@ -98,6 +98,14 @@ func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
 	return endpoint, err
 }
 
+type roleKey struct{}
+
+// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
+func Role(ctx context.Context) (role string, onLanebreak bool) {
+	role, onLanebreak = ctx.Value(roleKey{}).(string)
+	return role, onLanebreak
+}
+
 // handle gives a call to the gRPC server as a request of HTTP/2.
 func (s *Server) handle(ctx context.Context, request *lanebreak.Request) []byte {
 	md, _ := parseLines(string(request.Metadata))
@@ -109,7 +117,7 @@ func (s *Server) handle(ctx context.Context, request *lanebreak.Request) []byte 
 	s.ServeHTTP(&response, (&http.Request{
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: header,
 		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
-	}).WithContext(ctx))
+	}).WithContext(context.WithValue(ctx, roleKey{}, request.Role)))
 	if response.refused {
 		return failure(codes.Internal, "not-executed", response.body.String())
 	}
@@ -148,9 +156,14 @@ func (r *recorder) WriteHeader(code int) {
 // endSection moves the fields that have been set to the lines.
 func (r *recorder) endSection() {
 	for name, values := range r.header {
+		name = strings.ToLower(strings.TrimPrefix(name, http.TrailerPrefix))
+		// A handler may pass on the trailers of a call of its own, whose outcome says nothing of this one's.
+		if strings.HasPrefix(name, "lanebreak-") {
+			continue
+		}
 		for _, value := range values {
 			// A newline must not begin another field.
-			line := strings.ToLower(strings.TrimPrefix(name, http.TrailerPrefix)) + ":" + value
+			line := name + ":" + value
 			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", " ")...), '\n')
 		}
 	}

@@ -287,6 +287,12 @@ lb_error *lb_service_open(const char *members, lb_service **service);
 // Replaces the members of a service that was made from a list. Only the keys of those that come or go move.
 lb_error *lb_service_set_members(const lb_service *service, const char *const *members, size_t count);
 
+// Tells a service that the member at `address`, a result's peer, is draining. It is for a protocol whose servers say so in a
+// response. Calls avoid that member for a tenth of a second, and then until it answers a ping.
+lb_error *lb_service_report_draining(const lb_service *service,
+                                     const lb_endpoint *endpoint,
+                                     const char *address);
+
 // Frees a service. Calls that are under way go on. NULL is ignored.
 void lb_service_free(lb_service *service);
 

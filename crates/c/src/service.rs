@@ -3,11 +3,11 @@
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
-use lanebreak::Service;
+use lanebreak::{CallError, Failure, Refusal, Service};
 
 use crate::arguments::{array, required, text};
-use crate::endpoint::Owner;
-use crate::error::{guard, lb_error, setup};
+use crate::endpoint::{Owner, lb_endpoint};
+use crate::error::{guard, invalid, lb_error, setup};
 
 /// A set of servers that are called as one.
 pub struct lb_service {
@@ -44,6 +44,27 @@ pub unsafe extern "C" fn lb_service_set_members(
         // SAFETY: the caller's pointers are null or valid.
         let members = unsafe { (*array(members, count, "members")?).iter().map(|&it| text(it, "a member")) };
         service.set_members(members.collect::<Result<Vec<_>, _>>()?).map_err(setup)
+    })
+}
+
+/// Tells a service that the member at `address`, a result's peer, is draining. It is for a protocol whose servers say so in a
+/// response. Calls avoid that member for a tenth of a second, and then until it answers a ping.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_service_report_draining(
+    service: Option<&lb_service>,
+    endpoint: Option<&lb_endpoint>,
+    address: *const c_char,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let (lb_service { service, owner }, this) =
+            (required(service, "service")?, lb_endpoint::checked(endpoint)?);
+        owner.check()?;
+        // SAFETY: the caller's pointer is null or valid.
+        let address = unsafe { text(address, "address") }?.parse().map_err(invalid)?;
+        service
+            .any()
+            .avoid(&this.endpoint, &CallError::new(Some(address), Failure::NotExecuted(Refusal::Draining)));
+        Ok(())
     })
 }
 

@@ -277,6 +277,7 @@ static void every_function_refuses_what_it_cannot_use(void) {
     INVALID(lb_service_open(NULL, &service));
     FAILS(lb_service_open("no port", &service), LB_KIND_SETUP);
     INVALID(lb_service_set_members(NULL, NULL, 0));
+    INVALID(lb_service_report_draining(NULL, client, call.peer));
     lb_service_free(NULL);
     lb_results_free(NULL, 1);
     lb_close(NULL);
