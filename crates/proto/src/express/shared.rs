@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Event;
 use super::outbox::Outbox;
@@ -26,6 +27,8 @@ pub(super) struct Shared<T> {
     pub counters: Counters,
     /// See [`Express::ask_before_sending`](super::Express::ask_before_sending).
     pub may_leave: fn(&T) -> bool,
+    /// How long packets wait in our socket, while it has a backlog.
+    pub socket_wait: Duration,
 }
 
 impl<T> Shared<T> {
@@ -39,6 +42,7 @@ impl<T> Shared<T> {
             events: VecDeque::new(),
             handoffs: VecDeque::new(),
             counters: Counters::default(),
+            socket_wait: Duration::ZERO,
             may_leave: |_| true,
         }
     }

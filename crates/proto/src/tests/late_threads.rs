@@ -102,3 +102,29 @@ fn one_lost_packet_costs_a_step_under_five_milliseconds_even_just_after_a_server
         }
     }
 }
+
+#[test]
+fn a_caller_with_a_backlog_retries_no_call_whose_answer_lies_in_its_socket() {
+    struct Ignore;
+    impl<T> Sink<T> for Ignore {
+        fn event(&mut self, _: Event<T>) -> Option<(RequestId, Answer)> {
+            None
+        }
+
+        fn order(&mut self, _: ToBulk) {}
+    }
+    let mut network = settled();
+    let (began, before) = (network.now, network.hosts[0].express.counters().clone());
+    network.sent.clear();
+    network.script = Box::new(|packet| if packet.to == address(0) { Vec::new() } else { on_time() });
+    start_step(&mut network, WIDTH, 1_000);
+    network.run(MS);
+    let (caller, mut now) = (&mut network.hosts[0].express, began + 50 * MS);
+    for answer in network.sent.iter().filter(|packet| packet.to == address(0)) {
+        caller.handle_stale_packet(now, now - began, answer.from, answer.to, &answer.bytes);
+        caller.finish_turn(now, Read::Filled(now), &mut Ignore, &mut Sends::default());
+        now = now + MS;
+    }
+    let after = caller.counters();
+    assert_eq!((after.calls_ok, after.retries_sent), (before.calls_ok + WIDTH as u64, before.retries_sent));
+}

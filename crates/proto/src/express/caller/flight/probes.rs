@@ -65,9 +65,12 @@ impl Flight {
     }
 
     /// Puts off a retry if the timeout has grown since it fell due, or if its try seems to be queued in the server's socket.
-    /// Returns whether it did.
-    pub fn put_off(&mut self, now: Time, rto: &Rto, session: &Session) -> bool {
+    /// Its answer may also lie in ours, for `socket_wait`. Returns whether it did.
+    pub fn put_off(&mut self, now: Time, rto: &Rto, session: &Session, socket_wait: Duration) -> bool {
         (self.put_off_to, self.is_overdue) = (session.queue.holds_until(self.active_at), false);
+        if !socket_wait.is_zero() {
+            self.put_off_to = self.probe_at(rto, session) + socket_wait;
+        }
         self.is_overdue = now >= self.probe_at(rto, session);
         !self.is_overdue
     }
