@@ -14,14 +14,11 @@ use std::{fs, io, thread};
 use lanebreak_proto::{Keys, ParseKeyError};
 
 use crate::BindError;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, Reload};
 
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// A new text counts once it is still the same after this long. The first lines of a file are a valid file too.
 const SETTLE_FOR: Duration = Duration::from_millis(100);
-
-/// A request to read the file now. It is told whether the file's keys are in use.
-pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
 
 /// Reads a file of keys, one on each line. Calls use the first; callers may use any.
 pub fn read_keys(path: impl AsRef<Path>) -> Result<Keys, BindError> {

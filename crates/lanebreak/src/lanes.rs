@@ -26,6 +26,9 @@ use crate::{BindError, Fallback, Handler, Stats, callbacks};
 /// How many free ports to try for one that has the next free too.
 const BIND_TRIES: usize = 64;
 
+/// A request to read the key file now. It is told whether the file's keys are in use.
+pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
+
 /// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
 #[repr(align(128))]
 pub(crate) struct Lanes {
@@ -43,11 +46,11 @@ pub(crate) struct Lanes {
     pub accounting: Arc<Accounting>,
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.
-    pub key_reloads: OnceLock<std::sync::mpsc::Sender<crate::key_file::Reload>>,
+    pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
     pub keyring: Keyring,
     pub health: Health,
     #[cfg(feature = "admin")]
-    pub admin: OnceLock<crate::admin::Server>,
+    pub admin: OnceLock<crate::admin::http::Server>,
 }
 
 impl Lanes {

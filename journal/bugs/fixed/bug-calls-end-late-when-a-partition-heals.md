@@ -20,7 +20,7 @@ In the 250 ms after the healing, each of its two workers gets a sixth of a core.
 
 These are kept:
 
-1. Each turn publishes the stats and the suspects, and neither it nor those who ask wait for the other (`express/figures.rs`).
+1. Each turn publishes the stats and the suspects, and neither it nor those who ask wait for the other (`express/stats.rs`).
 2. A turn opens 16 of the waiting packets, and a reader's goes on for 2 ms by the clock. The reader comes back for the rest, and the endpoint's own thread takes them too (`express/unopened.rs`).
 3. A request's task that begins, and a task that goes to sleep on a call, first call the relay's wakers.
 4. While a runtime's tasks wait for calls, a worker's unstarted requests are bounded by the time that they take, 0.5 ms, and are at least two (`serve/spawner.rs`).
@@ -82,7 +82,7 @@ Once it has had to end a call, the background thread does the calling partitions
 
 What is mended:
 
-    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened comes_back_for figures more_time_to_wake
+    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened comes_back_for express::stats more_time_to_wake
     cargo test -p lanebreak-proto --lib one_welcome
     cargo test -p lanebreak --test api -- looks_for_io if_they_are_slow keep_their_share
 

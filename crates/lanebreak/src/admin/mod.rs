@@ -1,11 +1,11 @@
 //! The HTTP port for a scraper and an orchestrator: `/metrics`, `/healthz` and `/readyz`.
 
-mod http;
+pub(crate) mod http;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-pub(crate) use self::http::Server;
+use self::http::Server;
 use self::http::{NOT_FOUND, OK, UNAVAILABLE};
 use crate::lanes::Lanes;
 use crate::{BindError, Metrics, Role};

@@ -11,7 +11,6 @@ mod combiner;
 mod cork;
 mod drain;
 mod event_loops;
-mod figures;
 mod lag;
 mod lease;
 mod neighbours;
@@ -26,6 +25,7 @@ mod scaling;
 mod sender;
 mod spinner;
 mod state;
+mod stats;
 #[cfg(feature = "tokio")]
 mod task;
 mod threads;
@@ -151,7 +151,7 @@ impl ExpressLane {
         })
     }
 
-    /// Whether the lane's own threads never sleep. They then do all of the reading.
+    /// Whether the background threads never sleep. They then do all of the reading.
     pub fn polls(&self) -> bool {
         self.polls
     }
@@ -198,7 +198,7 @@ impl Lanes {
         self.partition(ORDINAL.with(|ordinal| *ordinal) % self.express.callers_in_use.load(Relaxed))
     }
 
-    /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it takes no turn itself.
+    /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it makes no pass itself.
     pub fn report(self: &Arc<Self>, report: ToExpress) {
         self.partition(report.destination().partition(self.express.each)).post(Command::FromBulk(report));
     }

@@ -21,10 +21,10 @@ use crate::serve::{Cancellation, Dispatcher, Responses};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};
 
-/// Bounds a turn. What is left stays due.
-const REFUSALS_PER_TURN: usize = 1_024;
+/// Bounds a pass. What is left stays due.
+const REFUSALS_PER_PASS: usize = 1_024;
 
-/// Work for a partition. Whoever has it carries it out, or else leaves it as mail for whoever holds the lock.
+/// Work for a partition. Whoever has it carries it out, or else queues it for whoever holds the lock.
 pub(crate) enum Command {
     Call(NewCall, Ending),
     Step(Vec<(NewCall, Ending)>),
@@ -41,7 +41,7 @@ pub(crate) enum Command {
     RepeatSuspects,
 }
 
-/// What a turn leaves to be done without the lock.
+/// What a pass leaves to be done without the lock.
 #[derive(Default)]
 pub(super) struct Output {
     pub ended: Vec<(Ending, Result<Bytes, Failure>)>,
@@ -61,7 +61,7 @@ pub(super) struct State {
     responses: Vec<(RequestId, Bytes)>,
     /// [`Express::suspect_changes`], when the suspects were last listed.
     listed_changes: u64,
-    /// The time for which the lock has been held in turns that did something.
+    /// The time for which the lock has been held in passes that did something.
     pub busy: Duration,
 }
 
@@ -144,9 +144,9 @@ impl State {
         self.express.handle_arrival(now, at, from, to, packet);
     }
 
-    /// Ends a turn. Returns whether there is more to send.
-    pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
-        for _ in 0..REFUSALS_PER_TURN {
+    /// Ends a pass. Returns whether there is more to send.
+    pub fn finish_pass(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
+        for _ in 0..REFUSALS_PER_PASS {
             let Some(id) = self.dispatcher.worker_waits.pop_expired(now) else { break };
             self.answer(now, id, Answer::Verdict(Verdict::Expired));
         }
@@ -188,7 +188,7 @@ impl State {
         self.express.unfinished_calls() > 0
     }
 
-    /// Ends every call of ours, and says goodbye to our callers. Turns must follow until all of that has been sent.
+    /// Ends every call of ours, and says goodbye to our callers. Passes must follow until all of that has been sent.
     pub fn close(&mut self, now: Time) {
         self.dispatcher.routes.retire();
         self.express.close(now);

@@ -100,7 +100,7 @@ impl Partition {
             Read::Emptied(at) if !shared.unopened.is_empty() => Read::Filled(at),
             read => read,
         };
-        let more = state.finish_turn(now, read, self, output);
+        let more = state.finish_pass(now, read, self, output);
         #[cfg(test)]
         output.ended.first().and_then(|_| IN_PASS.take()).into_iter().for_each(|hook| hook());
         // A longer pass lost its core, which says nothing of the load.
@@ -108,7 +108,7 @@ impl Partition {
         shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
         shared.has_open_calls.store(state.has_open_calls(), SeqCst);
         shared.due.store(if more { now } else { Time::NEVER }.min(state.next_timer()).0, SeqCst);
-        shared.figures.publish(state.stats(), state.suspects_if_changed());
+        shared.published.publish(state.stats(), state.suspects_if_changed());
         std::mem::forget(unwinding);
         let asked = held.release();
         drop(deferral);
@@ -217,14 +217,14 @@ impl Partition {
         shared.state.commands().for_each(|command| held.state().obey(clock.now(), command));
         held.state().take_responses(clock.now(), &shared.responses);
         // The totals of a closed partition stay, but it suspects nobody.
-        shared.figures.publish(held.state().stats(), Some(Arc::default()));
+        shared.published.publish(held.state().stats(), Some(Arc::default()));
         shared.due.store(Time::NEVER.0, SeqCst);
         let mut state = shared.state.close(held);
         drop(deferral);
         let (now, mut output, mut more) = (clock.now(), Output::default(), true);
         state.close(now);
         while more {
-            more = state.finish_turn(now, Read::Skipped, self, &mut output);
+            more = state.finish_pass(now, Read::Skipped, self, &mut output);
             self.deliver(&mut output);
         }
         while shared.jobs.pop().is_some() {}

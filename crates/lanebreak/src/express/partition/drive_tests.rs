@@ -43,13 +43,13 @@ fn hold_locks(endpoint: &Endpoint) -> Vec<mpsc::Sender<()>> {
     endpoint.lanes().callers().map(hold).collect()
 }
 
-/// Stops the endpoint's own thread until the result is dropped.
-fn stop_own_thread(endpoint: &Endpoint) -> mpsc::Sender<()> {
-    trap_own_thread(endpoint).0
+/// Stops the background thread until the result is dropped.
+fn stop_background(endpoint: &Endpoint) -> mpsc::Sender<()> {
+    trap_background(endpoint).0
 }
 
 /// The same, and gives the call in whose ending that thread has stopped.
-fn trap_own_thread(endpoint: &Endpoint) -> (mpsc::Sender<()>, Call) {
+fn trap_background(endpoint: &Endpoint) -> (mpsc::Sender<()>, Call) {
     struct Trap(mpsc::Sender<bool>, Mutex<mpsc::Receiver<()>>);
     impl Wake for Trap {
         fn wake(self: Arc<Self>) {
@@ -61,7 +61,7 @@ fn trap_own_thread(endpoint: &Endpoint) -> (mpsc::Sender<()>, Call) {
     let try_once = || {
         let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
         let waker = Waker::from(Arc::new(Trap(spring, released.into())));
-        // Nobody waits for this call, so the endpoint's own thread fires its timer.
+        // Nobody waits for this call, so the background thread fires its timer.
         let mut call = endpoint.with_timeout(Duration::from_millis(10)).call(dead, "echo", "");
         (pin!(&mut call).poll(&mut Context::from_waker(&waker)).is_pending() && sprung.recv().unwrap())
             .then_some((release, call))
@@ -110,12 +110,12 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
 }
 
-/// Has this thread stop, with the lock, in its next turn that ends a call. It says so, and goes on once it is `released`.
-fn stop_in_turn(spring: mpsc::Sender<()>, released: crossbeam_channel::Receiver<()>) {
+/// Has this thread stop, with the lock, in its next pass that ends a call. It says so, and goes on once it is `released`.
+fn stop_in_pass(spring: mpsc::Sender<()>, released: crossbeam_channel::Receiver<()>) {
     IN_PASS.set(Some(Box::new(move || _ = (spring.send(()), released.recv()))));
 }
 
-/// Asserts that the calls of a thread and of a task end, though `client` can take no turn.
+/// Asserts that the calls of a thread and of a task end, though `client` can make no pass.
 fn assert_that_calls_end(client: &Endpoint) {
     let (server, runtime, (tell, told)) = (endpoint(), runtime(), mpsc::channel());
     let call = client.call(server.address(), "echo", "");
@@ -137,9 +137,9 @@ fn a_waiter_that_stops_past_its_deadline_in_the_turn_that_cancels_its_call_is_to
     let holder = thread::spawn(move || {
         loop {
             let call = caller.call(dead, "echo", "");
-            stop_in_turn(spring.clone(), released.clone());
+            stop_in_pass(spring.clone(), released.clone());
             call.cancel();
-            // Otherwise the endpoint's own thread had the lock, and took the cancellation.
+            // Otherwise the background thread had the lock, and took the cancellation.
             if IN_PASS.take().is_none() {
                 return call.wait();
             }
@@ -157,12 +157,12 @@ fn a_waiter_that_stops_past_its_deadline_in_the_turn_that_cancels_its_call_is_to
 fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
     let ((spring, sprung), (release, released)) = (mpsc::channel(), crossbeam_channel::bounded(0));
     let trap = move |role| {
-        _ = matches!(role, Role::Express(_)).then(|| stop_in_turn(spring.clone(), released.clone()))
+        _ = matches!(role, Role::Express(_)).then(|| stop_in_pass(spring.clone(), released.clone()))
     };
     let client = Endpoint::builder().without_keys().on_thread_start(trap).bind("127.0.0.1:0").unwrap();
-    // Dropped before the client, whose close waits for its own thread.
+    // Dropped before the client, whose close waits for its background thread.
     let (release, (_socket, dead)) = (release, silent_peer());
-    // Nobody waits for this call, so the endpoint's own thread fires its timer.
+    // Nobody waits for this call, so the background thread fires its timer.
     let start = || client.with_timeout(Duration::from_millis(100)).call(dead, "echo", "");
     let trapped = std::iter::repeat_with(start).find(|_| sprung.recv_timeout(PROMISED).is_ok()).unwrap();
     assert_that_calls_end(&client);
@@ -173,7 +173,7 @@ fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a
 #[test]
 fn calls_end_though_the_own_thread_stops_in_a_waker_and_another_in_a_turn() {
     let client = endpoint();
-    let ((stopped, trapped), held) = (trap_own_thread(&client), hold_locks(&client));
+    let ((stopped, trapped), held) = (trap_background(&client), hold_locks(&client));
     assert_that_calls_end(&client);
     drop((stopped, held));
     block_for(pin!(trapped), HUNG_AFTER).expect("the trapped call hung").unwrap_err();
@@ -182,7 +182,7 @@ fn calls_end_though_the_own_thread_stops_in_a_waker_and_another_in_a_turn() {
 #[test]
 fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_shorter_timeout() {
     let (client, (_socket, dead), timeout) = (endpoint(), silent_peer(), Duration::from_millis(100));
-    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    let _stopped = (stop_background(&client), hold_locks(&client));
     let mut longer = pin!(client.call(dead, "echo", ""));
     assert!(longer.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
     assert_in_time(timeout, || _ = client.with_timeout(timeout).call(dead, "echo", "").wait());
@@ -191,7 +191,7 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_shorter_timeout() {
 #[test]
 fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_call_that_is_awaited_late() {
     let (client, runtime, (_socket, dead)) = (endpoint(), runtime(), silent_peer());
-    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    let _stopped = (stop_background(&client), hold_locks(&client));
     assert_in_time(MAX_TIMEOUT, || {
         let call = client.call(dead, "echo", "");
         thread::sleep(MAX_TIMEOUT - SLACK);
@@ -232,7 +232,7 @@ fn asking_for_stats_or_suspects_waits_for_no_thread_that_has_stopped_in_a_turn()
 fn a_thread_that_calls_opens_few_of_the_packets_that_have_gathered_behind_a_stopped_turn() {
     const PACKETS: u64 = 1_000;
     let (client, (socket, dead)) = (endpoint(), silent_peer());
-    let (stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    let (stopped, caller) = (stop_background(&client), client.lanes().caller());
     // With no call open, a thread that calls would read first.
     let _open = client.call(dead, "echo", "");
     let opened = || client.stats().counters.dropped_malformed;
@@ -256,13 +256,13 @@ fn a_thread_that_calls_opens_few_of_the_packets_that_have_gathered_behind_a_stop
 fn a_reader_comes_back_for_the_packets_that_it_had_no_time_for_though_the_own_thread_has_stopped() {
     const PACKETS: u64 = 60;
     let (client, (socket, _)) = (endpoint(), silent_peer());
-    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    let (_stopped, caller) = (stop_background(&client), client.lanes().caller());
     caller.hold_lock(|| {
         for _ in 0..PACKETS {
             socket.send_to(&[0; 40], client.address()).unwrap();
             while caller.read().batches == 0 {}
         }
-        // These use up the next turn's time.
+        // These use up the next pass's time.
         (0..300_000).for_each(|_| caller.post(crate::express::Command::RepeatSuspects));
     });
     // As a runtime's task or an event loop does, before it waits for another packet.
@@ -274,7 +274,7 @@ fn a_reader_comes_back_for_the_packets_that_it_had_no_time_for_though_the_own_th
 fn a_blocking_thread_does_not_sleep_on_the_socket_while_packets_lie_unopened() {
     let (client, (socket, _)) = (endpoint(), silent_peer());
     // This partition has no timer, which would wake it too.
-    let (_stopped, server) = (stop_own_thread(&client), client.lanes().servers().next().unwrap());
+    let (_stopped, server) = (stop_background(&client), client.lanes().servers().next().unwrap());
     let (leader, began, mut packet) = (Leader::new(&server).unwrap(), Instant::now(), [0; 40]);
     packet[0] = lanebreak_proto::Route::FROM_CALLER;
     server.hold_lock(|| {
@@ -294,7 +294,7 @@ fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_h
         }
     }
     let (client, (_socket, dead), (tell, told)) = (endpoint(), silent_peer(), mpsc::channel());
-    let (_kept, _stopped) = (client.clone(), stop_own_thread(&client));
+    let (_kept, _stopped) = (client.clone(), stop_background(&client));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let handle = runtime.handle().clone();
     let waiter = runtime.spawn(async move {
@@ -314,7 +314,7 @@ fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_h
 #[test]
 fn calls_go_on_though_the_own_thread_has_stopped_and_timers_are_overdue() {
     let (server, client, runtime, (_socket, dead)) = (endpoint(), endpoint(), runtime(), silent_peer());
-    let _stopped = stop_own_thread(&client);
+    let _stopped = stop_background(&client);
     let fall_behind = || {
         let unwatched = client.with_timeout(Duration::from_millis(20)).call(dead, "echo", "").detached();
         let held = (hold_locks(&client), unwatched);
@@ -339,7 +339,7 @@ fn calls_that_are_overdue_together_end_though_each_has_a_waker_that_blocks() {
         }
     }
     let (client, (_socket, dead), (spring, sprung)) = (endpoint(), silent_peer(), mpsc::channel());
-    let _stopped = stop_own_thread(&client);
+    let _stopped = stop_background(&client);
     let start = |_| {
         let (release, released) = mpsc::channel();
         let waker = Waker::from(Arc::new(Block(spring.clone(), released.into())));
@@ -365,9 +365,9 @@ fn wakers_that_block_delay_the_end_of_no_other_call() {
     lanebreak_test_support::in_own_process(|| {
         let (client, runtime, (_socket, dead)) = (endpoint(), runtime(), silent_peer());
         let (client, timeout) = (client.with_timeout(Duration::from_millis(50)), Duration::from_millis(500));
-        // Closing it would wait for its own thread.
+        // Closing it would wait for its background thread.
         std::mem::forget(client.clone());
-        // The first holds up the own thread, and the second the watchdog.
+        // The first holds up the background thread, and the second the watchdog.
         for _ in 0..2 {
             let (spring, sprung) = mpsc::channel();
             let waker = Waker::from(Arc::new(Block(spring)));
@@ -404,7 +404,7 @@ fn a_call_that_expires_behind_a_stopped_pass_is_unknown_if_it_has_left_and_other
 #[test]
 fn a_pass_opens_a_bounded_number_of_packets_and_those_that_waited_come_first() {
     let (client, (socket, from)) = (endpoint(), silent_peer());
-    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    let (_stopped, caller) = (stop_background(&client), client.lanes().caller());
     let (unopened, arrival) =
         (&caller.shared().unopened, Arrival { from, to: client.address(), at: Time(0) });
     (1..PACKETS_PER_PASS).for_each(|_| unopened.push(arrival, &[0; 40]));

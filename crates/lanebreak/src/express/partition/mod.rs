@@ -18,13 +18,13 @@ use lanebreak_udp::{Alarm, Socket};
 
 pub(super) use self::read::Progress;
 use super::combiner::Combiner;
-use super::figures::Figures;
 use super::lag::{Gaps, Lag};
 use super::lease::Lease;
 use super::port::Port;
 use super::readers::Readers;
 use super::sender::Sender;
 use super::state::{Command, State};
+use super::stats::Published;
 use super::timer::Timer;
 use super::unopened::Unopened;
 use crate::Stats;
@@ -74,7 +74,7 @@ pub(super) struct Shared {
     read_through: AtomicU64,
     /// [`Time::NEVER`] once the background thread has come.
     called_for_help_at: AtomicU64,
-    pub figures: Figures,
+    pub published: Published,
     pub latencies: Arc<Latencies>,
     /// As of the last pass: the next timer, the time spent in passes, and whether any call is open.
     due: AtomicU64,
@@ -114,7 +114,7 @@ impl Shared {
             gaps: Gaps::default(),
             read_through: 0.into(),
             called_for_help_at: Time::NEVER.0.into(),
-            figures: Figures::default(),
+            published: Published::default(),
             latencies,
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
@@ -189,7 +189,7 @@ impl Partition {
     }
 
     pub fn suspects(&self) -> Vec<SocketAddr> {
-        self.shared().figures.suspects().to_vec()
+        self.shared().published.suspects().to_vec()
     }
 
     pub(super) fn stats(&self) -> Stats {
@@ -197,7 +197,7 @@ impl Partition {
         Stats {
             kernel_drops: shared.port.kernel_drops(),
             failed_sends: shared.sender.failed_sends.load(Relaxed),
-            ..shared.figures.stats()
+            ..shared.published.stats()
         }
     }
 }

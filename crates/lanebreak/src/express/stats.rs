@@ -10,12 +10,12 @@ use crate::Stats;
 use crate::latest::Latest;
 
 #[derive(Default)]
-pub(super) struct Figures {
+pub(super) struct Published {
     stats: Latest<Stats>,
     suspects: Latest<Arc<[SocketAddr]>>,
 }
 
-impl Figures {
+impl Published {
     /// `suspects` is `None` if they have not changed.
     pub fn publish(&self, stats: Stats, suspects: Option<Arc<[SocketAddr]>>) {
         self.stats.set(stats);
@@ -34,5 +34,5 @@ impl Figures {
 }
 
 #[cfg(test)]
-#[path = "figures_tests.rs"]
+#[path = "stats_tests.rs"]
 mod tests;
