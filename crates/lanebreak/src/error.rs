@@ -128,3 +128,17 @@ impl From<ConfigError> for BindError {
         Self::Setting(error.to_string())
     }
 }
+
+/// For a `peer` at an address that an endpoint bound to `ours` cannot call.
+pub(crate) fn out_of_reach(peer: &str, theirs: SocketAddr, ours: SocketAddr) -> Failure {
+    let advice = match (theirs.is_ipv6(), ours.is_ipv6()) {
+        (true, false) => "bind 0.0.0.0:0 or [::] to call IPv6 peers, on a host that has IPv6",
+        (false, true) => "bind [::] or an IPv4 address to call IPv4 peers",
+        _ => "give HOST:PORT",
+    };
+    unresolved(peer, &format!("it cannot be called from {ours}; {advice}"))
+}
+
+pub(crate) fn unresolved(peer: &str, why: &str) -> Failure {
+    Failure::NotExecuted(Refusal::Unresolved(format!("{peer}: {why}")))
+}

@@ -23,14 +23,24 @@ use smallvec::SmallVec;
 use crate::CallError;
 use crate::callbacks::{self, Guarded};
 use crate::departure::Departure;
-use crate::names::Name;
-use crate::service::Attempt;
-use crate::slow_steps::Timeline;
+use crate::slow_steps::timeline::Timeline;
 use crate::watchdog::{Deadline, Watchdog};
 
 /// A call that the protocol has not ended this long after its deadline is ended without it. On crowded cores a waiter was seen
 /// to need 70 ms more of the promised 100 (`journal/bugs/fixed/bug-calls-end-late-when-a-partition-heals.md`).
 const OVERDUE_AFTER: Duration = Duration::from_millis(20);
+
+/// A name, which moves to another address when calls fail.
+pub(crate) trait Failover: Send + Sync {
+    fn report(&self, peer: SocketAddr, failure: &Failure);
+}
+
+/// A service's copy of a call, with which it can try another member.
+pub(crate) trait Retry: Send {
+    fn on_refusal(self: Box<Self>, refusal: Refusal, ending: Ending);
+
+    fn on_backups_answer(&self);
+}
 
 /// A handle to one call's [`Cell`].
 #[derive(Clone)]
@@ -77,9 +87,9 @@ struct Contents {
     #[cfg(feature = "tokio")]
     relay: Option<(Arc<crate::relay::Relay>, crate::serve::Waiter)>,
     /// The peer's name, if it was called by one.
-    name: Weak<Name>,
+    name: Option<Weak<dyn Failover>>,
     /// How to send the call again, if it goes through a service.
-    attempt: Option<Box<Attempt>>,
+    attempt: Option<Box<dyn Retry>>,
     /// Nobody will take the result, which must not last as long as the step's other slots.
     is_abandoned: bool,
 }
@@ -235,15 +245,15 @@ impl Cell {
     }
 
     /// Has `name` told if the call fails, whether or not anybody takes the result.
-    pub fn report_to(&self, name: &Arc<Name>) {
+    pub fn report_to(&self, name: &Arc<impl Failover + 'static>) {
         let mut contents = self.contents();
-        contents.name = Arc::downgrade(name);
+        contents.name = Some(Arc::downgrade(name) as _);
         self.report(&contents);
     }
 
     /// Tells the call's name, if it has one, that its peer has long answered nothing.
     pub fn report_suspect(&self) {
-        let name = self.contents().name.upgrade();
+        let name = self.contents().name.as_ref().and_then(Weak::upgrade);
         if let (Some(name), Some(peer)) = (name, self.peer()) {
             name.report(peer, &Failure::NotExecuted(Refusal::Unreachable));
         }
@@ -253,7 +263,7 @@ impl Cell {
         if let Some(Err(error)) = &contents.result
             && let Some(peer) = contents.peer
         {
-            contents.name.upgrade().inspect(|name| name.report(peer, &error.failure));
+            contents.name.as_ref().and_then(Weak::upgrade).inspect(|name| name.report(peer, &error.failure));
         }
     }
 
@@ -291,14 +301,14 @@ impl Cell {
     }
 
     /// Has `attempt` told of a refusal, unless the call is cancelled first.
-    pub fn keep(&self, attempt: Box<Attempt>) {
+    pub fn keep(&self, attempt: Box<dyn Retry>) {
         let mut contents = self.contents();
         if !self.has_ended() && !self.is_cancelled() {
             contents.attempt = Some(attempt);
         }
     }
 
-    fn take_attempt(&self) -> Option<Box<Attempt>> {
+    fn take_attempt(&self) -> Option<Box<dyn Retry>> {
         self.contents().attempt.take()
     }
 

@@ -16,9 +16,9 @@ use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Time};
 
 use self::lookups::Lookups;
 pub(crate) use self::name::Name;
-pub(crate) use self::resolver::out_of_reach;
-use self::resolver::{too_slow, unresolved};
+use self::resolver::too_slow;
 use crate::CallError;
+use crate::error::unresolved;
 use crate::express::Partition;
 use crate::lanes::Lanes;
 use crate::slot::{Ending, Slot};

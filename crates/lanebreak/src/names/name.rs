@@ -10,7 +10,7 @@ use lanebreak_proto::{Failure, Outcome, Refusal, Time};
 
 use super::resolver::{Miss, too_slow};
 use crate::lanes::{Lanes, dialled};
-use crate::slot::Slot;
+use crate::slot::{Failover, Slot};
 
 /// An address that works is looked up again in the background after this long.
 const REFRESH_AFTER: Duration = Duration::from_secs(30);
@@ -100,23 +100,6 @@ impl Name {
         !state.looking
     }
 
-    /// Learns that a call by this name, which went to `peer`, failed.
-    pub fn report(&self, peer: SocketAddr, failure: &Failure) {
-        let peer_is_gone = failure.outcome() == Outcome::Unknown
-            || matches!(
-                failure,
-                Failure::NotExecuted(
-                    Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch | Refusal::UnknownAddress
-                )
-            );
-        let mut state = self.state();
-        if let Some((address, _)) =
-            state.address.take_if(|(address, _)| peer_is_gone && dialled(*address) == peer)
-        {
-            state.failed = Some(address);
-        }
-    }
-
     /// Takes the result of a lookup, and sends or fails the calls that waited for it.
     pub(super) fn settle(&self, found: Result<Vec<SocketAddr>, Miss>, lanes: &Lanes) {
         let mut state = self.state();
@@ -167,6 +150,25 @@ impl Name {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Failover for Name {
+    /// Learns that a call by this name, which went to `peer`, failed.
+    fn report(&self, peer: SocketAddr, failure: &Failure) {
+        let peer_is_gone = failure.outcome() == Outcome::Unknown
+            || matches!(
+                failure,
+                Failure::NotExecuted(
+                    Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch | Refusal::UnknownAddress
+                )
+            );
+        let mut state = self.state();
+        if let Some((address, _)) =
+            state.address.take_if(|(address, _)| peer_is_gone && dialled(*address) == peer)
+        {
+            state.failed = Some(address);
+        }
     }
 }
 

@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 
-use lanebreak_proto::{Failure, Refusal};
+use lanebreak_proto::Failure;
 
+use crate::error::{out_of_reach, unresolved};
 use crate::lanes::Lanes;
 
 /// A lookup that gave no address.
@@ -44,20 +45,6 @@ pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss
     Err(Miss { failure, is_denial: true })
 }
 
-/// For a `peer` at an address that an endpoint bound to `ours` cannot call.
-pub(crate) fn out_of_reach(peer: &str, theirs: SocketAddr, ours: SocketAddr) -> Failure {
-    let advice = match (theirs.is_ipv6(), ours.is_ipv6()) {
-        (true, false) => "bind 0.0.0.0:0 or [::] to call IPv6 peers, on a host that has IPv6",
-        (false, true) => "bind [::] or an IPv4 address to call IPv4 peers",
-        _ => "give HOST:PORT",
-    };
-    unresolved(peer, &format!("it cannot be called from {ours}; {advice}"))
-}
-
 pub(super) fn too_slow(text: &str) -> Failure {
     unresolved(text, "the lookup took too long")
-}
-
-pub(super) fn unresolved(peer: &str, why: &str) -> Failure {
-    Failure::NotExecuted(Refusal::Unresolved(format!("{peer}: {why}")))
 }

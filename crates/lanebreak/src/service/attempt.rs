@@ -12,7 +12,7 @@ use super::choice::{Choice, Destination, Obstacle, Overload};
 use super::keeper::Probe;
 use super::returning_buffer::{self, Home};
 use crate::express::Partition;
-use crate::slot::Ending;
+use crate::slot::{Ending, Retry};
 
 /// A call stops waiting for a member with one part in this many of its time left. Sent any later, it might end "unknown".
 const TOO_LATE_PARTS: u32 = 16;
@@ -63,38 +63,6 @@ impl Attempt {
             Progress::Ended => {}
         }
         None
-    }
-
-    /// Takes the refusal of the latest try. The call ends with it, unless another try may fare better.
-    pub fn on_refusal(mut self: Box<Self>, refusal: Refusal, ending: Ending) {
-        use Refusal::{Draining, KeyMismatch, Overloaded, UnknownAddress, Unreachable, VersionMismatch};
-        let (service, peer) = (self.choice.service.clone(), self.call.peer);
-        let goes_on = match refusal {
-            Draining | Unreachable | KeyMismatch | UnknownAddress | VersionMismatch { .. } => {
-                service.0.keeper.avoid(&service, peer, &refusal, Probe::new(self.partition.clone()));
-                true
-            }
-            // A step that its own caller has shed must stay shed.
-            Overloaded { .. } if ending.slot().timeline.has_left() => {
-                self.choice.may_move() && self.overloaded.replace((peer, refusal.clone()).into()).is_none()
-            }
-            _ => false,
-        };
-        if !goes_on || self.is_out_of_time() {
-            drop(self);
-            return ending.end(Err(Failure::NotExecuted(refusal)));
-        }
-        self.load = None;
-        ending.slot().timeline.on_refusal(peer);
-        service.0.keeper.hold(self, ending);
-        service.0.keeper.wake();
-    }
-
-    /// A backup hides its member's failure, so the member's name may have moved unnoticed.
-    pub fn on_backups_answer(&self) {
-        let members = self.choice.service.read();
-        let outrun = members.all.get(self.member).and_then(|member| member.lookup.as_ref());
-        outrun.into_iter().for_each(|lookup| lookup.is_doubted.store(true, Relaxed));
     }
 
     pub(super) fn advance(self: Box<Self>, ending: Ending) -> Progress {
@@ -158,5 +126,39 @@ impl Attempt {
     fn is_out_of_time(&self) -> bool {
         let NewCall { issued, timeout, .. } = self.call;
         self.partition.lanes().clock.now() >= issued + timeout - timeout / TOO_LATE_PARTS
+    }
+}
+
+impl Retry for Attempt {
+    /// Takes the refusal of the latest try. The call ends with it, unless another try may fare better.
+    fn on_refusal(mut self: Box<Self>, refusal: Refusal, ending: Ending) {
+        use Refusal::{Draining, KeyMismatch, Overloaded, UnknownAddress, Unreachable, VersionMismatch};
+        let (service, peer) = (self.choice.service.clone(), self.call.peer);
+        let goes_on = match refusal {
+            Draining | Unreachable | KeyMismatch | UnknownAddress | VersionMismatch { .. } => {
+                service.0.keeper.avoid(&service, peer, &refusal, Probe::new(self.partition.clone()));
+                true
+            }
+            // A step that its own caller has shed must stay shed.
+            Overloaded { .. } if ending.slot().timeline.has_left() => {
+                self.choice.may_move() && self.overloaded.replace((peer, refusal.clone()).into()).is_none()
+            }
+            _ => false,
+        };
+        if !goes_on || self.is_out_of_time() {
+            drop(self);
+            return ending.end(Err(Failure::NotExecuted(refusal)));
+        }
+        self.load = None;
+        ending.slot().timeline.on_refusal(peer);
+        service.0.keeper.hold(self, ending);
+        service.0.keeper.wake();
+    }
+
+    /// A backup hides its member's failure, so the member's name may have moved unnoticed.
+    fn on_backups_answer(&self) {
+        let members = self.choice.service.read();
+        let outrun = members.all.get(self.member).and_then(|member| member.lookup.as_ref());
+        outrun.into_iter().for_each(|lookup| lookup.is_doubted.store(true, Relaxed));
     }
 }

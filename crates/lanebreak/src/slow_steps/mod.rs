@@ -3,7 +3,7 @@
 //! All of that runs on the thread that takes the step's results. A quick step takes no lock here, and allocates nothing.
 
 mod report;
-mod timeline;
+pub(crate) mod timeline;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -15,7 +15,6 @@ use std::time::Duration;
 use lanebreak_proto::Time;
 
 pub use self::report::{CallTimes, SlowStep};
-pub(crate) use self::timeline::Timeline;
 use crate::callbacks;
 use crate::express::Partition;
 use crate::slot::Cell;
