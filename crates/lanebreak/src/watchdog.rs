@@ -139,6 +139,8 @@ struct Expiries {
     workers: Option<Workers>,
     /// No further worker is sent before this, unless all have returned.
     patient_until: Time,
+    /// The last worker that was sent has yet to get a core. Another would only wait too.
+    is_worker_pending: Arc<AtomicBool>,
 }
 
 impl Expiries {
@@ -147,10 +149,15 @@ impl Expiries {
         if self.queue.is_empty() {
             return Time::NEVER;
         }
-        if now >= self.patient_until || Arc::strong_count(&self.queue) == 1 {
-            let queue = self.queue.clone();
-            let expire_all =
-                move || std::iter::from_fn(|| queue.pop()).for_each(|(whole, index)| whole.expire(index));
+        if self.is_worker_pending.load(SeqCst) {
+            self.patient_until = now + GRACE;
+        } else if now >= self.patient_until || Arc::strong_count(&self.queue) == 1 {
+            let (queue, is_pending) = (self.queue.clone(), self.is_worker_pending.clone());
+            is_pending.store(true, SeqCst);
+            let expire_all = move || {
+                is_pending.store(false, SeqCst);
+                std::iter::from_fn(|| queue.pop()).for_each(|(whole, index)| whole.expire(index));
+            };
             self.workers = self.workers.take().or_else(|| Workers::start(on_start.clone()).ok());
             match &self.workers {
                 Some(workers) => workers.run(expire_all),
@@ -161,3 +168,7 @@ impl Expiries {
         self.patient_until
     }
 }
+
+#[cfg(test)]
+#[path = "watchdog_tests.rs"]
+mod tests;
