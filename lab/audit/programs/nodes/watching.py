@@ -17,7 +17,7 @@ import lanebreak
 from nodes import listening
 
 ADMIN = "127.0.0.1:9400"
-EXPRESS_THREADS = "lb-express", "lb-stand-in", "lb-watchdog"
+EXPRESS_THREADS = "lb-express", "lb-watchdog"
 # "Within 0.5 s", and as long again for a thread that is late.
 FOLLOW_SECONDS = 1.0
 
