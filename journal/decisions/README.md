@@ -18,6 +18,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 - [Sessions last, because watermarks outlive their server](sessions-that-last.md)
 - [Callers speak both IP versions](callers-speak-both-ip-versions.md)
 - [Checks in minutes](checks-in-minutes.md)
+- [One audit, with scenes for the new promises](one-audit.md)
 - [grpcio's cut uploads are cured in its server](grpcio-is-cured-in-its-server.md)
 - [A sender holds a read lease](leases-on-sources.md)
 - [One commit protocol on every file system](one-commit-protocol.md)
