@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // Config has an endpoint's settings. With the zero value it only calls, and its keys are in the file that
@@ -23,8 +24,6 @@ import (
 type Config struct {
 	// Handlers serve the methods of these names.
 	Handlers map[string]Handler
-	// GRPC serves gRPC's unary calls. Package lbgrpc sets it.
-	GRPC GRPCHandler
 
 	// KeyFile names a file of keys, whose changes the endpoint follows. Give at most one of this, Key and WithoutKeys.
 	KeyFile string
@@ -61,7 +60,7 @@ func (c *Config) settings() (settings [][2]string) {
 	for name, value := range map[string]any{
 		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
-		"handler_queue": c.HandlerQueue, "serve_grpc": c.GRPC != nil,
+		"handler_queue": c.HandlerQueue,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))
@@ -98,12 +97,21 @@ func (c *Config) settings() (settings [][2]string) {
 type Endpoint struct {
 	address  string
 	handlers map[string]Handler
-	grpc     GRPCHandler
 
 	// life guards the two fields below. Whoever uses the handle holds it for reading, except for the goroutine that polls.
 	life   sync.RWMutex
 	handle *C.lb_endpoint
 	closed bool
+
+	// requests goes to the goroutines that have served one request, and wait for another. idle counts them.
+	requests chan *C.lb_request
+	idle     atomic.Int32
+	// unstarted counts the requests whose goroutines are about to run.
+	unstarted atomic.Int32
+	responses outbox[shortResponse]
+
+	openSteps atomic.Int32
+	loneCalls outbox[*submission]
 
 	waiters waiters
 	polling sync.WaitGroup
@@ -134,7 +142,8 @@ func Open(address string, config Config) (*Endpoint, error) {
 	if err := takeError(C.lb_open(text, first(settings), C.size_t(len(settings)), &handle)); err != nil {
 		return nil, err
 	}
-	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), grpc: config.GRPC, handle: handle}
+	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
+	e.requests = make(chan *C.lb_request)
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)
 		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}
