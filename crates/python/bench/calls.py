@@ -1,6 +1,6 @@
-"""A small call beside grpcio's and pyzmq's, and a 64 MB call beside Rust's. Every server is a process of its own.
+"""A small call beside grpcio's and pyzmq's. Every server is a process of its own.
 
-    pip install '.[bench]' && cargo build --release && python crates/python/bench/calls.py
+    pip install '.[bench]' && python crates/python/bench/calls.py
 
 The others carry raw bytes, with no protobuf and no encryption. Lanebreak encrypts, and has its default settings.
 A thread that waits for its reply polls briefly before it sleeps, so pyzmq is also measured polling.
@@ -11,8 +11,6 @@ import asyncio
 import contextlib
 import ctypes
 import multiprocessing
-import re
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +23,6 @@ import zmq.asyncio
 import lanebreak
 
 SMALL = bytes(100)
-LARGE_BYTES = 64_000_000
 ROUNDS = 4
 # Lanebreak's own thread looks in for this long after the last call, which must not count against the next subject.
 SETTLE_SECONDS = 0.11
@@ -37,8 +34,7 @@ class Lanebreak:
 
     @staticmethod
     def serve(announce, key):
-        large = numpy.ones(LARGE_BYTES, numpy.uint8)
-        handlers = {"echo": lambda request: request.body, "sink": lambda _: None, "source": lambda _: large}
+        handlers = {"echo": lambda request: request.body}
         with lanebreak.Endpoint("127.0.0.1:0", handlers, key=key) as server:
             announce(server.address)
             threading.Event().wait()
@@ -223,44 +219,14 @@ async def compare_small(subjects, key, seconds, gap_seconds):
         )
 
 
-def gbps(call, seconds):
-    for span in (seconds / 2, seconds):  # The first messages fault their buffers in.
-        began, calls = time.perf_counter(), 0
-        while (elapsed := time.perf_counter() - began) < span:
-            call()
-            calls += 1
-    return calls * LARGE_BYTES * 8 / elapsed / 1e9
-
-
-def compare_large(key, seconds, binary):
-    command = [binary, "bench", "--only", "bulk", "--milliseconds", str(int(seconds * 1e3))]
-    rust = float(
-        re.search(r"one message at a time +([\d.]+)", subprocess.check_output(command, text=True))[1]
-    )
-    array = numpy.full(LARGE_BYTES, 2, numpy.uint8)
-    with serving(Lanebreak, key) as (address, _), lanebreak.Endpoint("127.0.0.1:0", key=key) as endpoint:
-        sent = gbps(lambda: endpoint.call(address, "sink", array), seconds)
-        filled = gbps(lambda: endpoint.call_into(address, "source", b"", array), seconds)
-    assert (array == 1).all()
-    for name, rate in [("Rust", rust), ("sent from NumPy", sent), ("into NumPy", filled)]:
-        print(f"64 MB  {name:<18} {rate:6.1f} Gbit/s  {rate / rust:4.0%}")
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=1.0, help="for each measurement")
     parser.add_argument(
         "--gap-ms", type=float, default=0, help="between small calls, so that threads fall asleep"
     )
-    parser.add_argument("--only", choices=["small", "pyzmq", "large"])
-    parser.add_argument("--binary", default="target/release/lanebreak")
+    parser.add_argument("--only", choices=["pyzmq"])
     arguments, key = parser.parse_args(), lanebreak.generate_key()
-    if arguments.only != "large":
-        for group in [
-            (Pyzmq, Lanebreak, Grpcio, PyzmqPolling),
-            (PyzmqAsyncio, LanebreakAsyncio, GrpcioAsyncio),
-        ]:
-            subjects = group[:2] if arguments.only == "pyzmq" else group
-            asyncio.run(compare_small(subjects, key, arguments.seconds, arguments.gap_ms / 1e3))
-    if arguments.only in (None, "large"):
-        compare_large(key, arguments.seconds, arguments.binary)
+    for group in [(Pyzmq, Lanebreak, Grpcio, PyzmqPolling), (PyzmqAsyncio, LanebreakAsyncio, GrpcioAsyncio)]:
+        subjects = group[:2] if arguments.only == "pyzmq" else group
+        asyncio.run(compare_small(subjects, key, arguments.seconds, arguments.gap_ms / 1e3))
