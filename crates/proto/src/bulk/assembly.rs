@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::feedback::Allowance;
 use crate::memory::{Buffer, Memory, ahead_of};
@@ -19,7 +20,7 @@ pub(super) struct Assembly {
     pub layout: Layout,
     pub storage: Storage,
     /// A bit for each chunk, as far as the highest that has arrived.
-    pub arrived: Vec<u64>,
+    pub arrived: SmallVec<[u64; 2]>,
     pub missing: u32,
 }
 
@@ -32,7 +33,7 @@ pub(super) enum Storage {
 
 impl Assembly {
     pub fn new(layout: Layout, storage: Storage) -> Self {
-        Self { layout, storage, arrived: Vec::new(), missing: layout.end().0 }
+        Self { layout, storage, arrived: SmallVec::new(), missing: layout.end().0 }
     }
 
     pub fn has(&self, chunk: Chunk) -> bool {

@@ -17,7 +17,7 @@ pub struct Feedback(pub(super) Tag, pub(super) Event);
 #[derive(Debug)]
 pub(super) enum Event {
     /// A message has been announced. It has no allowance if it goes into its caller's own buffer.
-    Began(Box<Identity>, Option<Allowance>),
+    Began(Identity, Option<Allowance>),
     Arrived(Arrival),
     /// The answer to the probe with this number has come, at this priority and by this path.
     Marker(GrantNumber, Priority, Path),

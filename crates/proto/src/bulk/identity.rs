@@ -1,5 +1,7 @@
 //! What never changes about a long message, at either end.
 
+use std::sync::Arc;
+
 use derive_more::Deref;
 
 use crate::crypto::{Cipher, Purpose};
@@ -12,9 +14,14 @@ use crate::wire::bulk::chunk_bytes_in;
 /// A send for its `DONE` is a notable part of the cost of a message up to this long.
 const SMALL_BYTES: usize = 256 << 10;
 
-/// A message as it was announced, and what this lane derives from that.
+/// The [`Facts`] of a message, which its partition and the scheduler share.
 #[derive(Clone, Debug, Deref)]
-pub(super) struct Identity {
+#[deref(forward)]
+pub(super) struct Identity(Arc<Facts>);
+
+/// A message as it was announced, and what this lane derives from that.
+#[derive(Debug, Deref)]
+pub(super) struct Facts {
     #[deref]
     message: LongMessage,
     /// Names the message in its packets.
@@ -30,7 +37,7 @@ pub(super) struct Identity {
 impl Identity {
     pub fn new(now: Time, message: LongMessage) -> Self {
         let [data, grants] = [Purpose::Data, Purpose::Grants].map(|of| message.secret.cipher(of(message.id)));
-        Self { tag: message.secret.tag(message.id), began: now, data, grants, message }
+        Self(Facts { tag: message.secret.tag(message.id), began: now, data, grants, message }.into())
     }
 
     /// A send to the other end of one packet without data.

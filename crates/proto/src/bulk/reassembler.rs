@@ -104,7 +104,7 @@ impl Reassembler {
         };
         let (tag, assembly, progress_at) =
             (identity.tag, Assembly::new(identity.layout, storage), identity.began.0.into());
-        self.feedback.push(Feedback(tag, Event::Began(Box::new(identity.clone()), allowance)));
+        self.feedback.push(Feedback(tag, Event::Began(identity.clone(), allowance)));
         self.tags.insert((identity.peer, identity.id), tag);
         self.messages.insert(tag, Message { identity, assembly, progress_at }.into());
     }
@@ -143,8 +143,8 @@ impl Reassembler {
         let own = self.messages.remove(&tag);
         let shared = own.is_none().then(|| self.egress.arriving.remove(tag)).flatten();
         let (identity, arrived, progress_at) = match (&own, &shared) {
-            (Some(it), _) => (&it.identity, &it.assembly.arrived, &it.progress_at),
-            (_, Some(it)) => (&it.identity, &it.sections.arrived(), &it.progress_at),
+            (Some(it), _) => (&it.identity, &it.assembly.arrived[..], &it.progress_at),
+            (_, Some(it)) => (&it.identity, &it.sections.arrived()[..], &it.progress_at),
             _ => return,
         };
         self.on_ended(identity, arrived);

@@ -92,7 +92,7 @@ impl Sections {
     /// As [`Assembly::arrived`], for a tally. It leaves out a section that is being written, and so waits for no thread.
     pub fn arrived(&self) -> Vec<u64> {
         match self {
-            Self::One(assembly) => assembly.try_lock().map_or_else(|_| Vec::new(), |it| it.arrived.clone()),
+            Self::One(assembly) => assembly.try_lock().map_or_else(|_| Vec::new(), |it| it.arrived.to_vec()),
             Self::Many { layout, buffer, .. } => buffer.with_dependent(|_, sections| {
                 sections
                     .iter()
