@@ -71,8 +71,8 @@ impl Lanes {
             .map_err(BindError::Threads)?;
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
-        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |report| {
-            reports.pass_on(report)
+        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |batch| {
+            reports.pass_on(batch)
         })?;
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone()),
@@ -225,9 +225,9 @@ impl Reports {
         self.0.get()?.upgrade()
     }
 
-    fn pass_on(&self, report: ToExpress) {
+    fn pass_on(&self, reports: &mut dyn Iterator<Item = ToExpress>) {
         if let Some(lanes) = self.lanes() {
-            lanes.report(report);
+            lanes.report(reports);
         }
     }
 }

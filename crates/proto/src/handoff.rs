@@ -16,7 +16,7 @@ use crate::payload::Payload;
 use crate::route::{Destination, Route};
 use crate::units::Time;
 pub(crate) use crate::units::{Leg, MessageId};
-use crate::wire::bulk::{Layout, partition_of};
+use crate::wire::bulk::{BRIEF_BYTES, Layout, partition_of};
 
 /// From the express lane to the bulk lane. Opaque to whoever carries it.
 #[derive(Debug)]
@@ -45,6 +45,11 @@ impl ToBulk {
     /// until a grant has come, and no caller waits for a server to let go of a response.
     pub fn can_wait(&self) -> bool {
         matches!(self.0, Order::Send(..) | Order::StopSending((_, MessageId { leg: Leg::Response, .. })))
+    }
+
+    /// Whether it is to receive a message that takes little longer than waking a thread does.
+    pub fn receives_a_brief_message(&self) -> bool {
+        matches!(&self.0, Order::Receive { message, .. } if message.layout.length <= BRIEF_BYTES)
     }
 
     /// Which of `count` partitions it is for.

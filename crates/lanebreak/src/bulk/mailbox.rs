@@ -10,6 +10,7 @@ use crossbeam_queue::SegQueue;
 use lanebreak_proto::{Addresses, Time, ToBulk};
 use lanebreak_udp::{Doorbell, Socket};
 
+use crate::callbacks;
 use crate::closable::Closable;
 
 /// More mail than this is a flood, and further packets are dropped as by a full socket.
@@ -54,16 +55,23 @@ impl Mailbox {
             return;
         }
         let can_wait = matches!(&mail, Mail::Order(order) if order.can_wait());
-        self.queue.push(mail);
-        // Pairs with the fences in `sleep` and `close`: either they see the mail, or this sees their flag.
-        fence(SeqCst);
-        if self.is_closed() {
-            self.discard();
-        } else if self.asleep.load(Acquire)
+        self.leave(mail);
+        if self.asleep.load(Acquire)
             && !(can_wait && self.only_naps.load(Relaxed))
             && self.asleep.swap(false, Relaxed)
         {
-            self.ring();
+            // An express pass posts all of its orders, and lets go of its lock, before this thread can take its core.
+            self.doorbell.get().into_iter().for_each(|doorbell| callbacks::run(move || doorbell.ring()));
+        }
+    }
+
+    /// Like [`Self::post`], for a caller that will [ring](Self::ring) later.
+    pub fn leave(&self, mail: Mail) {
+        self.queue.push(mail);
+        // Pairs with the fences in `sleep` and `close`: either they see the mail, or this thread sees their flag.
+        fence(SeqCst);
+        if self.is_closed() {
+            self.discard();
         }
     }
 

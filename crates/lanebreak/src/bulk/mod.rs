@@ -3,6 +3,7 @@
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
 mod backlog;
+mod grants;
 mod links;
 mod mailbox;
 mod moderation;
@@ -24,6 +25,7 @@ use lanebreak_proto::{
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
+use self::grants::Grants;
 use self::links::Links;
 use self::mailbox::{Mail, Mailbox};
 pub(crate) use self::outlets::MAX_OUTLETS;
@@ -31,6 +33,7 @@ use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
 use self::thread::Thread;
 use crate::builder::Settings;
+use crate::callbacks::{self, Deferral};
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
@@ -40,7 +43,7 @@ use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
-type Report = Arc<dyn Fn(ToExpress) + Send + Sync>;
+type Report = Arc<dyn Fn(&mut dyn Iterator<Item = ToExpress>) + Send + Sync>;
 
 /// What arrives while a thread waits for a core has to fit in its sockets. So where their buffers are small, there are
 /// so many that most of the eight messages that move at once have one to themselves, as a TCP connection has.
@@ -70,6 +73,8 @@ struct Shared {
     clock: Clock,
     memory: BulkMemory,
     shards: Vec<Shard>,
+    /// The socket by which grants leave. The threads own it.
+    control: Weak<Socket>,
     source_ports: SourcePorts,
     outlets: Arc<Outlets>,
     scheduler: Mutex<Scheduler>,
@@ -90,7 +95,7 @@ struct Timer {
     keeper: AtomicUsize,
     /// Whether it found the host behind with a backlog.
     is_pressed: AtomicBool,
-    /// How many messages are arriving.
+    /// How many messages are arriving. A first brief one is counted as soon as it is posted.
     messages: AtomicUsize,
 }
 
@@ -146,7 +151,7 @@ impl BulkLane {
         clock: Clock,
         crew: Crew,
         workers: Workers,
-        report: impl Fn(ToExpress) + Send + Sync + 'static,
+        report: impl Fn(&mut dyn Iterator<Item = ToExpress>) + Send + Sync + 'static,
     ) -> Result<Self, BindError> {
         /// If one thread fails, all stop.
         struct CloseAfter(Arc<Shared>);
@@ -183,6 +188,7 @@ impl BulkLane {
                 .map(shard)
                 .collect::<Result<_, _>>()
                 .map_err(BindError::Threads)?,
+            control: Arc::downgrade(&control),
             source_ports,
             outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(
@@ -227,15 +233,22 @@ impl BulkLane {
 
     /// Takes an order from the express lane. Orders for one message are carried out in the order of their posting.
     pub fn post(&self, order: ToBulk) {
-        let Shared { shards, has_loans, clock, .. } = &*self.shared;
+        let Shared { shards, has_loans, clock, timer, .. } = &*self.shared;
         if order.lends() && !has_loans.load(Relaxed) {
             has_loans.store(true, Relaxed);
         }
         let is_awaited = order.stops_a_call() && has_loans.load(Relaxed);
-        let shard = &shards[order.partition(shards.len())];
+        let index = order.partition(shards.len());
+        let shard = &shards[index];
+        if order.receives_a_brief_message() && timer.messages.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
+        {
+            shard.mailbox.leave(Mail::Order(order));
+            let shared = self.shared.clone();
+            return callbacks::run(move || shared.grant_for(index));
+        }
         shard.mailbox.post(Mail::Order(order));
         if is_awaited {
-            shard.carry_out_orders(*clock);
+            shard.carry_out_orders(*clock, |_| ()).then(|| shard.mailbox.ring());
         }
     }
 
@@ -293,6 +306,7 @@ impl BulkLane {
         // A thread that reads the lane's figures holds its sockets for a moment.
         let held = self.shared.shards.iter().filter_map(|shard| shard.sockets.upgrade().zip(inert.get()));
         held.for_each(|(sockets, inert)| sockets.iter().for_each(|socket| socket.release_to(&inert)));
+        self.shared.control.upgrade().zip(inert.get()).inspect(|(socket, inert)| socket.release_to(inert));
     }
 
     fn stop(&self) {
@@ -313,10 +327,11 @@ impl Drop for BulkLane {
 }
 
 impl Shard {
-    /// Does so in the thread's stead, unless that is at work and will do so in its next turn.
+    /// Does so in the thread's stead, and `then` more, unless the thread is at work and will do so in its next turn.
+    /// Returns whether it did. The thread must then be rung, since what the orders have set going is left to it.
     ///
-    /// The express lane's lock is held, so no more than a head may be written to a lent buffer: see `memory/lent.rs`.
-    fn carry_out_orders(&self, clock: Clock) {
+    /// Callbacks are deferred, so no more than a head may be written to a lent buffer: see `memory/lent.rs`.
+    fn carry_out_orders(&self, clock: Clock, then: impl FnOnce(&mut Partition)) -> bool {
         let carry_out = |partition: &mut Partition| {
             for mail in self.mailbox.take() {
                 match mail {
@@ -326,18 +341,31 @@ impl Shard {
                 }
             }
         };
-        if self.parking.try_borrow(carry_out) {
-            // Once more, for whoever found the partition taken meanwhile.
-            if !self.mailbox.is_empty() {
-                self.parking.try_borrow(carry_out);
-            }
-            // What the orders have set going is left to the thread, which would otherwise sleep on.
-            self.mailbox.ring();
+        let was_parked = self.parking.try_borrow(|partition| {
+            carry_out(partition);
+            then(partition);
+        });
+        // Once more, for whoever found the partition taken meanwhile.
+        if was_parked && !self.mailbox.is_empty() {
+            self.parking.try_borrow(carry_out);
         }
+        was_parked
     }
 }
 
 impl Shared {
+    /// Sends the first grants of a lone brief message in its `thread`'s stead. That thread then wakes while they travel.
+    fn grant_for(&self, thread: usize) {
+        let (shard, mut grants, _deferral) = (&self.shards[thread], Grants::default(), Deferral::begin());
+        shard.carry_out_orders(self.clock, |partition| {
+            if let Ok(scheduler) = self.scheduler.try_lock() {
+                grants.make(self, scheduler, thread, partition);
+            }
+        });
+        self.control.upgrade().inspect(|control| grants.send(self, control));
+        shard.mailbox.ring();
+    }
+
     fn post(&self, order: ToBulk) {
         self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
     }
