@@ -225,7 +225,7 @@ impl Reports {
         self.0.get()?.upgrade()
     }
 
-    fn pass_on(&self, reports: &mut dyn Iterator<Item = ToExpress>) {
+    fn pass_on(&self, reports: Vec<ToExpress>) {
         if let Some(lanes) = self.lanes() {
             lanes.report(reports);
         }

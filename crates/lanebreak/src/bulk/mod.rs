@@ -43,7 +43,7 @@ use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
-type Report = Arc<dyn Fn(&mut dyn Iterator<Item = ToExpress>) + Send + Sync>;
+type Report = Arc<dyn Fn(Vec<ToExpress>) + Send + Sync>;
 
 /// What arrives while a thread waits for a core has to fit in its sockets. So where their buffers are small, there are
 /// so many that most of the eight messages that move at once have one to themselves, as a TCP connection has.
@@ -151,7 +151,7 @@ impl BulkLane {
         clock: Clock,
         crew: Crew,
         workers: Workers,
-        report: impl Fn(&mut dyn Iterator<Item = ToExpress>) + Send + Sync + 'static,
+        report: impl Fn(Vec<ToExpress>) + Send + Sync + 'static,
     ) -> Result<Self, BindError> {
         /// If one thread fails, all stop.
         struct CloseAfter(Arc<Shared>);

@@ -43,7 +43,6 @@ use std::sync::{Arc, Mutex};
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, Reserve, Time, ToExpress, driver};
 use lanebreak_udp::Alarm;
-use smallvec::SmallVec;
 
 pub(crate) use self::background::start;
 pub use self::event_loops::Reader;
@@ -198,18 +197,14 @@ impl Lanes {
         self.partition(ORDINAL.with(|ordinal| *ordinal) % self.express.callers_in_use.load(Relaxed))
     }
 
-    /// Takes a bulk thread's reports. Readers are woken only after the last, since they may take that thread's core.
-    pub fn report(self: &Arc<Self>, reports: impl Iterator<Item = ToExpress>) {
-        let mut told = SmallVec::<[Partition; 2]>::new();
-        for report in reports {
-            let index = report.destination().partition(self.express.each);
-            let place = told.iter().position(|partition| partition.index() == index).unwrap_or_else(|| {
-                told.push(self.partition(index));
-                told.len() - 1
-            });
-            told[place].leave(Command::FromBulk(report));
+    /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it takes no turn itself.
+    /// A partition's reports go together, since the thread that they wake may take the bulk thread's core.
+    pub fn report(self: &Arc<Self>, mut reports: Vec<ToExpress>) {
+        let index_of = |report: &ToExpress| report.destination().partition(self.express.each);
+        while let Some(index) = reports.first().map(index_of) {
+            let own = reports.extract_if(.., |report| index_of(report) == index).collect();
+            self.partition(index).post(Command::FromBulk(own));
         }
-        told.iter().for_each(Partition::call_reader);
     }
 
     pub fn express_stats(self: &Arc<Self>) -> Stats {

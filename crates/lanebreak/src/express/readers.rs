@@ -74,20 +74,6 @@ impl Readers {
         self.event_loops().iter().for_each(|doorbell| doorbell.ring());
     }
 
-    /// Has each of them read once, though no packet may have come.
-    pub fn wake(&self) {
-        #[cfg(feature = "tokio")]
-        if self.task.exists() && !self.task.is_corked.swap(true, SeqCst) {
-            self.task.wake();
-        }
-        if self.has_event_loop() {
-            self.event_loops().iter().for_each(|doorbell| doorbell.ring());
-        }
-        if self.has_leader.load(SeqCst) {
-            self.doorbell.get().and_then(Closable::get).inspect(|doorbell| doorbell.ring());
-        }
-    }
-
     /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.
     pub fn dismiss(&self) {
         #[cfg(feature = "tokio")]

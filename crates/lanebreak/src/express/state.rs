@@ -31,7 +31,7 @@ pub(crate) enum Command {
     Connect(SocketAddr, Ending),
     Cancel(Slot),
     Answer(RequestId, Answer),
-    FromBulk(ToExpress),
+    FromBulk(Vec<ToExpress>),
     Route(Method, Handler),
     SetKeys(Box<Keys>),
     Drain(Arc<Ending>),
@@ -87,7 +87,9 @@ impl State {
                 self.meter.request_answered(now, id, &answer);
                 self.express.answer(now, id, answer);
             }
-            Command::FromBulk(report) => self.express.handle_handoff(now, report),
+            Command::FromBulk(reports) => {
+                reports.into_iter().for_each(|it| self.express.handle_handoff(now, it))
+            }
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
             Command::SetKeys(keys) => self.express.set_keys(*keys),
             Command::Suspect(peer) => self.express.adopt_suspect(now, peer),

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::SeqCst;
 
 #[cfg(feature = "tokio")]
 use lanebreak_proto::reading::Input;
-use lanebreak_proto::reading::Reading;
 use lanebreak_proto::{NewCall, Read};
 
 use super::drive::OUTPUT;
@@ -64,23 +63,6 @@ impl Partition {
     pub fn post(&self, command: Command) {
         self.shared().state.push(command);
         self.call_for_help();
-        if self.lanes.is_closed() {
-            self.flush();
-        }
-    }
-
-    /// Leaves a command for the next pass. [`Self::call_reader`] must follow.
-    pub fn leave(&self, command: Command) {
-        self.shared().state.push(command);
-    }
-
-    /// Wakes whichever thread a packet would wake. A call that a command ends is then ended by the thread that waits for it.
-    pub fn call_reader(&self) {
-        let shared = self.shared();
-        match shared.lease.get() {
-            Reading::Leased(_) if shared.readers.any() => shared.readers.wake(),
-            _ => self.call_for_help(),
-        }
         if self.lanes.is_closed() {
             self.flush();
         }

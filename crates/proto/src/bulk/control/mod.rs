@@ -115,8 +115,7 @@ impl Controller {
 
     /// The longest message that may be granted all at once if it is the only one. Its grants' slots still pace it.
     pub fn lone_bytes(&self) -> usize {
-        let room_bytes = self.room_bytes(self.socket_bytes[0]);
-        self.fixed_cap_bytes.unwrap_or((2 * self.cap_bytes()).min(self.window.bytes()).min(room_bytes))
+        self.cap_bytes().min(self.room_bytes(self.socket_bytes[0]))
     }
 
     /// The most credit that a flow may hold, whose chunks arrive in so many `sockets`.
