@@ -82,3 +82,19 @@ fn brief_messages_one_at_a_time_teach_the_receiver_its_link() {
     });
     assert!(times[39] < times[0] * 3 / 4, "{times:?}");
 }
+
+/// Rule G3.
+#[test]
+fn a_lone_brief_message_is_granted_whole_before_any_of_it_comes() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|_| vec![200 * US]);
+    network.echo(0, 1, 20_000_000);
+    let call = respond_with(&mut network, &[300_000])[0];
+    assert!(network.finish(call) == Ok(page(0, 300_000)));
+    let kinds = Vec::from_iter(network.sent.iter().map(|packet| packet.bytes[0]));
+    let is_of = |wanted| move |&kind: &u8| kind == wanted;
+    assert!(
+        kinds.iter().rposition(is_of(kind::GRANT)).unwrap()
+            < kinds.iter().position(is_of(kind::DATA)).unwrap()
+    );
+}
