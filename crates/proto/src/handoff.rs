@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::crypto::Secret;
+use crate::driver::POLL_FOR;
 use crate::flows::Flows;
 use crate::memory::Buffer;
 use crate::payload::Payload;
@@ -50,6 +51,17 @@ impl ToBulk {
     /// Whether it is to receive a message that takes little longer than waking a thread does.
     pub fn receives_a_brief_message(&self) -> bool {
         matches!(&self.0, Order::Receive { message, .. } if message.layout.length <= BRIEF_BYTES)
+    }
+
+    /// Whether it is to send a message of a call that its caller makes alone.
+    pub fn sends_a_lone_message(&self) -> bool {
+        matches!(&self.0, Order::Send(message, _) if message.is_lone)
+    }
+
+    /// Whether it begins a brief message whose other end can answer before a thread has given up polling.
+    pub fn is_worth_polling_for(&self) -> bool {
+        let (Order::Send(message, _) | Order::Receive { message, .. }) = &self.0 else { return false };
+        message.layout.length <= BRIEF_BYTES && message.round_trip < POLL_FOR
     }
 
     /// Which of `count` partitions it is for.
@@ -108,6 +120,8 @@ pub(crate) struct LongMessage {
     /// The least that the session has seen. It is older than the message, so no queue of the message's is in
     /// it.
     pub round_trip: Duration,
+    /// Whether this end sends it, and its caller has no other call open.
+    pub is_lone: bool,
 }
 
 #[derive(Debug)]

@@ -20,6 +20,8 @@ const NAP: Duration = Duration::from_millis(10);
 
 pub(super) enum Mail {
     Order(ToBulk),
+    /// Packets are about to come, so the thread should keep a [vigil](super::vigil).
+    Alert,
     /// The kernel joined it to a packet of another partition's.
     Packet {
         bytes: Box<[u8]>,

@@ -10,6 +10,7 @@ mod moderation;
 mod outlets;
 mod parking;
 mod thread;
+mod vigil;
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,6 +33,7 @@ pub(crate) use self::outlets::MAX_OUTLETS;
 use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
 use self::thread::Thread;
+use self::vigil::Seat;
 use crate::builder::Settings;
 use crate::callbacks::{self, Deferral};
 use crate::clock::Clock;
@@ -82,6 +84,7 @@ struct Shared {
     scheduler_stats: Latest<Stats>,
     timer: CachePadded<Timer>,
     egress: Arc<Egress>,
+    seat: CachePadded<Seat>,
     /// What the express lane has put on the link since a bulk thread last looked.
     express_wire_bytes: CachePadded<AtomicUsize>,
     failed_sends: AtomicU64,
@@ -206,6 +209,7 @@ impl BulkLane {
             .into(),
             egress: Arc::new(Egress::new(&config)),
             express_wire_bytes: CachePadded::default(),
+            seat: CachePadded::default(),
             failed_sends: 0.into(),
             has_loans: false.into(),
         });
@@ -233,21 +237,26 @@ impl BulkLane {
 
     /// Takes an order from the express lane. Orders for one message are carried out in the order of their posting.
     pub fn post(&self, order: ToBulk) {
-        let Shared { shards, has_loans, clock, timer, .. } = &*self.shared;
+        let Shared { shards, has_loans, clock, timer, settings, .. } = &*self.shared;
         if order.lends() && !has_loans.load(Relaxed) {
             has_loans.store(true, Relaxed);
         }
         let is_awaited = order.stops_a_call() && has_loans.load(Relaxed);
         let index = order.partition(shards.len());
         let shard = &shards[index];
+        // A waiter polls too, and a third core is left for everything else.
+        let polls = order.is_worth_polling_for() && settings.cores > 2;
         if order.receives_a_brief_message() && timer.messages.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
         {
             shard.mailbox.leave(Mail::Order(order));
             let shared = self.shared.clone();
-            return callbacks::run(move || shared.grant_for(index));
+            return callbacks::run(move || shared.grant_for(index, polls));
         }
+        let alerts = polls && order.sends_a_lone_message();
         shard.mailbox.post(Mail::Order(order));
-        if is_awaited {
+        if alerts {
+            shard.mailbox.post(Mail::Alert);
+        } else if is_awaited {
             shard.carry_out_orders(*clock, |_| ()).then(|| shard.mailbox.ring());
         }
     }
@@ -337,7 +346,7 @@ impl Shard {
                 match mail {
                     Mail::Order(order) => partition.handle_handoff(clock.now(), order),
                     // Opening one is the thread's work, and any packet may come late.
-                    packet @ Mail::Packet { .. } => self.mailbox.post(packet),
+                    other => self.mailbox.post(other),
                 }
             }
         };
@@ -355,7 +364,7 @@ impl Shard {
 
 impl Shared {
     /// Sends the first grants of a lone brief message in its `thread`'s stead. That thread then wakes while they travel.
-    fn grant_for(&self, thread: usize) {
+    fn grant_for(&self, thread: usize, polls: bool) {
         let (shard, mut grants, _deferral) = (&self.shards[thread], Grants::default(), Deferral::begin());
         shard.carry_out_orders(self.clock, |partition| {
             if let Ok(scheduler) = self.scheduler.try_lock() {
@@ -363,7 +372,7 @@ impl Shared {
             }
         });
         self.control.upgrade().inspect(|control| grants.send(self, control));
-        shard.mailbox.ring();
+        if polls { shard.mailbox.post(Mail::Alert) } else { shard.mailbox.ring() }
     }
 
     fn post(&self, order: ToBulk) {

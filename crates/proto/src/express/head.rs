@@ -15,7 +15,7 @@ use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bulk::chunk_bytes_in;
 use crate::wire::frame::{Frame, Gap, Piece, Says};
-use crate::wire::{Dropped, MIN_PACKET_BYTES, Parameters};
+use crate::wire::{Dropped, MAX_HEAD_BYTES, MIN_PACKET_BYTES, Parameters};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
@@ -24,6 +24,17 @@ pub(super) const CHEAP_BYTES: usize = 512;
 /// A copy, or a frame that can lead to one, has the top priority only once the first try is this old, or has had a
 /// quarter of its time (rule M3). Passing first tries which are merely queued would hold those up, until every head was sent twice.
 const STARVED_AFTER: Duration = Duration::from_millis(40);
+
+/// What a message's sender knows of its caller's other calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Company {
+    /// There are some.
+    Others,
+    /// There are none, so any grants should come at once.
+    Lone,
+    /// There are none, and the message is a response that goes whole though it is not short (rule M2).
+    Invited,
+}
 
 /// A head that is kept until the other end is known to have it.
 #[derive(Debug)]
@@ -41,7 +52,7 @@ impl Outgoing {
         now: Time,
         message: Payload,
         (seq, leg): (Seq, Leg),
-        deadline: Time,
+        (deadline, company): (Time, Company),
         channel: &Channel,
         shared: &mut Shared<T>,
     ) -> Self {
@@ -51,13 +62,19 @@ impl Outgoing {
         if head_bytes == length {
             return Self { data: message.joined(), length, chunk_bytes: 0, starved_at };
         }
+        if company == Company::Invited {
+            // A copy, so that the application has its buffer back though no acknowledgement comes for long.
+            return Self { data: message.pieces().concat().into(), length, chunk_bytes: 0, starved_at };
+        }
         // A copy, so that this lane never holds the last reference to something large.
         let mut data = shared.pool.take(head_bytes);
         data.resize(head_bytes, 0);
         message.read(0, &mut data);
         let chunk_bytes = chunk_bytes_in(channel.packet_bytes()) as u16;
         let piece = Piece { length, offset: 0, chunk_bytes, again: false };
-        shared.order(Order::Send(channel.long_message(seq, leg, piece, deadline), message));
+        let mut long = channel.long_message(seq, leg, piece, deadline);
+        long.is_lone = company == Company::Lone;
+        shared.order(Order::Send(long, message));
         Self { data: data.freeze(), length, chunk_bytes, starved_at }
     }
 
@@ -132,6 +149,13 @@ impl Incoming {
             buffer: BytesMut::new(),
             have: Ranges::default(),
         }
+    }
+
+    /// The same for a response that has been invited. It comes whole if it names no chunks.
+    pub fn invited(piece: Piece, parameters: &Parameters) -> Self {
+        let (usual, is_whole) =
+            (Self::new(piece, parameters), piece.chunk_bytes == 0 && piece.length <= MAX_HEAD_BYTES);
+        Self { head_bytes: if is_whole { piece.length } else { usual.head_bytes }, ..usual }
     }
 
     pub fn bytes(&self) -> usize {

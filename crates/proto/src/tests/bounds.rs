@@ -20,6 +20,7 @@ fn request(seq: u64, floor: u64, method: Method, length: usize) -> Frame {
         time_left: MAX_TIMEOUT,
         start_by: far_ahead(),
         one_way: false,
+        invites: false,
         piece,
     };
     Frame { seq: Seq(seq), says }

@@ -98,3 +98,52 @@ fn a_lone_brief_message_is_granted_whole_before_any_of_it_comes() {
             < kinds.iter().position(is_of(kind::DATA)).unwrap()
     );
 }
+
+/// Rule M2.
+#[test]
+fn only_a_lone_call_gets_a_page_without_grants() {
+    let cases: [(&[usize], bool); 4] =
+        [(&[8_193], false), (&[40_000], false), (&[40_001], true), (&[100, PAGE], true)];
+    for (lengths, has_grants) in cases {
+        let mut network = warm_network();
+        for (index, call) in respond_with(&mut network, lengths).into_iter().enumerate() {
+            assert!(network.finish(call) == Ok(page(index, lengths[index])));
+        }
+        assert_eq!(
+            network.sent.iter().any(|packet| packet.bytes[0] == kind::GRANT),
+            has_grants,
+            "{lengths:?}"
+        );
+        network.assert_nothing_is_left();
+    }
+}
+
+#[test]
+fn a_server_sends_only_one_of_many_lone_callers_its_page_without_grants() {
+    let mut network = Network::new(6);
+    let calls = [1, 2, 3, 4, 5].map(|caller| network.call(caller, 0, HOLD, vec![].into()));
+    network.run(5 * MS);
+    for (_, request) in std::mem::take(&mut network.executed) {
+        network.hosts[0].express.answer(network.now, request.id, Answer::Response(page(0, PAGE).into()));
+    }
+    assert!(calls.into_iter().all(|call| network.finish(call) == Ok(page(0, PAGE))));
+    let chunks = network.sent.iter().filter(|packet| packet.bytes[0] == kind::DATA).count();
+    assert_eq!(chunks, 4 * PAGE.div_ceil(1_436));
+}
+
+#[test]
+fn an_invited_page_arrives_whole_through_loss_copies_and_reordering() {
+    for seed in 0..50 {
+        let (mut network, mut chance) = (Network::new(2), fastrand::Rng::with_seed(seed));
+        let length = chance.usize(8_193..=40_000);
+        let call = respond_with(&mut network, &[length])[0];
+        network.script = Box::new(move |_| match chance.u8(..20) {
+            0 => vec![],
+            1 => vec![US, 50 * US],
+            2 => vec![300 * US],
+            _ => on_time(),
+        });
+        assert!(network.finish(call) == Ok(page(0, length)), "seed {seed}");
+        network.assert_nothing_is_left();
+    }
+}

@@ -35,6 +35,7 @@ const KNOWN: RangeInclusive<u8> = REQUEST..=DRAINING;
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
 const FAILED: u8 = 2;
+const INVITES: u8 = 4;
 
 /// Far beyond any real session's life, and far enough below `u64::MAX` that no sum overflows.
 const MAX_SEQ: u64 = 1 << 62;
@@ -65,6 +66,8 @@ pub(crate) enum Says {
         time_left: Duration,
         start_by: Reading,
         one_way: bool,
+        /// The response may come whole though it is not short (rule M2).
+        invites: bool,
         piece: Piece,
     },
     /// Caller: what became of it? I lack this of the response's head, so send that if it is small.
@@ -286,7 +289,7 @@ impl Frame {
     pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes, piece) = match self.says {
-            Says::Request { stamp, floor, method, time_left, start_by, one_way, piece } => {
+            Says::Request { stamp, floor, method, time_left, start_by, one_way, invites, piece } => {
                 let above_floor = u32::try_from(self.seq.0 - floor.0).unwrap_or(u32::MAX).into();
                 let raw = RawRequest {
                     stamp,
@@ -295,7 +298,8 @@ impl Frame {
                     time_left_us: to_micros(time_left),
                     start_by,
                 };
-                (REQUEST, put(fields, &raw), Some((piece, if one_way { ONE_WAY } else { 0 })))
+                let flags = if one_way { ONE_WAY } else { 0 } | if invites { INVITES } else { 0 };
+                (REQUEST, put(fields, &raw), Some((piece, flags)))
             }
             Says::Response { echo, failed, piece } => {
                 (RESPONSE, put(fields, &RawEcho::from(echo)), Some((piece, if failed { FAILED } else { 0 })))
@@ -366,6 +370,7 @@ impl Frame {
                     time_left: from_micros(raw.time_left_us).min(MAX_TIMEOUT),
                     start_by: raw.start_by,
                     one_way: flags & ONE_WAY != 0,
+                    invites: flags & INVITES != 0,
                     piece,
                 }
             }

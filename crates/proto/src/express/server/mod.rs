@@ -8,6 +8,7 @@ mod calls;
 mod duplicates;
 mod goodbyes;
 mod handshake;
+mod invitations;
 mod served;
 mod session;
 
@@ -22,6 +23,7 @@ use zerocopy::IntoBytes;
 use self::addresses::open_from_caller;
 use self::goodbyes::ASK_FOR_ACKS_EVERY;
 use self::handshake::HelloId;
+use self::invitations::Invitations;
 use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
@@ -62,6 +64,7 @@ struct Common {
     watermarks: Option<Arc<Watermarks>>,
     /// The few sessions in which long requests find no room.
     full: Vec<FullSpell>,
+    invitations: Invitations,
 }
 
 /// A time in which long requests keep finding a session full.

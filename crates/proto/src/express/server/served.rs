@@ -28,12 +28,23 @@ pub(super) struct Served {
     pub again: bool,
     /// The caller has been told `Working`, so it will not notice soon if the answer is lost.
     pub told_working: bool,
+    /// The response may go whole though it is not short.
+    pub is_invited: bool,
     pub stage: Stage,
 }
 
 impl Served {
     pub fn new(seq: Seq, asked: Asked, deadline: Time, stage: Stage) -> Self {
-        Self { seq, asked, deadline, start_by: asked.read_at, again: false, told_working: false, stage }
+        Self {
+            seq,
+            asked,
+            deadline,
+            start_by: asked.read_at,
+            again: false,
+            told_working: false,
+            is_invited: false,
+            stage,
+        }
     }
 
     /// Whether a retry lay in the socket together with the last frame about its call. It then crossed whatever that frame
