@@ -11,12 +11,4 @@ None was deleted.
 
 ## With invited responses
 
-A lone call's response of up to 40,000 bytes needs no grant (rule M2), so such an echo takes a round trip less.
-
-| Test, in `proto/src/tests/routers.rs` | Change |
-|---|---|
-| `no_router_adds_a_round_trip_to_a_first_short_call_or_to_a_later_long_one` | Another call is kept open, so that the response is still granted. The counts are the same |
-| `without_translation_even_the_first_long_call_takes_no_further_round_trip` | The same |
-| `a_first_call_with_a_short_timeout_and_a_large_response_does_not_wait_for_too_long` | Also with 50,000 bytes |
-
-Other tests that echo 9 to 40 KB alone are unchanged. Only their requests now reach the bulk lane.
+No test changed. But a lone call's response of up to 40,000 bytes now needs no grant (rule M2), so in tests that echo so much alone, only the request reaches the bulk lane.

@@ -119,6 +119,15 @@ fn only_a_lone_call_gets_a_page_without_grants() {
 }
 
 #[test]
+fn a_lone_page_from_afar_is_granted() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|_| vec![MS]);
+    let call = respond_with(&mut network, &[PAGE])[0];
+    assert!(network.finish(call) == Ok(page(0, PAGE)));
+    assert!(network.sent.iter().any(|packet| packet.bytes[0] == kind::GRANT));
+}
+
+#[test]
 fn a_server_sends_only_one_of_many_lone_callers_its_page_without_grants() {
     let mut network = Network::new(6);
     let calls = [1, 2, 3, 4, 5].map(|caller| network.call(caller, 0, HOLD, vec![].into()));

@@ -60,11 +60,6 @@ fn routers() -> [Router; 3] {
     })
 }
 
-/// No later call is then alone, so its long response is granted.
-fn keep_a_call_open(network: &mut Network) {
-    network.call(0, 1, HOLD, payload(1));
-}
-
 /// How many round trips an echo takes, to the nearest.
 fn round_trips(network: &mut Network, length: usize) -> u32 {
     let began = network.now;
@@ -88,7 +83,6 @@ fn no_router_adds_a_round_trip_to_a_first_short_call_or_to_a_later_long_one() {
     for router in routers() {
         let (mut network, _) = behind(router);
         assert_eq!([1_000, 1_000].map(|length| round_trips(&mut network, length)), [2, 1]);
-        keep_a_call_open(&mut network);
         network.echo(0, 1, 20_000);
         // Each message's head and grant take half a round trip, and so do its chunks.
         assert_eq!([8_000, 20_000].map(|length| round_trips(&mut network, length)), [1, 3]);
@@ -98,7 +92,6 @@ fn no_router_adds_a_round_trip_to_a_first_short_call_or_to_a_later_long_one() {
 #[test]
 fn without_translation_even_the_first_long_call_takes_no_further_round_trip() {
     let (mut network, _) = behind(Router::default());
-    keep_a_call_open(&mut network);
     assert_eq!(round_trips(&mut network, 20_000), 1 + 3);
 }
 
@@ -115,7 +108,7 @@ fn a_caller_waits_for_its_translated_address_only_once() {
 /// Rule V3.
 #[test]
 fn a_first_call_with_a_short_timeout_and_a_large_response_does_not_wait_for_too_long() {
-    for length in [8_000, 20_000, 50_000] {
+    for length in [8_000, 20_000] {
         let (mut network, _) = behind(Router { translates: true, ..Router::default() });
         let (call, _) =
             network.start(0, NewCall { timeout: 60 * MS, ..network.new_call(1, ECHO, payload(length)) });
