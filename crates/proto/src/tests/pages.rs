@@ -122,6 +122,7 @@ fn only_a_lone_call_gets_a_page_without_grants() {
 fn a_lone_page_from_afar_is_granted() {
     let mut network = Network::new(2);
     network.script = Box::new(|_| vec![MS]);
+    network.echo(0, 1, PAGE);
     let call = respond_with(&mut network, &[PAGE])[0];
     assert!(network.finish(call) == Ok(page(0, PAGE)));
     assert!(network.sent.iter().any(|packet| packet.bytes[0] == kind::GRANT));
@@ -130,6 +131,8 @@ fn a_lone_page_from_afar_is_granted() {
 #[test]
 fn a_server_sends_only_one_of_many_lone_callers_its_page_without_grants() {
     let mut network = Network::new(6);
+    (1..6).for_each(|caller| network.echo(caller, 0, PAGE));
+    (network.executed, network.sent) = Default::default();
     let calls = [1, 2, 3, 4, 5].map(|caller| network.call(caller, 0, HOLD, vec![].into()));
     network.run(5 * MS);
     for (_, request) in std::mem::take(&mut network.executed) {
@@ -144,6 +147,7 @@ fn a_server_sends_only_one_of_many_lone_callers_its_page_without_grants() {
 fn an_invited_page_arrives_whole_through_loss_copies_and_reordering() {
     for seed in 0..50 {
         let (mut network, mut chance) = (Network::new(2), fastrand::Rng::with_seed(seed));
+        network.echo(0, 1, PAGE);
         let length = chance.usize(8_193..=40_000);
         let call = respond_with(&mut network, &[length])[0];
         network.script = Box::new(move |_| match chance.u8(..20) {
