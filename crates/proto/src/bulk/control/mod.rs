@@ -113,9 +113,9 @@ impl Controller {
         self.fixed_cap_bytes.unwrap_or_else(learned)
     }
 
-    /// The longest message that may be granted all at once if it is the only one. Its grants' slots still pace it.
+    /// The longest message that may be granted all at once if it is the only one. Its grants' slots still pace it, batch by batch.
     pub fn lone_bytes(&self) -> usize {
-        self.cap_bytes().min(self.room_bytes(self.socket_bytes[0]))
+        usize::from(self.pacer.bears_batches()) * self.cap_bytes().min(self.room_bytes(self.socket_bytes[0]))
     }
 
     /// The most credit that a flow may hold, whose chunks arrive in so many `sockets`.

@@ -136,6 +136,11 @@ impl Pacer {
         })
     }
 
+    /// Whether the pace is so high that a full batch is no more than a burst.
+    pub fn bears_batches(&self) -> bool {
+        self.bottleneck.pace(Duration::ZERO).is_some_and(|pace| pace.bytes_in(BURST) >= MAX_BATCH_BYTES)
+    }
+
     /// The most that may be granted and not have arrived: what the path and its hosts hold at the target, with room to
     /// grow. What hosts hold goes by the rate of reading, so that a host that is behind does not fill its own sockets.
     pub fn cap_bytes(&self) -> usize {
