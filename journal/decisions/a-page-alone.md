@@ -1,0 +1,75 @@
+# A page alone, and a flood of them
+
+## The problem
+
+On an idle machine a lone call of 16 KB took 369 us, three times as long as over TLS. One of 128 KB took twice as long, and 256 calls of 16 KB at a time moved at a third of TLS's rate.
+[Cheaper pages](cheaper-pages.md) had blamed seven wakings. A log of every send and read at both ends showed two causes.
+
+- **Wakings**, of 25 to 50 us each: the server's reader, the caller's reader, its bulk thread, the server's, the caller's again, its background thread, and the waiter.
+- **Rounds of grants.** A flow is forgotten with its last message, so each call began with a window of 128 KB, and got half of that at a time. Each further round woke both
+  bulk threads again. The receiver then took those pauses for the link's rate, and paced the next call at 5 Gbit/s.
+
+## A call alone
+
+Gbit/s between namespaces, on four cores an end of an idle EPYC (family 25), by an earlier prototype's driver. Each figure is the mean of two runs, and differences under 10% are noise.
+
+| | 16 KB | 128 KB | 512 KB | Kept |
+|---|---|---|---|---|
+| Before | 0.31 | 1.73 | 4.64 | |
+| The next three together | 0.33 | 2.49 | 6.59 | |
+| without granting the only message whole (G3) | 0.34 | 1.90 | 4.90 | yes |
+| without the head's reader sending those grants | 0.33 | 2.22 | 6.50 | yes |
+| without waking the reader, and not the background thread, for the end (98516b82) | 0.37 | 2.42 | 6.86 | no |
+| *Each on top of those three* | | | | |
+| Whole only up to the cap, and not twice that | 0.34 | 2.46 | 6.20 | yes |
+| No `DONE` up to 1 MB | 0.37 | 2.52 | 7.03 | no: within the noise |
+| The sender's thread is woken when the head leaves | 0.47 | 2.46 | 6.51 | |
+| **That, and both bulk threads poll** | 0.61 | 3.04 | 7.54 | yes: `vigil.rs` |
+| The same, but the bulk thread sends the grants | 0.38 | 2.65 | 6.66 | |
+| **The response is short** (`short_bytes` of 40,000) | 1.01 | | | as an invitation (M2) |
+
+Polling for 60 us cost the sender 16 to 42% more CPU. The finished code polls for up to 200 us, but only for a call that is alone, on one thread at a time, and not after its packets have come.
+A short response takes a third of the CPU at the server, and half at the caller. [The rates](../runs/bulk-rates.md) has the finished code's figures.
+
+**Why not a larger `short_bytes`?** Fifty responses of 40 KB overflow a port, and a thousand would fill their server's NIC. So only a lone call invites, and a server obliges one session at a time.
+A request has nobody to invite it, so a lone push of 16 KB is still granted.
+
+**A first window of chunks, sent unasked,** was not built. It saves no waking beyond those above, and its chunks could reach the bulk thread before their head's order.
+
+## What went wrong
+
+All in the simulator, but for the last.
+
+- **Whole grants at any rate** stalled a message on 8 seeds of 160, for 3 before, where jitter began on a link of 1 Gbit/s. Three of the stalls lasted 1.7 s, and their cause was not found.
+  Such grants now need a pace at which a batch is a burst, and a path under 1 ms. That load then runs as before.
+- **Inviting on any path.** A head is repaired from its first gap to its last, once a round trip. Amid 5% loss and 30 ms of jitter, 20 of 200 calls of 39 KB failed, for none.
+  With the limit of 1 ms, 288 runs amid loss of 5 or 20% fail 1,386 calls, for 1,094 with no invitations. Nearly all are in two loads that fail either way.
+  A call that is out when such weather begins is still at risk: behind a port of 10 KB, 3 to 18 of 200 failed.
+- **Inviting before the bulk lane had worked.** Behind a closed bulk port, a transfer crept on by its smallest pieces and never named the port.
+
+## A flood
+
+Calls of 16 KB, 256 at a time, measured as above.
+
+| | Gbit/s | Kept |
+|---|---|---|
+| Before | 9.9 | |
+| *Each alone* | | |
+| Orders and reports wake their thread only after the last of a batch | 9.9 | yes: no thread is woken under a lock |
+| Requests wait for the reader, and not for the background thread | 9.5 | no |
+| Sixteen calls in a row go to one thread | 10.5 | no |
+| Bulk threads as `SCHED_BATCH` | 10.5 | no |
+| Bulk threads never yield | 11.1 | no: steps need that |
+| No probe while earlier grants of the flow are being answered | 11.2 | no |
+| **A least probe timeout of 5 ms** | 12.6 | only in a flow with credit for many messages (G5) |
+| All responses are short | 14.0 | no: steps would wait behind them |
+| *With that timeout, and requests by the reader* | 13.5 | |
+| Threads wake by a timer of 150 us, for mail too | 12.6 | no |
+| Convoys of four bursts; grants once in 16 turns; no pacing | 13.6; 13.2; 14.2 | no |
+
+**The wrong guess** was that wakings make a page dear. With threads woken only by timers, a page cost as much. What does is that its state crosses cores: on one core an end,
+with no thread taking another's core, a page cost its receiver 14 us, and on four cores 33. Even a call of 128 B went from 2.6 us to 6.1, on the same VM.
+A page's objects are each made, used and freed on different threads, and no function has a twentieth of the profile.
+
+So the aim of 24 Gbit/s needs one bulk message for many calls' pages. That was not built: each call has its own deadline, cancellation and lent buffer.
+A caller gets the same by asking for many pages in one call, with a `Scatter`, as the vLLM connector does.
