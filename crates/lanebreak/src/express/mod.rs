@@ -200,8 +200,13 @@ impl Lanes {
     }
 
     /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it makes no pass itself.
-    pub fn report(self: &Arc<Self>, report: ToExpress) {
-        self.partition(report.destination().partition(self.express.each)).post(Command::FromBulk(report));
+    /// A partition's reports go together, since the thread that they wake may take the bulk thread's core.
+    pub fn report(self: &Arc<Self>, mut reports: Vec<ToExpress>) {
+        let index_of = |report: &ToExpress| report.destination().partition(self.express.each);
+        while let Some(index) = reports.first().map(index_of) {
+            let own = reports.extract_if(.., |report| index_of(report) == index).collect();
+            self.partition(index).post(Command::FromBulk(own));
+        }
     }
 
     pub fn express_stats(self: &Arc<Self>) -> Stats {
