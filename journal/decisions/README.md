@@ -18,6 +18,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 - [Sessions last, because watermarks outlive their server](sessions-that-last.md)
 - [Callers speak both IP versions](callers-speak-both-ip-versions.md)
 - [Checks in minutes](checks-in-minutes.md)
+- [One audit, with scenes for the new promises](one-audit.md)
 - [grpcio's cut uploads are cured in its server](grpcio-is-cured-in-its-server.md)
 - [A sender holds a read lease](leases-on-sources.md)
 - [One commit protocol on every file system](one-commit-protocol.md)
@@ -36,6 +37,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A cushion for late threads](a-cushion-for-late-threads.md) | How much queue to keep, and what it costs the step | |
 | [A wide cipher](a-wide-cipher.md) | Sealing out of place, and why sessions agree on AEGIS-128X4 | |
 | [Stripes](stripes.md) | One message on all threads, and on several paths | |
+| [A page alone](a-page-alone.md) | Invited responses, whole grants and vigils; why a flood of pages stays dear | |
 | [Cheaper pages](cheaper-pages.md) | What calls of 8 to 500 KB share, and what stops them | |
 | [A grant names its chunks](grants-name-chunks.md) | Why a grant is a set of chunks, and not an offset | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [Four trade-offs, each built both ways](four-trade-offs.md) | Two lanes, the prefix, a learned budget and the system calls, each measured against its rival | in part, [one scheduler](one-scheduler-for-bulk.md) |

@@ -12,9 +12,9 @@ use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
+use crate::error::out_of_reach;
 use crate::express::{self, Command, ExpressLane, Port};
 use crate::health::Health;
-use crate::names::out_of_reach;
 use crate::roles::Keyring;
 use crate::serve::{Accounting, Routes};
 use crate::settings::Settings;
@@ -25,6 +25,9 @@ use crate::{BindError, Fallback, Handler, Stats, callbacks};
 
 /// How many free ports to try for one that has the next free too.
 const BIND_TRIES: usize = 64;
+
+/// A request to read the key file now. It is told whether the file's keys are in use.
+pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
 
 /// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
 #[repr(align(128))]
@@ -43,11 +46,11 @@ pub(crate) struct Lanes {
     pub accounting: Arc<Accounting>,
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.
-    pub key_reloads: OnceLock<std::sync::mpsc::Sender<crate::key_file::Reload>>,
+    pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
     pub keyring: Keyring,
     pub health: Health,
     #[cfg(feature = "admin")]
-    pub admin: OnceLock<crate::admin::Server>,
+    pub admin: OnceLock<crate::admin::http::Server>,
 }
 
 impl Lanes {
@@ -70,8 +73,8 @@ impl Lanes {
             .map_err(BindError::Threads)?;
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
-        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |report| {
-            reports.pass_on(report)
+        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |batch| {
+            reports.pass_on(batch)
         })?;
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone()),
@@ -223,9 +226,9 @@ impl Reports {
         self.0.get()?.upgrade()
     }
 
-    fn pass_on(&self, report: ToExpress) {
+    fn pass_on(&self, reports: Vec<ToExpress>) {
         if let Some(lanes) = self.lanes() {
-            lanes.report(report);
+            lanes.report(reports);
         }
     }
 }
