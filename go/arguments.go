@@ -1,21 +1,43 @@
 package lanebreak
 
 // #include <lanebreak.h>
+// #include <string.h>
 import "C"
 
 import (
 	"runtime"
 	"strings"
+	"sync"
 	"unsafe"
 )
 
+const quickCopyBytes = 256 << 10
+
 // arguments pins the memory that C is given.
 type arguments struct {
-	runtime.Pinner
+	pinner *runtime.Pinner
 	// arena holds many texts, so that they share an allocation and a pin.
 	arena []byte
 	// err is set if a text cannot be passed.
 	err error
+}
+
+// A new pinner costs a finalizer.
+var pinners = sync.Pool{New: func() any { return new(runtime.Pinner) }}
+
+func (a *arguments) Pin(pointer any) {
+	if a.pinner == nil {
+		a.pinner = pinners.Get().(*runtime.Pinner)
+	}
+	a.pinner.Pin(pointer)
+}
+
+func (a *arguments) Unpin() {
+	if pinner := a.pinner; pinner != nil {
+		a.pinner = nil
+		pinner.Unpin()
+		pinners.Put(pinner)
+	}
 }
 
 func (a *arguments) bytes(data []byte) C.lb_bytes {
@@ -49,5 +71,11 @@ func first[T any](array []T) *T { return unsafe.SliceData(array) }
 
 // clone copies the library's memory.
 func clone(bytes C.lb_bytes) []byte {
-	return C.GoBytes(bytes.data, C.int(bytes.length))
+	if bytes.length <= quickCopyBytes {
+		return C.GoBytes(bytes.data, C.int(bytes.length))
+	}
+	// Go cannot stop a goroutine during a copy of its own, so a collection would stop all others for that long.
+	data := make([]byte, bytes.length)
+	C.memcpy(unsafe.Pointer(&data[0]), bytes.data, bytes.length)
+	return data
 }
