@@ -94,7 +94,7 @@ impl Client {
         match self {
             Self::Lanebreak(endpoint, hosts) => {
                 let step = endpoint.step(calls.map(|(host, request)| (hosts[host], ASK, request)));
-                step.await.into_iter().map(Result::ok).collect()
+                step.await.into_iter().map(|it| it.inspect_err(|e| eprintln!("ERR {e}")).ok()).collect()
             }
             Self::Tcp(tcp) => tcp.step(calls).await,
             Self::Grpc(grpc) => grpc.step(calls).await,

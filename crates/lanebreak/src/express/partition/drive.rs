@@ -137,7 +137,7 @@ impl Partition {
         self.call_for_help();
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
-            tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker)
+            tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker).filter(|_| !lanebreak_proto::knob!("NH"))
         {
             // Tokio keeps the newest task for this worker, so it takes two to call another.
             for partition in [self.clone(), self.clone()] {
@@ -146,14 +146,14 @@ impl Partition {
         }
         // The kernel often leaves a thread that has just been woken behind this one. While a woken worker waits Tokio wakes no
         // other, and further steps would queue for these sends. Whichever thread gets the core now goes on with them.
-        self.try_yield();
+        if !lanebreak_proto::knob!("NY") { self.try_yield(); }
     }
 
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
         shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
             && self.lanes.settings.cores > 1
-            && !shared.lag.is_behind()
+            && (!shared.lag.is_behind() || lanebreak_proto::knob!("AS")) && !lanebreak_proto::knob!("NS")
     }
 
     /// Helps with the sends that have been shared, until there are none.

@@ -37,6 +37,7 @@ impl Partition {
             let is_quiet = !self.serves() && !shared.has_input() && !shared.has_open_calls();
             let quiet_for = if is_quiet { shared.due() - now } else { Duration::ZERO };
             let lease = reading::lease(shared.readers.any(), shared.lag.mean(), quiet_for);
+let lease = if lanebreak_proto::knob!("TK", 0) >> usize::from(self.serves()) & 1 == 1 { reading::GRACE.max(quiet_for).min(lease) } else { lease };
             if shared.is_summoned() || self.is_relieved(now) { Input::Summoned } else { input(lease) }
         };
         // Another thread may change the facts meanwhile, and see no reason to change the state as it was.

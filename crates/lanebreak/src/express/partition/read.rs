@@ -43,7 +43,8 @@ impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
         let (shared, mut spent, began) = (self.shared(), 0, self.lanes.clock.now());
-
+thread_local!(static S: () = lanebreak_udp::shorten_time_slice());
+if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {
@@ -150,7 +151,7 @@ impl Partition {
     pub(super) fn run_jobs(&self, stop_at: Time) -> usize {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
         while !shared.jobs.is_empty() {
-            let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
+            let batch_time = if shared.lag.is_behind() && !lanebreak_proto::knob!("NB") { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
             let (outer, until) = (SERVING.replace(shared), clock.now() + batch_time);
             while let Some(job) = shared.jobs.pop() {
                 job.dispatch(&self.lanes, count < 2 * READER_BUDGET);

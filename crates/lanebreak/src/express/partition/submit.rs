@@ -89,7 +89,7 @@ impl Partition {
         let corks = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
             && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
             && tokio::task::try_id().is_some()
-            && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
+            && (shared.lag.is_far_behind() && !lanebreak_proto::knob!("NC") || !cork::has_idle_worker(&runtime));
         if !corks {
             return Some(command);
         }

@@ -1,0 +1,12 @@
+#!/usr/bin/env python3
+"""trials.py ROW VARIANT...: one run of each variant, which is switches joined by commas, or a transport."""
+import os, re, subprocess, sys, tempfile
+row, *variants = sys.argv[1:]
+for variant in variants:
+    is_rival = variant.startswith("tcp")
+    switches = dict((it + "=1").split("=")[:2] for it in variant.split(","))
+    with tempfile.TemporaryDirectory() as out:
+        command = [os.environ.get("LB", "target/release/lanebreak"), "figures", row, "--quick", "--out", out, "--transports", variant if is_rival else "lanebreak"]
+        text = subprocess.run(command, env=os.environ | switches, capture_output=True, text=True).stderr
+    names = ["lone P50", "quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed"]
+    print(variant, *(found for name in names for found in re.findall(name + r" ([\d.]+)", text)), flush=True)
