@@ -72,6 +72,7 @@ impl Thread {
             if events.is_none() && unfinished == 0 {
                 continue;
             }
+lanebreak_proto::count(3);
             let ready = events.unwrap_or(0) | std::mem::take(&mut unfinished);
             let began = lanes.clock.now();
             for (bit, partition) in (0..).map(|index| 1 << index).zip(&self.partitions) {
@@ -192,6 +193,7 @@ fn look_after(partition: &Partition, poller: &Poller, now: Time, is_ready: bool)
     }
     let is_ours = shared.lease.get() == Reading::Background;
     if is_ours && (is_ready || wants_help || before != Reading::Background) {
+lanebreak_proto::count(2);
         let progress = partition.read();
         if !shared.is_summoned() {
             shared.readers.recall();

@@ -66,6 +66,7 @@ impl Sender {
                 Some(port) => send(port.spare()),
                 None => send(&*reserve.socket.get().ok_or(error)?),
             });
+lanebreak_proto::count(0);
         if sent.is_err() {
             self.failed_sends.fetch_add(1, Relaxed);
         }

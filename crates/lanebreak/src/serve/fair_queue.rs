@@ -49,7 +49,7 @@ impl<T> FairQueue<T> {
     pub fn push(&self, peer: SocketAddr, item: T) {
         let Lines { fifo, by_peer, turns } = &mut *self.lines();
         self.length.fetch_add(1, SeqCst);
-        if turns.is_empty() && fifo.len() < FIFO_ITEMS {
+        if turns.is_empty() && fifo.len() < FIFO_ITEMS && !lanebreak_proto::knob!("Q") {
             return fifo.push_back(item);
         }
         let line = by_peer.entry(peer).or_default();
@@ -81,7 +81,7 @@ impl<T> Lines<T> {
         let item = line.pop_front();
         if line.is_empty() {
             self.by_peer.remove(&peer);
-        } else {
+        } else if lanebreak_proto::knob!("Q") { self.turns.push_front(peer); } else {
             self.turns.push_back(peer);
         }
         if self.turns.is_empty() {

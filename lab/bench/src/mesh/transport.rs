@@ -106,7 +106,7 @@ impl Client {
         let (Self::Lanebreak(endpoint, _) | Self::Grpc(ShortGrpc::Lanebreak(endpoint, _))) = self else {
             return Ok([(PACKETS_SENT.into(), tcp_segments_sent()?)].into());
         };
-        Ok(endpoint.stats().counters.iter().map(|(name, _, count)| (name.into(), count)).collect())
+        Ok(endpoint.stats().counters.iter().map(|(name, _, count)| (name.into(), count)).chain([("kdrops".into(), endpoint.stats().kernel_drops), ("sends".into(), lanebreak_proto::C[0].load(std::sync::atomic::Ordering::Relaxed)), ("tasks".into(), lanebreak_proto::C[1].load(std::sync::atomic::Ordering::Relaxed)), ("bgreads".into(), lanebreak_proto::C[2].load(std::sync::atomic::Ordering::Relaxed)), ("bgwakes".into(), lanebreak_proto::C[3].load(std::sync::atomic::Ordering::Relaxed))]).collect())
     }
 }
 

@@ -54,7 +54,7 @@ if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
             spent += progress.batches.max(BATCHES_PER_READ / 2) + progress.requests;
             // Requests that would only wait for their handlers are better left in the socket, where their callers see the queue.
             if progress.is_finished
-                || spent >= READER_BUDGET
+|| lanebreak_proto::knob!("RA") || spent >= READER_BUDGET
                 || self.lanes.clock.now() > began + DRIVE_TIME
                 || self.lanes.queue.size().0 > 0
             {
@@ -79,6 +79,14 @@ if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
             Some(held) => (self.drive(held, Read::Filled(began), |_, _, _| ()), false).1,
             None => self.read_socket(began, &mut progress),
         };
+        let mut batches = progress.batches;
+        while !progress.is_finished && !was_locked && batches < lanebreak_proto::knob!("RA", 0) && (shared.read_through.load(Relaxed) < began.0 || !shared.unopened.is_empty()) {
+            let mut more = Progress::default();
+            self.read_socket(clock.now(), &mut more);
+            batches += more.batches.max(4);
+            progress.is_finished = more.is_finished;
+        }
+        progress.batches = batches;
         progress.requests = self.run_jobs(Time(shared.read_through.load(Relaxed)) + MAX_SOCKET_WAIT);
         progress.is_finished &= shared.jobs.is_empty();
         let now = clock.now();
@@ -151,10 +159,10 @@ if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
     pub(super) fn run_jobs(&self, stop_at: Time) -> usize {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
         while !shared.jobs.is_empty() {
-            let batch_time = if shared.lag.is_behind() && !lanebreak_proto::knob!("NB") { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
+            let batch_time = if shared.lag.is_behind() && !lanebreak_proto::knob!("NB") { BATCH_TIME_IF_BEHIND * lanebreak_proto::knob!("BT", 1) as u32 } else { BATCH_TIME };
             let (outer, until) = (SERVING.replace(shared), clock.now() + batch_time);
             while let Some(job) = shared.jobs.pop() {
-                job.dispatch(&self.lanes, count < 2 * READER_BUDGET);
+                job.dispatch(&self.lanes, count < 2 * READER_BUDGET || lanebreak_proto::knob!("RA"));
                 count += 1;
                 if shared.jobs.is_empty() || clock.now() >= until {
                     break;
@@ -164,7 +172,7 @@ if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
             if shared.state.has_commands() {
                 self.flush();
             }
-            if until >= stop_at {
+            if until >= stop_at && !lanebreak_proto::knob!("RA") {
                 break;
             }
         }
