@@ -9,3 +9,6 @@ for variant in variants:
     counts = re.findall(r"(probes|retransmits|kdrops|sends|tasks|bgreads|bgwakes|hellos)\w* ([1-9]\d*)", done.stdout)
     errors = collections.Counter(re.findall("unknown|present load|ran out", done.stderr))
     print(rate, variant, *done.stdout.splitlines()[2].split()[2:8], *(a[:3] + b for a, b in counts), *(f"{a[:3]}:{b}" for a, b in errors.items()), flush=True)
+    hosts = sorted(re.findall("HOST (.*)", done.stderr), key=lambda it: int(it.split()[0]))
+    for line in hosts[::12] + hosts[-2:]:
+        print("   ", line)

@@ -103,6 +103,11 @@ impl Host {
             counts.clear();
         }
         let steps = std::mem::take(&mut *shared.report.lock().expect("no step panics"));
+        let mut steps = steps;
+        if std::env::var_os("HOSTS").is_some() {
+            let c = |n: &str| counts.get(n).copied().unwrap_or(0);
+            eprint!("{}", format!("HOST {} {} {} cpu {} rx {} tx {} sends {} disp {} rep {} probes {} ok {} tasks {} bg {}\n", steps.steps.percentile_us(50) as u64 / 1000, steps.steps.percentile_us(99) as u64 / 1000, plan.host % 4, cpu_time.as_millis(), c("packets_received"), c("packets_sent"), c("sends"), c("requests_dispatched"), c("requests_repeated"), c("probes_sent"), c("calls_ok"), c("tasks"), c("bgwakes")));
+        }
         Ok(Report { span: plan.span, cpu_time, busiest_cpu_time: cpu_time, counts, ..steps })
     }
 

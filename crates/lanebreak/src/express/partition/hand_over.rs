@@ -94,6 +94,7 @@ let lease = if lanebreak_proto::knob!("TK", 0) >> usize::from(self.serves()) & 1
     pub fn help(&self) {
         self.send_shared();
         self.flush();
+if lanebreak_proto::knob!("HJ") && self.shared().readers.any() { return self.shared().readers.recall(); }
         // The reader may keep the queue full for good, and this thread has hellos to answer.
         self.run_jobs(self.lanes.clock.now() + DRIVE_TIME);
         if !self.shared().jobs.is_empty() {
