@@ -150,6 +150,8 @@ pub use self::slow_steps::{CallTimes, SlowStep};
 pub use self::stats::Stats;
 pub use self::step::Step;
 pub use self::step_call::StepCall;
+#[doc(hidden)]
+pub use lanebreak_proto::STAGES;
 pub use self::threads::{Lane, Polling, Role};
 pub use self::wait::block_for;
 

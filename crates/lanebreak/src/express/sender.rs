@@ -66,6 +66,7 @@ impl Sender {
                 Some(port) => send(port.spare()),
                 None => send(&*reserve.socket.get().ok_or(error)?),
             });
+if lanebreak_proto::knob!("TR") && port.source_ports.is_some() { let mut log = lanebreak_proto::SENT.lock().unwrap(); log.push_front((transmit.to, began)); log.truncate(4096); }
         if sent.is_err() {
             self.failed_sends.fetch_add(1, Relaxed);
         }

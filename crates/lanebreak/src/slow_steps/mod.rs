@@ -93,6 +93,7 @@ pub(crate) fn observe<'a>(partition: &Partition, calls: impl Iterator<Item = &'a
     let calls = calls.filter(|call| call.deadline() != Time::NEVER);
     let spans = calls.clone().map(|call| call.timeline.span(|| latest(call)));
     let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else { return };
+if lanebreak_proto::knob!("TR") { let last = calls.clone().max_by_key(|it| it.timeline.last()).unwrap(); lanebreak_proto::STAGES.set(last.timeline.stages(last.peer.load(), lanes.clock.now())); }
     let duration = ended - began;
     partition.latencies().count_step(duration);
     if duration.as_nanos() as u64 >= lanes.slow_steps.threshold_ns.load(Relaxed) {

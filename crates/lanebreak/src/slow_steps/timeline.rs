@@ -67,6 +67,12 @@ impl Timeline {
         (Time(self.issued_at.load(Relaxed)), time(&self.ended_at).unwrap_or_else(latest))
     }
 
+    pub(super) fn last(&self) -> (u64, u64) { (self.ended_at.load(Relaxed), self.answered_at.load(Relaxed)) }
+    pub(super) fn stages(&self, peer: Option<SocketAddr>, now: Time) -> [u64; 6] {
+        let [issued, left, answered, ended, served] = [&self.issued_at, &self.left_at, &self.answered_at, &self.ended_at, &self.served_ns].map(|it| it.load(Relaxed));
+        let sent = lanebreak_proto::SENT.lock().unwrap().iter().take_while(|it| it.1.0 + 300_000 >= left).filter(|it| Some(it.0) == peer && it.1.0 >= left).last().map_or(left, |it| it.1.0);
+        [left.saturating_sub(issued), sent - left, answered.saturating_sub(sent + served), served, ended.saturating_sub(answered), now.0.saturating_sub(ended)].map(|it| it / 1000)
+    }
     pub(super) fn split(&self, peer: Option<SocketAddr>, latest: Time) -> CallTimes {
         let (issued_at, ended_at) = self.span(|| latest);
         let away = time(&self.answered_at).unwrap_or(ended_at) - time(&self.left_at).unwrap_or(ended_at);

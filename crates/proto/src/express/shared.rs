@@ -25,6 +25,7 @@ pub(super) struct Shared<T> {
     pub handoffs: VecDeque<ToBulk>,
     pub counters: Counters,
     /// See [`Express::ask_before_sending`](super::Express::ask_before_sending).
+    pub socket_wait: std::time::Duration,
     pub may_leave: fn(&T) -> bool,
 }
 
@@ -39,6 +40,7 @@ impl<T> Shared<T> {
             events: VecDeque::new(),
             handoffs: VecDeque::new(),
             counters: Counters::default(),
+socket_wait: Default::default(),
             may_leave: |_| true,
         }
     }

@@ -60,6 +60,7 @@ impl<T> Express<T> {
     /// Fires the timers that are due, empties the queues into `sink`, and seals a turn's worth of packets into
     /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
     pub fn finish_turn(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
+        if let Read::Emptied(_) = read { self.shared.socket_wait = Duration::ZERO; }
         match (read, self.poll_timeout()) {
             (Read::Emptied(at), Some(due)) if at >= due => self.handle_timeout(at),
             (Read::Filled(at), Some(due)) if at >= due + MAX_TIMER_DELAY => self.handle_timeout(at),

@@ -31,22 +31,29 @@ pub fn run<T: Transport>(schedule: &'static Schedule, transport: &'static T, run
     while !left.is_empty() {
         thread::sleep(schedule.time_to_first(&left));
         let (running, places) = (running.clone(), schedule.issue(&mut left));
-        runtime.spawn(make_calls(schedule, transport, places).map(|()| drop(running)));
+        runtime.spawn(make_calls(schedule, transport, places, schedule.clock.now_ns()).map(|()| drop(running)));
     }
     drop(running);
     let _ = all_ended.recv();
+    let rows = ROWS.lock().unwrap();
+    if rows.len() > 100 { std::fs::write(std::env::temp_dir().join("stages.json"), format!("{rows:?}")).unwrap(); }
 }
 
 /// A step is awaited whole, as in the README, and its calls then end together. But where some may end long before
 /// others, because one is long or its server may be away, each is awaited and timed by itself.
-async fn make_calls<T: Transport>(schedule: &Schedule, transport: &T, places: Range<usize>) {
+async fn make_calls<T: Transport>(schedule: &Schedule, transport: &T, places: Range<usize>, spawned: u64) {
+    let started = schedule.clock.now_ns();
     let first = places.start;
     if schedule.row(first).step.is_none() {
         return end(schedule, first, [transport.call(schedule.request(first)).await]);
     }
     let requests = Vec::from_iter(places.clone().map(|place| schedule.request(place)));
     if requests.iter().all(|request| request.short) && !schedule.plan.timing.has_outages {
-        return end(schedule, first, transport.whole_step(requests).await);
+        let replies = transport.whole_step(requests).await;
+        let mut row = vec![spawned / 1_000_000, (schedule.clock.now_ns() - spawned) / 1000, (started - spawned) / 1000];
+        row.extend(lanebreak::STAGES.get());
+        ROWS.lock().unwrap().push(row);
+        return end(schedule, first, replies);
     }
     let calls = places.zip(transport.step(requests));
     let mut calls = FuturesUnordered::from_iter(calls.map(|(place, call)| call.map(move |it| (place, it))));
@@ -63,3 +70,4 @@ fn end(schedule: &Schedule, first: usize, replies: impl IntoIterator<Item = Repl
         reply.into_iter().for_each(|response| schedule.compare(place, response));
     }
 }
+static ROWS: std::sync::Mutex<Vec<Vec<u64>>> = std::sync::Mutex::new(Vec::new());

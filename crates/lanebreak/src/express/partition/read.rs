@@ -44,6 +44,9 @@ impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
         let (shared, mut spent, until) = (self.shared(), 0, self.lanes.clock.now() + DRIVE_TIME);
+thread_local!(static S: () = lanebreak_udp::shorten_time_slice());
+if lanebreak_proto::knob!("SL") { S.with(|_| ()); }
+let until = if lanebreak_proto::knob!("DT") { until + DRIVE_TIME * 100 } else { until };
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {

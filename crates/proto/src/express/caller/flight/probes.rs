@@ -34,7 +34,7 @@ impl Flight {
         let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
-        let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
+        let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to).max(self.active_at + Duration::from_millis(crate::knob!("RT", 0) as u64));
         if !self.is_parked() {
             return timeout_at;
         }
@@ -66,8 +66,9 @@ impl Flight {
 
     /// Puts off a retry if the timeout has grown since it fell due, or if its try seems to be queued in the server's socket.
     /// Returns whether it did.
-    pub fn put_off(&mut self, now: Time, rto: &Rto, session: &Session) -> bool {
+    pub fn put_off(&mut self, now: Time, rto: &Rto, session: &Session, socket_wait: Duration) -> bool {
         (self.put_off_to, self.is_overdue) = (session.queue.holds_until(self.active_at), false);
+        if crate::knob!("UN") { self.put_off_to = self.probe_at(rto, session) + socket_wait; }
         self.is_overdue = now >= self.probe_at(rto, session);
         !self.is_overdue
     }
