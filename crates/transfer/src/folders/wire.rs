@@ -7,8 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::{ManifestId, Part};
-use crate::error::{AttemptError, ServerError};
+use crate::error::AttemptError;
 use crate::link::Link;
+pub(super) use crate::message::{decode, encode};
 
 /// A [`List`] in, and a [`Listing`] out.
 pub const LIST: &str = "lanebreak.folder.list";
@@ -24,7 +25,7 @@ pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 /// How pieces are had from one kind of host.
 #[derive(Clone, Copy)]
 pub struct PieceMethods {
-    /// A manifest's id and a [`Wanted`] in, and an optional piece's number out.
+    /// A manifest's id, any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
     pub choose: &'static str,
     /// A manifest's id and a [`Part`] in, and its bytes out.
     pub fetch: &'static str,
@@ -121,15 +122,6 @@ pub enum Stage {
     },
     Synced,
     Committed,
-}
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("a vector has room")
-}
-
-/// With what follows it.
-pub fn decode<'a, T: Deserialize<'a>>(message: &'a [u8]) -> Result<(T, &'a [u8]), ServerError> {
-    postcard::take_from_bytes(message).map_err(|_| crate::service::malformed())
 }
 
 pub fn decode_answer<T: DeserializeOwned>(link: &Link<'_>, answer: &[u8]) -> Result<T, AttemptError> {
