@@ -8,7 +8,7 @@ for variant in variants:
     with tempfile.TemporaryDirectory() as out:
         command = [os.environ.get("LB", "target/release/lanebreak"), "figures", row, "--quick", "--out", out, "--transports", variant if is_rival else "lanebreak"]
         text = subprocess.run(command, env=os.environ | switches, capture_output=True, text=True).stderr
-    names = ["lone P50", "quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed"]
+    names = ["quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed"]
     print(variant, *(found for name in names for found in re.findall(name + r" ([\d.]+)", text)), flush=True)
     if "TR" in switches:
         import json

@@ -82,6 +82,7 @@ fn call_through_two_partitions() {
     }
     faults.join().unwrap();
     let (call_ms, timer_ms) = (LATEST_CALL_MS.load(Relaxed), LATEST_TIMER_MS.load(Relaxed));
+    eprintln!("LATE {call_ms} {timer_ms}");
     assert!(
         call_ms <= SLACK_MS + timer_ms,
         "a call ended {call_ms} ms late, and a plain timer {timer_ms} ms"

@@ -47,7 +47,7 @@ pub fn thread_of(partition: usize, each: usize, threads: usize) -> usize {
 /// Whether other threads should help with a turn's `sends`, which take `per_send` each.
 pub fn shares_sends(sends: usize, per_send: Duration, helpers_poll: bool) -> bool {
     per_send * sends.saturating_sub(1) as u32
-        > if helpers_poll { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE }
+        > if helpers_poll { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE * crate::knob!("SA", 150) as u32 / 150 }
 }
 
 /// How many calling partitions take new calls.

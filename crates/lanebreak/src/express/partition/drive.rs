@@ -134,7 +134,7 @@ impl Partition {
 
     /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
-        self.call_for_help();
+ if !lanebreak_proto::knob!("NG") { self.call_for_help(); }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
             tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker)
@@ -146,7 +146,7 @@ impl Partition {
         }
         // The kernel often leaves a thread that has just been woken behind this one. While a woken worker waits Tokio wakes no
         // other, and further steps would queue for these sends. Whichever thread gets the core now goes on with them.
-        self.try_yield();
+        if !lanebreak_proto::knob!("NY") { self.try_yield(); }
     }
 
     fn shares_sends(&self, sends: usize) -> bool {
@@ -180,7 +180,7 @@ impl Partition {
         let (state, clock) = (&self.shared().state, self.lanes.clock);
         state.try_lock().or_else(|| {
             let until =
-                (self.lanes.settings.cores > 1 && !state.is_closed()).then(|| clock.now() + LOCK_SPIN)?;
+                (self.lanes.settings.cores > 1 && !state.is_closed() && !lanebreak_proto::knob!("NL")).then(|| clock.now() + LOCK_SPIN)?;
             let spins = std::iter::repeat_with(std::hint::spin_loop);
             spins.take_while(|()| clock.now() < until).find_map(|()| state.try_lock())
         })

@@ -70,7 +70,7 @@ impl Partition {
     /// deadlines, since a runtime that has little of a core needs all of it for the tasks that wait. It must itself be answering.
     /// With one core it would only take the runtime's.
     pub fn is_relieved(&self, now: Time) -> bool {
-        !self.serves()
+        !self.serves() && !lanebreak_proto::knob!("NR")
             && self.lanes.settings.cores > 1
             && self.lanes.express.watchdog.is_alarmed(now)
             && now < Time(self.shared().called_for_help_at.load(SeqCst)) + HELP_WITHIN

@@ -87,7 +87,7 @@ impl Partition {
             self.update_lease(now, Input::Read);
         }
         let corks = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
-            && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
+            && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)) && !lanebreak_proto::knob!("SM")) && !lanebreak_proto::knob!("NK")
             && tokio::task::try_id().is_some()
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         if !corks {
