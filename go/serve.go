@@ -3,9 +3,20 @@ package lanebreak
 /*
 #include <lanebreak.h>
 
-static lb_error *respond(lb_request *request, const char *data, size_t length, uint64_t token) {
-	lb_bytes response = {data, length};
-	return token ? lb_respond_lent(request, response, token) : lb_respond(request, response);
+typedef struct {
+	lb_request *request;
+	lb_bytes response;
+} answer;
+
+// The last of the answers is zero.
+static void respond_each(void *answers) {
+	for (answer *it = answers; it->request; it++) lb_error_free(lb_respond(it->request, it->response));
+}
+
+static void respond_together(uintptr_t answers) { lb_error_free(lb_together(respond_each, (void *)answers)); }
+
+static lb_error *respond_lent(lb_request *request, const char *data, size_t length, uint64_t token) {
+	return lb_respond_lent(request, (lb_bytes){data, length}, token);
 }
 */
 import "C"
@@ -17,19 +28,18 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"strings"
-	"time"
 	"unsafe"
 )
 
 // Up to this length a copy costs less than a loan.
 const copyBytes = 8192
 
-// A Handler serves a method, on a goroutine for each request. Its context ends when the caller gives up. If it panics, only its
+// So many goroutines stay for another request, since a new one must first grow its stack.
+const maxIdle = 128
+
+// A Handler serves a method, and each request has a goroutine to itself. Its context ends when the caller gives up. If it panics, only its
 // own call fails. Its response is sent with no copy, so it may be shared but must not be changed afterwards.
 type Handler func(ctx context.Context, request *Request) ([]byte, error)
-
-// A GRPCHandler answers as for C's lb_respond_grpc.
-type GRPCHandler func(ctx context.Context, request *Request) (headers, body []byte)
 
 // A Request is a whole request. It may be kept.
 type Request struct {
@@ -44,44 +54,62 @@ type Request struct {
 
 var errNoAnswer = errors.New("the handler gave no answer")
 
+// dispatch gives a request to an idle goroutine, or else to a new one.
+func (e *Endpoint) dispatch(raw *C.lb_request) {
+	e.unstarted.Add(1)
+	select {
+	case e.requests <- raw:
+	default:
+		go func(raw *C.lb_request) {
+			for ; raw != nil; e.idle.Add(-1) {
+				e.serve(raw)
+				if raw = nil; e.idle.Add(1) <= maxIdle {
+					raw = <-e.requests
+				}
+			}
+		}(raw)
+	}
+}
+
 // serve runs a request's handler, and answers once however that ends.
 func (e *Endpoint) serve(raw *C.lb_request) {
-	ctx, cancel := contextOf(raw)
-	defer cancel()
+	e.unstarted.Add(-1)
+	ctx := newContext(e, raw)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
-	var headers, response []byte
-	token, err := e.submit(cancel, func(token C.uint64_t) *C.lb_error { return C.lb_watch(raw, token) })
+	var response []byte
+	err := errNoAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
 			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", reason, "stack", string(debug.Stack()))
 			err = fmt.Errorf("panic: %v", reason)
 		}
-		e.answer(raw, headers, response, err)
-		e.waiters.remove(token)
+		ctx.end()
+		e.answer(raw, response, err)
 	}()
-	if err != nil {
-		return
-	}
-	if err = errNoAnswer; raw.is_grpc {
-		headers, response = e.grpc(ctx, request)
-		err = nil
-	} else {
-		response, err = e.handlers[request.Method](ctx, request)
-	}
+	response, err = e.handlers[request.Method](ctx, request)
 }
 
-func contextOf(raw *C.lb_request) (context.Context, context.CancelFunc) {
-	if raw.is_grpc {
-		return context.WithCancel(context.Background())
+type shortResponse struct {
+	request *C.lb_request
+	body    []byte
+}
+
+func respondTogether(batch []shortResponse) {
+	var args arguments
+	defer args.Unpin()
+	answers := make([]C.answer, len(batch)+1)
+	args.Pin(first(answers))
+	for i, each := range batch {
+		answers[i] = C.answer{request: each.request, response: args.bytes(each.body)}
 	}
-	return context.WithTimeout(context.Background(), time.Duration(raw.time_left_us)*time.Microsecond)
+	C.respond_together(address(answers))
 }
 
 // answer frees the request. If the answer is unusable, the caller learns that there was none.
-func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error) {
+func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
-	if err == nil && !raw.is_grpc && length <= copyBytes {
-		C.lb_error_free(C.respond(raw, data, length, 0))
+	if err == nil && length <= copyBytes {
+		e.responses.add(shortResponse{raw, response}, e.unstarted.Load() > 0, respondTogether)
 		return
 	}
 	args := new(arguments)
@@ -93,16 +121,12 @@ func (e *Endpoint) answer(raw *C.lb_request, headers, response []byte, err error
 		}
 		message := strings.ReplaceAll(strings.ToValidUTF8(status.Message, "\uFFFD"), "\x00", "\uFFFD")
 		C.lb_error_free(C.lb_fail(raw, C.uint16_t(status.Code), args.text(message)))
-	case bool(raw.is_grpc):
-		if err := takeError(C.lb_respond_grpc(raw, args.bytes(headers), args.bytes(response))); err != nil {
-			slog.Error("lanebreak: a gRPC handler's metadata is unusable", "error", err)
-		}
 	default:
 		args.Pin(data)
 		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {
 			request := raw
 			raw = nil
-			return C.respond(request, data, length, token)
+			return C.respond_lent(request, data, length, token)
 		}); err == nil {
 			return
 		}

@@ -12,11 +12,11 @@ use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
+use crate::error::out_of_reach;
 use crate::express::{self, Command, ExpressLane, Port};
 use crate::health::Health;
-use crate::names::out_of_reach;
 use crate::roles::Keyring;
-use crate::serve::{Accounting, Queue, Routes};
+use crate::serve::{Accounting, Routes};
 use crate::settings::Settings;
 use crate::slot::Ending;
 use crate::slow_steps::SlowSteps;
@@ -25,6 +25,9 @@ use crate::{BindError, Fallback, Handler, Stats, callbacks};
 
 /// How many free ports to try for one that has the next free too.
 const BIND_TRIES: usize = 64;
+
+/// A request to read the key file now. It is told whether the file's keys are in use.
+pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
 
 /// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
 #[repr(align(128))]
@@ -38,17 +41,16 @@ pub(crate) struct Lanes {
     /// Takes the place of each socket at the close.
     pub inert: Closable<Inert>,
     pub workers: Workers,
-    pub queue: Arc<Queue>,
     /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
     pub one_way_handlers: AtomicUsize,
     pub accounting: Arc<Accounting>,
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.
-    pub key_reloads: OnceLock<std::sync::mpsc::Sender<crate::key_file::Reload>>,
+    pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
     pub keyring: Keyring,
     pub health: Health,
     #[cfg(feature = "admin")]
-    pub admin: OnceLock<crate::admin::Server>,
+    pub admin: OnceLock<crate::admin::http::Server>,
 }
 
 impl Lanes {
@@ -66,13 +68,13 @@ impl Lanes {
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
-        let accounting = Arc::new(Accounting::new(&settings.config));
+        let accounting = Arc::new(Accounting::new(&settings.config, settings.handler_queue));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock)
             .map_err(BindError::Threads)?;
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
-        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |report| {
-            reports.pass_on(report)
+        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |batch| {
+            reports.pass_on(batch)
         })?;
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone()),
@@ -87,7 +89,6 @@ impl Lanes {
             bulk,
             inert,
             workers,
-            queue: Arc::default(),
             one_way_handlers: 0.into(),
             accounting,
             slow_steps: SlowSteps::default(),
@@ -112,7 +113,7 @@ impl Lanes {
     /// Notes a call's peer, and returns the address to dial. If there is none, the call is ended instead.
     pub fn address_call(&self, peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
         let peer = dialled(peer);
-        ending.slot().peer.store(Some(peer));
+        ending.slot().set_peer(Some(peer));
         if self.can_reach(peer) {
             return Some((peer, ending));
         }
@@ -225,9 +226,9 @@ impl Reports {
         self.0.get()?.upgrade()
     }
 
-    fn pass_on(&self, report: ToExpress) {
+    fn pass_on(&self, reports: Vec<ToExpress>) {
         if let Some(lanes) = self.lanes() {
-            lanes.report(report);
+            lanes.report(reports);
         }
     }
 }

@@ -23,14 +23,24 @@ use smallvec::SmallVec;
 use crate::CallError;
 use crate::callbacks::{self, Guarded};
 use crate::departure::Departure;
-use crate::names::Name;
-use crate::service::Attempt;
-use crate::slow_steps::Timeline;
+use crate::slow_steps::timeline::Timeline;
 use crate::watchdog::{Deadline, Watchdog};
 
 /// A call that the protocol has not ended this long after its deadline is ended without it. On crowded cores a waiter was seen
 /// to need 70 ms more of the promised 100 (`journal/bugs/fixed/bug-calls-end-late-when-a-partition-heals.md`).
 const OVERDUE_AFTER: Duration = Duration::from_millis(20);
+
+/// A name, which moves to another address when calls fail.
+pub(crate) trait Failover: Send + Sync {
+    fn report(&self, peer: SocketAddr, failure: &Failure);
+}
+
+/// A service's copy of a call, with which it can try another member.
+pub(crate) trait Retry: Send {
+    fn on_refusal(self: Box<Self>, refusal: Refusal, ending: Ending);
+
+    fn on_backups_answer(&self);
+}
 
 /// A handle to one call's [`Cell`].
 #[derive(Clone)]
@@ -53,15 +63,20 @@ pub(crate) struct Cell {
     cancelled: AtomicBool,
     departure: Departure,
     contents: Mutex<Contents>,
-    /// Set once the peer's name, if any, is resolved. A service sets this and the handle anew for each try.
-    pub peer: AtomicCell<Option<SocketAddr>>,
-    /// Set once the protocol has the call.
-    pub handle: AtomicCell<Option<CallHandle>>,
+    handle: AtomicCell<Handle>,
     pub timeline: Timeline,
 }
 
+/// With less alignment, an [`AtomicCell`] would take a lock that the whole process shares.
+#[derive(Clone, Copy, Default)]
+#[repr(align(8))]
+struct Handle(Option<CallHandle>);
+
+const _: () = assert!(AtomicCell::<Handle>::is_lock_free());
+
 #[derive(Default)]
 struct Contents {
+    peer: Option<SocketAddr>,
     result: Option<Result<Bytes, Box<CallError>>>,
     /// How one leg of a hedged call has failed, while the other goes on.
     foreseen: Option<Box<Failure>>,
@@ -72,9 +87,9 @@ struct Contents {
     #[cfg(feature = "tokio")]
     relay: Option<(Arc<crate::relay::Relay>, crate::serve::Waiter)>,
     /// The peer's name, if it was called by one.
-    name: Weak<Name>,
+    name: Option<Weak<dyn Failover>>,
     /// How to send the call again, if it goes through a service.
-    attempt: Option<Box<Attempt>>,
+    attempt: Option<Box<dyn Retry>>,
     /// Nobody will take the result, which must not last as long as the step's other slots.
     is_abandoned: bool,
 }
@@ -95,6 +110,11 @@ impl Slot {
     /// From a latch, the slot of one of its step's calls.
     pub fn of_call(&self, index: usize) -> Self {
         Self { group: self.group.clone(), index }
+    }
+
+    /// From a latch, the cells of its step's calls.
+    pub fn calls(&self) -> &[Cell] {
+        &self.group.cells[..self.index]
     }
 
     pub fn deadline(&self) -> Time {
@@ -171,6 +191,24 @@ impl Deadline for Group {
 }
 
 impl Cell {
+    /// Set once the peer's name, if any, is resolved. A service sets this and the handle anew for each try.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        self.contents().peer
+    }
+
+    pub fn set_peer(&self, peer: Option<SocketAddr>) {
+        self.contents().peer = peer;
+    }
+
+    /// Set once the protocol has the call.
+    pub fn handle(&self) -> Option<CallHandle> {
+        self.handle.load().0
+    }
+
+    pub fn set_handle(&self, handle: CallHandle) {
+        self.handle.store(Handle(Some(handle)));
+    }
+
     /// Has `waker` woken when the call ends. Returns whether it has already.
     pub fn watch(&self, waker: &Waker) -> bool {
         if !self.contents().waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
@@ -207,25 +245,25 @@ impl Cell {
     }
 
     /// Has `name` told if the call fails, whether or not anybody takes the result.
-    pub fn report_to(&self, name: &Arc<Name>) {
+    pub fn report_to(&self, name: &Arc<impl Failover + 'static>) {
         let mut contents = self.contents();
-        contents.name = Arc::downgrade(name);
+        contents.name = Some(Arc::downgrade(name) as _);
         self.report(&contents);
     }
 
     /// Tells the call's name, if it has one, that its peer has long answered nothing.
     pub fn report_suspect(&self) {
-        let name = self.contents().name.upgrade();
-        if let (Some(name), Some(peer)) = (name, self.peer.load()) {
+        let name = self.contents().name.as_ref().and_then(Weak::upgrade);
+        if let (Some(name), Some(peer)) = (name, self.peer()) {
             name.report(peer, &Failure::NotExecuted(Refusal::Unreachable));
         }
     }
 
     fn report(&self, contents: &Contents) {
         if let Some(Err(error)) = &contents.result
-            && let Some(peer) = self.peer.load()
+            && let Some(peer) = contents.peer
         {
-            contents.name.upgrade().inspect(|name| name.report(peer, &error.failure));
+            contents.name.as_ref().and_then(Weak::upgrade).inspect(|name| name.report(peer, &error.failure));
         }
     }
 
@@ -238,6 +276,7 @@ impl Cell {
         self.contents().foreseen = Some(Box::new(failure.clone()));
     }
 
+    #[inline]
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {
         let result = self.has_ended().then(|| self.contents().result.take())??;
         Some(result.map_err(|error| *error))
@@ -262,14 +301,14 @@ impl Cell {
     }
 
     /// Has `attempt` told of a refusal, unless the call is cancelled first.
-    pub fn keep(&self, attempt: Box<Attempt>) {
+    pub fn keep(&self, attempt: Box<dyn Retry>) {
         let mut contents = self.contents();
         if !self.has_ended() && !self.is_cancelled() {
             contents.attempt = Some(attempt);
         }
     }
 
-    fn take_attempt(&self) -> Option<Box<Attempt>> {
+    fn take_attempt(&self) -> Option<Box<dyn Retry>> {
         self.contents().attempt.take()
     }
 
@@ -284,7 +323,7 @@ impl Cell {
             return false;
         }
         let unwanted = (contents.buffer.take_if(|_| result.is_err()), contents.attempt.take());
-        let error = |failure| CallError::new(self.peer.load(), failure).with_send_error();
+        let error = |failure| CallError::new(contents.peer, failure).with_send_error();
         contents.result = Some(result.map_err(error).map_err(Box::new));
         self.report(&contents);
         self.ended.store(true, Release);

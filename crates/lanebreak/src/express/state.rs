@@ -17,21 +17,21 @@ use super::Partition;
 use super::drain::Drain;
 use super::port::Arrival;
 use crate::meter::Meter;
-use crate::serve::{Cancellation, Dispatcher};
+use crate::serve::{Cancellation, Dispatcher, Responses};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};
 
-/// Bounds a turn. What is left stays due.
-const REFUSALS_PER_TURN: usize = 1_024;
+/// Bounds a pass. What is left stays due.
+const REFUSALS_PER_PASS: usize = 1_024;
 
-/// Work for a partition. Whoever has it carries it out, or else leaves it as mail for whoever holds the lock.
+/// Work for a partition. Whoever has it carries it out, or else queues it for whoever holds the lock.
 pub(crate) enum Command {
     Call(NewCall, Ending),
     Step(Vec<(NewCall, Ending)>),
     Connect(SocketAddr, Ending),
     Cancel(Slot),
     Answer(RequestId, Answer),
-    FromBulk(ToExpress),
+    FromBulk(Vec<ToExpress>),
     Route(Method, Handler),
     SetKeys(Box<Keys>),
     Drain(Arc<Ending>),
@@ -41,7 +41,7 @@ pub(crate) enum Command {
     RepeatSuspects,
 }
 
-/// What a turn leaves to be done without the lock.
+/// What a pass leaves to be done without the lock.
 #[derive(Default)]
 pub(super) struct Output {
     pub ended: Vec<(Ending, Result<Bytes, Failure>)>,
@@ -57,15 +57,25 @@ pub(super) struct State {
     dispatcher: Dispatcher,
     meter: Meter,
     drain: Drain,
+    /// Empty, and kept for its memory.
+    responses: Vec<(RequestId, Bytes)>,
     /// [`Express::suspect_changes`], when the suspects were last listed.
     listed_changes: u64,
-    /// The time for which the lock has been held in turns that did something.
+    /// The time for which the lock has been held in passes that did something.
     pub busy: Duration,
 }
 
 impl State {
     pub fn new(express: Express<Ending>, dispatcher: Dispatcher, meter: Meter) -> Self {
-        Self { express, dispatcher, meter, drain: Drain::default(), listed_changes: 0, busy: Duration::ZERO }
+        Self {
+            express,
+            dispatcher,
+            meter,
+            drain: Drain::default(),
+            responses: Vec::new(),
+            listed_changes: 0,
+            busy: Duration::ZERO,
+        }
     }
 
     pub fn obey(&mut self, now: Time, command: Command) {
@@ -78,16 +88,14 @@ impl State {
                 self.started(now, &slot, handle);
             }
             Command::Cancel(slot) => {
-                if let Some(handle) = slot.handle.load() {
+                if let Some(handle) = slot.handle() {
                     self.express.cancel(now, handle);
                 }
             }
-            Command::Answer(id, answer) => {
-                self.dispatcher.answered(id);
-                self.meter.request_answered(now, id, &answer);
-                self.express.answer(now, id, answer);
+            Command::Answer(id, answer) => self.answer(now, id, answer),
+            Command::FromBulk(reports) => {
+                reports.into_iter().for_each(|it| self.express.handle_handoff(now, it))
             }
-            Command::FromBulk(report) => self.express.handle_handoff(now, report),
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
             Command::SetKeys(keys) => self.express.set_keys(*keys),
             Command::Suspect(peer) => self.express.adopt_suspect(now, peer),
@@ -99,6 +107,19 @@ impl State {
         }
     }
 
+    pub fn take_responses(&mut self, now: Time, responses: &Responses) {
+        let mut taken = std::mem::take(&mut self.responses);
+        responses.take(&mut taken);
+        taken.drain(..).for_each(|(id, response)| self.answer(now, id, Answer::Response(response.into())));
+        self.responses = taken;
+    }
+
+    fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
+        self.dispatcher.answered(id);
+        self.meter.request_answered(now, id, &answer);
+        self.express.answer(now, id, answer);
+    }
+
     fn step(&mut self, now: Time, calls: impl IntoIterator<Item = (NewCall, Ending)>) {
         let calls = calls.into_iter().map(|(call, ending)| {
             ending.slot().timeline.on_start(&call);
@@ -107,7 +128,7 @@ impl State {
         });
         let mut cancelled = Vec::new();
         self.express.step(now, calls, |ending, handle| {
-            ending.slot().handle.store(Some(handle));
+            ending.slot().set_handle(handle);
             cancelled.extend(ending.slot().is_cancelled().then_some(handle));
         });
         cancelled.into_iter().for_each(|handle| self.express.cancel(now, handle));
@@ -115,7 +136,7 @@ impl State {
 
     /// A call that was cancelled on its way here had no handle to be cancelled by.
     fn started(&mut self, now: Time, slot: &Slot, handle: CallHandle) {
-        slot.handle.store(Some(handle));
+        slot.set_handle(handle);
         if slot.is_cancelled() {
             self.express.cancel(now, handle);
         }
@@ -125,11 +146,11 @@ impl State {
         self.express.handle_arrival(now, at, from, to, packet);
     }
 
-    /// Ends a turn. Returns whether there is more to send.
-    pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
-        for _ in 0..REFUSALS_PER_TURN {
+    /// Ends a pass. Returns whether there is more to send.
+    pub fn finish_pass(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
+        for _ in 0..REFUSALS_PER_PASS {
             let Some(id) = self.dispatcher.worker_waits.pop_expired(now) else { break };
-            self.obey(now, Command::Answer(id, Answer::Verdict(Verdict::Expired)));
+            self.answer(now, id, Answer::Verdict(Verdict::Expired));
         }
         if self.drain.is_out_of_patience(now) {
             // Or withdrawals could keep it from ending.
@@ -149,7 +170,7 @@ impl State {
         // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
         for (ending, result) in &*ended {
             if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
-                && ending.slot().peer.load().is_some_and(|peer| express.is_suspect(peer))
+                && ending.slot().peer().is_some_and(|peer| express.is_suspect(peer))
             {
                 ending.slot().report_suspect();
             }
@@ -169,7 +190,7 @@ impl State {
         self.express.unfinished_calls() > 0
     }
 
-    /// Ends every call of ours, and says goodbye to our callers. Turns must follow until all of that has been sent.
+    /// Ends every call of ours, and says goodbye to our callers. Passes must follow until all of that has been sent.
     pub fn close(&mut self, now: Time) {
         self.dispatcher.routes.retire();
         self.express.close(now);

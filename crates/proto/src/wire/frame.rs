@@ -35,6 +35,7 @@ const KNOWN: RangeInclusive<u8> = REQUEST..=DRAINING;
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
 const FAILED: u8 = 2;
+const INVITES: u8 = 4;
 
 /// Far beyond any real session's life, and far enough below `u64::MAX` that no sum overflows.
 const MAX_SEQ: u64 = 1 << 62;
@@ -65,6 +66,8 @@ pub(crate) enum Says {
         time_left: Duration,
         start_by: Reading,
         one_way: bool,
+        /// The response may come whole though it is not short (rule M2).
+        invites: bool,
         piece: Piece,
     },
     /// Caller: what became of it? I lack this of the response's head, so send that if it is small.
@@ -283,10 +286,11 @@ fn verdicts(retry_after: Duration) -> [Verdict; 13] {
 impl Frame {
     /// Writes the frame with as much of `data` as fits. `out` has at least [`MAX_FRAME_BYTES`].
     /// Returns the bytes written, and how many of them were data.
+    #[inline(always)]
     pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes, piece) = match self.says {
-            Says::Request { stamp, floor, method, time_left, start_by, one_way, piece } => {
+            Says::Request { stamp, floor, method, time_left, start_by, one_way, invites, piece } => {
                 let above_floor = u32::try_from(self.seq.0 - floor.0).unwrap_or(u32::MAX).into();
                 let raw = RawRequest {
                     stamp,
@@ -295,7 +299,8 @@ impl Frame {
                     time_left_us: to_micros(time_left),
                     start_by,
                 };
-                (REQUEST, put(fields, &raw), Some((piece, if one_way { ONE_WAY } else { 0 })))
+                let flags = if one_way { ONE_WAY } else { 0 } | if invites { INVITES } else { 0 };
+                (REQUEST, put(fields, &raw), Some((piece, flags)))
             }
             Says::Response { echo, failed, piece } => {
                 (RESPONSE, put(fields, &RawEcho::from(echo)), Some((piece, if failed { FAILED } else { 0 })))
@@ -340,6 +345,7 @@ impl Frame {
     }
 
     /// Takes the next known frame and its data off the front of `body`. `None` at its end or at padding.
+    #[inline(always)]
     pub fn read<'a>(body: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Dropped> {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let length: U16 = take(body)?;
@@ -352,6 +358,7 @@ impl Frame {
     }
 
     /// Parses what follows a frame's length.
+    #[inline(always)]
     fn parse<'a>(kind: u8, body: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Dropped> {
         let seq = checked_seq(take(body)?)?;
         let mut data: &[u8] = &[];
@@ -366,6 +373,7 @@ impl Frame {
                     time_left: from_micros(raw.time_left_us).min(MAX_TIMEOUT),
                     start_by: raw.start_by,
                     one_way: flags & ONE_WAY != 0,
+                    invites: flags & INVITES != 0,
                     piece,
                 }
             }
@@ -423,6 +431,7 @@ impl From<Echo> for RawEcho {
     }
 }
 
+#[inline(always)]
 fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
     let RawEcho { stamp, waited_us, held_us } = take(body)?;
     Ok(Echo { stamp, waited: Duration::from_micros(waited_us.get().into()), held: from_micros(held_us) })
@@ -439,10 +448,12 @@ fn take<T: FromBytes>(body: &mut &[u8]) -> Result<T, Dropped> {
     Ok(value)
 }
 
+#[inline(always)]
 fn checked_seq(raw: U64) -> Result<Seq, Dropped> {
     if raw.get() < MAX_SEQ { Ok(Seq(raw.get())) } else { Err(Dropped::Malformed) }
 }
 
+#[inline(always)]
 fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8), Dropped> {
     let raw: RawPiece = take(body)?;
     *data = std::mem::take(body);

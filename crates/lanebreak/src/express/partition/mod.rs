@@ -4,6 +4,7 @@ mod drive;
 mod hand_over;
 mod read;
 mod submit;
+pub(super) mod together;
 
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -18,20 +19,20 @@ use lanebreak_udp::{Alarm, Socket};
 
 pub(super) use self::read::Progress;
 use super::combiner::Combiner;
-use super::figures::Figures;
 use super::lag::{Gaps, Lag};
 use super::lease::Lease;
 use super::port::Port;
 use super::readers::Readers;
 use super::sender::Sender;
 use super::state::{Command, State};
+use super::stats::Published;
 use super::timer::Timer;
 use super::unopened::Unopened;
 use crate::Stats;
 use crate::closable::Closable;
 use crate::lanes::Lanes;
 use crate::meter::Latencies;
-use crate::serve::{Accepted, FairQueue};
+use crate::serve::{Accepted, FairQueue, Responses};
 use crate::yield_budget::YieldBudget;
 
 /// After this long a thread begins no further pass or read. It may have only a tenth of a core, and other tasks with deadlines.
@@ -60,6 +61,7 @@ pub(super) struct Shared {
     pub jobs: FairQueue<Accepted>,
     /// Whether the latest of those took less time than their packets do.
     has_quick_jobs: AtomicBool,
+    pub responses: Responses,
     sender: Sender,
     yields: YieldBudget<YIELD_PARTS>,
     /// Readable when the state machine's next timer is due.
@@ -73,7 +75,7 @@ pub(super) struct Shared {
     read_through: AtomicU64,
     /// [`Time::NEVER`] once the background thread has come.
     called_for_help_at: AtomicU64,
-    pub figures: Figures,
+    pub published: Published,
     pub latencies: Arc<Latencies>,
     /// As of the last pass: the next timer, the time spent in passes, and whether any call is open.
     due: AtomicU64,
@@ -102,6 +104,7 @@ impl Shared {
             unopened: Unopened::default(),
             jobs: FairQueue::default(),
             has_quick_jobs: false.into(),
+            responses: Responses::default(),
             sender: Sender::default(),
             yields: YieldBudget::default(),
             alarm: Closable::new(alarm),
@@ -112,7 +115,7 @@ impl Shared {
             gaps: Gaps::default(),
             read_through: 0.into(),
             called_for_help_at: Time::NEVER.0.into(),
-            figures: Figures::default(),
+            published: Published::default(),
             latencies,
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
@@ -143,7 +146,11 @@ impl Shared {
     }
 
     fn has_input(&self) -> bool {
-        self.state.has_commands() || !self.unopened.is_empty()
+        self.has_commands() || !self.unopened.is_empty()
+    }
+
+    fn has_commands(&self) -> bool {
+        !self.responses.is_empty() || self.state.has_commands()
     }
 }
 
@@ -183,7 +190,7 @@ impl Partition {
     }
 
     pub fn suspects(&self) -> Vec<SocketAddr> {
-        self.shared().figures.suspects().to_vec()
+        self.shared().published.suspects().to_vec()
     }
 
     pub(super) fn stats(&self) -> Stats {
@@ -191,7 +198,7 @@ impl Partition {
         Stats {
             kernel_drops: shared.port.kernel_drops(),
             failed_sends: shared.sender.failed_sends.load(Relaxed),
-            ..shared.figures.stats()
+            ..shared.published.stats()
         }
     }
 }

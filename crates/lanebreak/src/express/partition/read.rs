@@ -58,7 +58,7 @@ let until = if lanebreak_proto::knob!("DT") { until + DRIVE_TIME * 100 } else { 
             if progress.is_finished
                 || spent >= READER_BUDGET
                 || self.lanes.clock.now() > until
-                || self.serves() && self.lanes.queue.size().0 > 0
+                || self.serves() && self.lanes.accounting.waiting_in(self.index) > 0
             {
                 break progress.is_finished;
             }
@@ -98,7 +98,9 @@ let until = if lanebreak_proto::knob!("DT") { until + DRIVE_TIME * 100 } else { 
     /// the backlog, the less a request costs. Slow requests stay in the socket, where their callers see the queue.
     fn reads_before_jobs(&self) -> usize {
         let shared = self.shared();
-        match shared.has_quick_jobs.load(Relaxed) && self.lanes.queue.size().0 <= shared.jobs.len() {
+        match shared.has_quick_jobs.load(Relaxed)
+            && self.lanes.accounting.waiting_in(self.index) <= shared.jobs.len()
+        {
             true if shared.jobs.is_empty() => ROUND_REQUESTS / BATCHES_PER_READ,
             true => 0,
             false => 1,
@@ -181,15 +183,15 @@ let until = if lanebreak_proto::knob!("DT") { until + DRIVE_TIME * 100 } else { 
                 && count < 2 * READER_BUDGET
                 && let Some(job) = shared.jobs.pop_in_turn(are_quick)
             {
-                job.dispatch(&self.lanes, true);
-                let began = std::mem::replace(&mut now, clock.now());
+                let began = now;
+                now = job.dispatch(&self.lanes, began);
                 // One slow request among quick ones has most likely lost its core.
                 are_quick = std::mem::replace(&mut was_quick, now - began < BATCH_TIME) | was_quick;
                 count += 1;
             }
             SERVING.set(outer);
             shared.has_quick_jobs.store(are_quick, Relaxed);
-            if shared.state.has_commands() {
+            if shared.has_commands() {
                 self.flush();
             }
             // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
