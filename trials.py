@@ -13,7 +13,7 @@ for variant in variants:
     if "TR" in switches:
         import json
         rows = json.load(open(tempfile.gettempdir() + "/stages.json"))
-        rows = sorted(sorted(rows)[len(rows) // 2 :], key=lambda it: it[1])
-        slow = rows[-len(rows) // 50 :]
+        rows = sorted((it for first in [min(rows)[0]] for it in rows if it[0] > first + 1500), key=lambda it: it[1])
+        slow = rows[-len(rows) // 100 :]
         means = lambda part: " ".join(str(sum(column) // len(part)) for column in list(zip(*part))[1:])
-        print("  mid", means(rows[len(rows) * 4 // 10 : len(rows) * 6 // 10]), "| slow", means(slow), "| spells", len({it[0] // 30 for it in slow}), flush=True)
+        print("  at", sorted(slow)[len(slow) // 2][0] - min(rows)[0], "slow", means(slow), "| spells", len({it[0] // 30 for it in slow}), flush=True)

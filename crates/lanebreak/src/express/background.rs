@@ -184,7 +184,7 @@ fn look_after(partition: &Partition, poller: &Poller, now: Time, is_ready: bool)
         let found = match shared.readers.any() {
             false => Input::FoundNoReader,
             true if shared.has_backlog() || is_readable() => {
-                Input::FoundWork(reading::grace(shared.lag.mean()))
+                Input::FoundWork(if lanebreak_proto::knob!("TK") && !partition.serves() { Duration::from_micros(200) } else { reading::grace(shared.lag.mean()) })
             }
             true => Input::FoundNoWork,
         };

@@ -26,7 +26,6 @@ pub(super) struct Shared<T> {
     pub handoffs: VecDeque<ToBulk>,
     pub counters: Counters,
     /// See [`Express::ask_before_sending`](super::Express::ask_before_sending).
-    pub socket_wait: std::time::Duration,
     pub may_leave: fn(&T) -> bool,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,

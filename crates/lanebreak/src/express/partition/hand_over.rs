@@ -39,6 +39,7 @@ impl Partition {
             // Only its own tasks wait for the replies that a blocked runtime leaves unread.
             let gap = if self.serves() { shared.gaps.longest() } else { reading::LEASE };
             let lease = reading::lease(shared.readers.any(), shared.lag.mean(), gap, quiet_for);
+let lease = if lanebreak_proto::knob!("TK") && !self.serves() { reading::GRACE.max(quiet_for).min(lease) } else { lease };
             if shared.is_summoned() || self.is_relieved(now) { Input::Summoned } else { input(lease) }
         };
         // Another thread may change the facts meanwhile, and see no reason to change the state as it was.

@@ -34,7 +34,7 @@ impl Flight {
         let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
-        let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to).max(self.active_at + Duration::from_millis(crate::knob!("RT", 0) as u64));
+        let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         if !self.is_parked() {
             return timeout_at;
         }
