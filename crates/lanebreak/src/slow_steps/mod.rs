@@ -92,7 +92,7 @@ pub(crate) fn observe<'a>(partition: &Partition, calls: impl Iterator<Item = (&'
     let calls = calls.filter(|&(_, deadline)| deadline != Time::NEVER);
     let spans = calls.clone().map(|(call, deadline)| call.timeline.span(|| latest(deadline)));
     let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else { return };
-if lanebreak_proto::knob!("TR") { let last = calls.clone().map(|it| it.0).max_by_key(|it| it.timeline.last()).unwrap(); lanebreak_proto::STAGES.set(last.timeline.stages(last.peer.load(), lanes.clock.now())); }
+if lanebreak_proto::knob!("TR") { let last = calls.clone().map(|it| it.0).max_by_key(|it| it.timeline.last()).unwrap(); lanebreak_proto::STAGES.set(last.timeline.stages(last.peer(), lanes.clock.now())); }
     let duration = ended - began;
     partition.latencies().count_step(duration);
     if duration.as_nanos() as u64 >= lanes.slow_steps.threshold_ns.load(Relaxed) {
