@@ -90,6 +90,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [The thread that waits does the work](the-thread-that-waits.md) | Callers send and read for themselves, which saves wakings | |
 | [Bulk threads give way](bulk-threads-give-way.md) | Bulk threads yield their core after each turn | |
 | [Fewer wakings for a step](fewer-wakings.md) | Looks, polling and a yield | in part, [cheaper when behind](cheaper-when-behind.md) |
+| [A backlog in rounds](a-backlog-in-rounds.md) | A host that is behind reads all, and answers peer by peer | |
+| [The tail is the scheduler](the-tail-is-the-scheduler.md) | The stages of a slow step, on idle cores and on busy ones | |
 | [A driver without a tick](a-driver-without-a-tick.md) | Leases, timers that the reader fires, and an expiry without a lock | |
 | [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
 | [What a short call costs](what-a-short-call-costs.md) | Cache misses, bounded slabs, and holds that did not pay | |

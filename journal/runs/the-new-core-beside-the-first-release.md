@@ -24,7 +24,7 @@ So two rows have got about three times worse, and neither is mended. At bce95e3b
 | Bulk threads that stop giving way when pressed | | 4.6; 55 |
 
 Stripes explain over half of `push`'s loss. A guess at why: each thread and socket has a limit of its own on what waits in the NIC, so a striped sender queues several times as much. Runs of grants are the next suspect.
-`busy` lies mostly in the driver, which takes a thread that lacks a core for one that is behind, and then corks and waits longer. That is what mended the crowded mesh, so the two loads must be tuned together.
+`busy` lies mostly in the driver, which takes a thread that lacks a core for one that is behind, and then corks and waits longer. That is what mended the crowded mesh, so the two loads must be tuned together. [More runs](../decisions/the-tail-is-the-scheduler.md) showed that this was wrong.
 
 ## The audit
 
