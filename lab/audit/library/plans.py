@@ -35,7 +35,9 @@ def step(rng, load, layer, id, at):
         lengths = spread(rng, *load["request"]), spread(rng, *load["response"])
         # A panic ends a server of grpc-go, on any transport.
         act = rng.choices([PLAIN, SLEEP, FAIL, HANG, PANIC], [90, 6, 2, 1, not load.get("grpc")])[0]
-        delay_us = spread(rng, 500, 200_000) * (act == SLEEP)
+        delay_us = spread(rng, *rng.choices([(500, 200_000), (400_000, 2_300_000)], [4, 1])[0]) * (
+            act == SLEEP
+        )
         yield PLANNED.pack(id | nth, *lengths, to, others[0] if hedges else NOBODY, act, 0, delay_us, *terms)
 
 
