@@ -21,6 +21,7 @@ It did not save source: what plays, judges and reports is about as long as it wa
 |---|---|
 | `trees` | **A wrong answer.** After a file on tmpfs had been changed through a map, a pull succeeded with the old version. Also, an absolute link inside the served folder was refused, and two errors named no path |
 | `languages` | Go's calls ended late when its scheduler was busy. With 16 computing goroutines on four cores, the last of 5,000 calls ended 5.8 s late, where a plain wait for the context was 0.23 s late |
+| `languages` | Two unary calls of grpc-go ended "executed", though their method never ran. Two Go handlers started 0.31 s after their deadline |
 | `heirs` | On starved cores, a process with 100 endpoints grew to 14,800 threads, and took the machine's last process IDs. In a test of the watchdog, one overdue call started 79 threads |
 | `heirs` | With the watermarks deleted at four crashes, 575 calls ended unknown over a second after their server was back. That [was known](../bugs/open/bug-a-successor-without-watermarks-costs-a-call.md) |
 | `checkpoints`, `epochs`, `roles`, `watching`, `stripes`, `polling` | Nothing |
@@ -55,6 +56,7 @@ Each was changed after a failure, before the scene was first used for a verdict.
 | Scene | Mistake | Now |
 |---|---|---|
 | `languages` | The C host compares megabytes between two polls, and had no control for that. 71 calls seemed late | The time in which no thread is in `lb_poll` counts as a late runtime, as Tokio's and Go's do |
+| `languages` | After a long drain, the next SIGTERM reached a process that was 3 ms old | A host has half a second to start before it is drained |
 | `trees` | It rewrote the files of a stopped push, whose leases hold up a writer for 45 s, as the guide says | The push keeps running |
 | `trees` | It expected a pull to make missing parents, which nothing promises | It expects an error that names the path |
 | `watching` | It counted the wakings of the thread that follows the key file | It counts the express lane's, as P230 says |
