@@ -171,11 +171,12 @@ impl Partition {
     /// begin after `stop_at`.
     pub(super) fn run_jobs(&self, stop_at: Time) -> usize {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
-        let mut are_quick = shared.has_quick_jobs.load(Relaxed);
+        let (mut are_quick, mut yield_at) = (shared.has_quick_jobs.load(Relaxed), Time::NEVER);
         while !shared.jobs.is_empty() && count < 2 * READER_BUDGET {
             let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
             let (mut now, mut was_quick) = (clock.now(), false);
             let (outer, until) = (SERVING.replace(shared), now + batch_time);
+            yield_at = yield_at.min(now + DRIVE_TIME);
             while now < until
                 && count < 2 * READER_BUDGET
                 && let Some(job) = shared.jobs.pop_in_turn(are_quick)
@@ -192,7 +193,9 @@ impl Partition {
                 self.flush();
             }
             // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
-            if until >= stop_at && !are_quick && !shared.jobs.is_crowded() {
+            let stops =
+                if are_quick { now >= yield_at } else { until >= stop_at && !shared.jobs.is_crowded() };
+            if stops {
                 break;
             }
         }
