@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use lanebreak_test_support::expect_failure;
-
 use super::network::*;
 use crate::*;
 

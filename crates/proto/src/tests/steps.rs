@@ -219,3 +219,25 @@ fn steps_that_arrive_out_of_the_order_of_their_times_all_leave() {
     }));
     assert!(calls.into_iter().all(|call| network.finish(call).is_ok()));
 }
+
+/// Rule R7. Losses have shrunk the window of a peer that then goes deaf, and every step has calls to it.
+#[test]
+fn a_dead_peers_full_window_soon_holds_up_no_call_to_another() {
+    let mut network = Network::new(3);
+    let mut calls = Vec::new();
+    for round in 0..200 {
+        let (mut chance, loss) = (fastrand::Rng::with_seed(round), [0.0, 0.5, 1.0, 1.0][round as usize / 50]);
+        network.script =
+            Box::new(
+                move |packet| if packet.to == address(1) && chance.f64() < loss { vec![] } else { on_time() },
+            );
+        let step = [1, 1, 1, 1, 1, 1, 1, 1, 2].map(|to| network.new_call(to, ECHO, payload(1_000)));
+        calls.push((network.now, network.start_step(0, step.into())[8]));
+        network.run(10 * MS);
+    }
+    network.run(2_000 * MS);
+    for (began, call) in calls {
+        assert!(network.ended_at(call) < began + 250 * MS, "{:?}", network.ended_at(call) - began);
+        assert!(network.finish(call).is_ok());
+    }
+}

@@ -686,10 +686,24 @@ fn twelve_thousand_responses_at_one_instant_all_keep_moving() {
 /// Each of these has one rare condition, from the start or nearly: 10% of loss, or 120 ms of jitter each way.
 #[test]
 fn heavy_loss_or_long_jitter_in_front_of_many_peers_sheds_no_call() {
-    expect_failure("bug-rare-loss-or-jitter-shuts-the-shared-window", "calls failed", || {
-        for name in ["fitting:53", "fitting:42"] {
-            let errors = Card::play(&name.parse().unwrap()).errors;
-            assert!(errors == 0, "{name}: {errors} calls failed");
-        }
-    });
+    assert_no_owed_call_fails(["fitting:53", "fitting:42"].map(String::from));
+}
+
+/// Rules R6 and R7. The audit's faults, at every host by itself.
+#[test]
+fn no_hosts_trouble_costs_a_call_between_two_others() {
+    assert_no_owed_call_fails((0..40).map(|seed| format!("storms:{seed}")));
+}
+
+/// Rule R6. Their handshakes overflow an uplink, and jitter then keeps every round trip far over the tight target.
+#[test]
+fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {
+    assert_no_owed_call_fails(["meshes:2011".into()]);
+}
+
+fn assert_no_owed_call_fails(names: impl IntoIterator<Item = String>) {
+    assert_none(Vec::from_par_iter(Vec::from_iter(names).into_par_iter().filter_map(|name| {
+        let card = Card::play(&name.parse().unwrap());
+        (card.is_broken || card.errors + card.bystanders > 0).then(|| format!("{name}: {card}"))
+    })));
 }

@@ -67,7 +67,7 @@ impl<T> Caller<T> {
         let calls = calls.iter().filter_map(|&call| self.calls.get(call)).filter(|call| !call.is_urgent());
         let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(call.peer)));
         let peers =
-            calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
+            calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_faulty(now, call.peer)));
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
     }
 
@@ -80,10 +80,15 @@ impl<T> Caller<T> {
         !self.peers[peer].is_silent() && self.congestion.is_clear(peer)
     }
 
-    /// Whether a peer has been silent for longer than congestion would explain. Its window then holds up no step.
+    /// Whether a peer has been silent for longer than congestion would explain.
     pub(super) fn is_gone(&self, now: Time, peer: PeerKey) -> bool {
         let since = self.peers.get(peer).and_then(|peer| peer.silent_since());
         since.is_some_and(|since| now > since + GONE_AFTER + 2 * self.rto.timeout())
+    }
+
+    /// Whether a peer's trouble is not congestion. Its window then holds up no step, and its retries take no shared slots.
+    pub(super) fn is_faulty(&self, now: Time, peer: PeerKey) -> bool {
+        self.is_gone(now, peer) || self.congestion.reorders(now, peer)
     }
 
     /// Whether a call may pass its peer's window. One that would only wait for a handshake may, and comes back after that.
@@ -123,7 +128,8 @@ impl<T> Caller<T> {
             self.congestion.take(Gate::Peer(peer), &mut self.calls[handle].slot);
         }
         let has_room = has_slot || self.congestion.has_room(Gate::Shared);
-        let bypasses = (!has_room || self.congestion.is_congested(now)) && self.is_clear(peer);
+        let bypasses = (!has_room || self.congestion.is_congested(now))
+            && (self.is_clear(peer) || self.congestion.reorders(now, peer));
         if has_room || bypasses {
             return self.send_call(now, handle, bypasses, shared);
         }
@@ -157,13 +163,19 @@ impl<T> Caller<T> {
                     Gate::Shared => hurries || self.congestion.has_room(gate) || self.is_clear(call.peer),
                 });
                 if may_go {
-                    self.backlog.pop(gate);
+                    self.backlog.pop(gate, front);
                     match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
                         false => self.admit(now, now - waited, handle, hurries, shared),
                     }
                 }
+                // Nor may the calls that wait for a faulty peer hold up the steps behind them.
                 may_go
+                    || matches!(gate, Gate::Peer(peer) if self.is_faulty(now, peer))
+                        && self
+                            .backlog
+                            .first_step(gate)
+                            .is_some_and(|id| self.advance_step(now, gate, id, shared))
             }
             Front::Step(id) => self.advance_step(now, gate, id, shared),
         }
@@ -172,12 +184,12 @@ impl<T> Caller<T> {
     fn advance_step(&mut self, now: Time, gate: Gate, id: StepId, shared: &mut Shared<T>) -> bool {
         let Some((step, first)) = self.backlog.step(id).and_then(|step| Some((step, self.first_open(step)?)))
         else {
-            self.backlog.pop(gate);
+            self.backlog.pop(gate, Front::Step(id));
             self.backlog.take_step(id);
             return true;
         };
         let is_exempt = match gate {
-            Gate::Peer(peer) => self.is_gone(now, peer),
+            Gate::Peer(peer) => self.is_faulty(now, peer),
             Gate::Shared => step
                 .calls
                 .iter()
@@ -193,7 +205,7 @@ impl<T> Caller<T> {
         if !is_exempt && !self.congestion.has_room(gate) {
             return false;
         }
-        self.backlog.pop(gate);
+        self.backlog.pop(gate, Front::Step(id));
         let Some(step) = self.backlog.take_step(id) else { return true };
         match self.slowest_gate(now, &step.calls, Some(now - step.since)) {
             Some(gate) => self.backlog.put_back(id, Step { gate, ..step }),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Sample;
 use crate::units::Time;
+use crate::wire::frame::Echo;
 
 /// The present is an average over about so many answers, or over this long if answers are rare.
 const RECENT_ANSWERS: f32 = 16.0;
@@ -17,7 +18,7 @@ const USUAL_TIME: f32 = 0.5;
 const NOISE: f32 = 0.000_25;
 const PATH_PARTS: f32 = 8.0;
 /// Delay is ambient up to so many times the usual queue.
-const AMBIENT_TIMES: f32 = 1.3;
+pub(super) const AMBIENT_TIMES: f32 = 1.3;
 /// A round trip of under one part in this many of the recent ones has not crossed their bottleneck.
 const QUICK_PARTS: f32 = 4.0;
 
@@ -35,7 +36,8 @@ pub(super) struct Estimate {
     nearest: Option<f32>,
     samples: f32,
     usual_queue: f32,
-    /// Answers a second.
+    /// Answers a second: lately, and while nothing waited.
+    rate: f32,
     usual_rate: f32,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
@@ -44,6 +46,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
+        self.rate = self.rate_at(now) + f32::from(is_progress) / RECENT_TIME;
         self.gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32().min(RECENT_TIME);
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
@@ -97,9 +100,24 @@ impl Estimate {
         self.usual_rate * self.held
     }
 
-    /// For how long an answer has been overdue.
-    pub fn silence(&self, now: Time) -> Duration {
-        (now - self.answered_at).saturating_sub(Duration::from_secs_f32(self.rtt))
+    /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
+    pub fn is_impaired(&self, now: Time) -> bool {
+        self.silence(now) > self.rtt + RECENT_TIME || self.rate_at(now) < self.usual_rate / 2.0
+    }
+
+    /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.
+    pub fn longest_plausible(&self, now: Time) -> Duration {
+        Duration::from_secs_f32(
+            self.rtt + (RECENT_ANSWERS * self.silence(now)).min(Echo::MAX_WAITED.as_secs_f32()),
+        )
+    }
+
+    fn silence(&self, now: Time) -> f32 {
+        (now - self.answered_at).as_secs_f32()
+    }
+
+    fn rate_at(&self, now: Time) -> f32 {
+        self.rate / (1.0 + self.silence(now) / RECENT_TIME)
     }
 
     fn weight(&self) -> f32 {

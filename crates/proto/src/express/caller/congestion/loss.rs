@@ -9,41 +9,34 @@ use super::Sample;
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
 const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
-/// A long path leaves time for few repairs. So a greater share, times the round trip, may not pass so many seconds.
-const REPAIR_TIME: f32 = 0.012_5;
 /// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
 const OVERFLOW_SUM: f32 = 2.0;
-const SLOTS_PER_LOSS: f32 = 10.0;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Loss {
-    Tolerable,
-    /// Half as much as an overflow needs, behind a queue.
-    Suspicious,
-    Overflow,
-}
+const SLOTS_PER_LOSS: f32 = 20.0;
 
 #[derive(Default)]
 pub(super) struct LossDetector {
     sum: f32,
+    /// The losses that may yet be forgiven.
+    credit: f32,
 }
 
 impl LossDetector {
-    /// Takes an answer's counts. A share of `more` is tolerated beyond the usual.
-    pub fn on_sample(&mut self, sample: Sample, has_queue: bool, more: f32, used: u32) -> Loss {
-        let most = (REPAIR_TIME / sample.rtt.as_secs_f32()).max(QUEUED_TOLERANCE);
-        let tolerance = (more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE }).min(most);
+    /// Takes an answer's counts, and returns whether a buffer has overflowed.
+    pub fn shows_overflow(&mut self, sample: Sample, has_queue: bool, used: u32) -> bool {
+        let tolerance = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
         // One burst, as from an outage, shows little however long it is.
-        self.sum = (self.sum + f32::from(sample.lost).min(OVERFLOW_SUM + 1.0)
-            - tolerance * f32::from(sample.packets))
-        .max(0.0);
-        if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
-            self.sum = 0.0;
-            Loss::Overflow
-        } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {
-            Loss::Suspicious
-        } else {
-            Loss::Tolerable
-        }
+        let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
+        let sum = self.sum + lost - tolerance * f32::from(sample.packets);
+        let has_overflowed = sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS;
+        self.sum = if has_overflowed { 0.0 } else { sum.max(0.0) };
+        has_overflowed
+    }
+
+    /// Takes the same counts, and returns the losses beyond a `forgiven` share of packets.
+    pub fn excess(&mut self, sample: Sample, forgiven: f32) -> f32 {
+        let credit =
+            self.credit + forgiven * f32::from(sample.packets) - f32::from(sample.lost).min(OVERFLOW_SUM);
+        self.credit = credit.clamp(0.0, OVERFLOW_SUM);
+        (-credit).max(0.0)
     }
 }

@@ -56,19 +56,25 @@ pub(super) struct Sample {
     pub lost: u16,
     /// The request or the response has less than the top priority, so others may pass the queue that it meets.
     pub is_large: bool,
+    /// A packet lay in a socket for longer than an echo can say, so the round trip may include a host's pause.
+    pub is_stale: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
 }
 
-/// What the caller has to send when an answer comes.
+/// What the caller has to send through one window.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Demand {
-    /// For how long the front of the peer's queue has waited, and that of the shared one.
-    pub peer_wait: Option<Duration>,
-    pub shared_wait: Option<Duration>,
+    /// For how long the oldest in its queue has waited.
+    pub wait: Option<Duration>,
     /// The calls that have not ended, sent or not.
-    pub peer_calls: usize,
-    pub all_calls: usize,
+    pub calls: usize,
+}
+
+impl Demand {
+    fn seconds(self) -> f32 {
+        self.wait.map_or(0.0, |wait| wait.as_secs_f32())
+    }
 }
 
 #[derive(Default)]
@@ -88,6 +94,8 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
+    /// The peer whose loss the shared window saw last.
+    last_to_lose: PeerKey,
 }
 
 impl Controller {
@@ -107,6 +115,11 @@ impl Controller {
         rtt.is_some_and(|&rtt| self.shared.estimate.is_quick(rtt))
     }
 
+    /// Whether a peer's path holds some packets while others pass. No window can cure that.
+    pub fn reorders(&self, now: Time, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| now < it.reorders_until)
+    }
+
     /// Whether the shared window has lately had to hold calls back, so that a packet which can be spared should be.
     pub fn is_congested(&self, now: Time) -> bool {
         self.shared.is_congested(now)
@@ -115,7 +128,7 @@ impl Controller {
     /// Whether a window in front of this peer is holding calls back, and answers still show a queue.
     pub fn is_queueing(&self, now: Time, peer: PeerKey) -> bool {
         let windows = [Gate::Shared, Gate::Peer(peer)].map(|gate| self.window(gate));
-        windows.into_iter().flatten().any(|window| window.has_been_cut(now) && window.estimate.has_queue())
+        windows.into_iter().flatten().any(|window| window.is_congested(now) && window.estimate.has_queue())
     }
 
     /// How long before its deadline a call must pass this window, to be likely to be answered.
@@ -159,8 +172,10 @@ impl Controller {
     }
 
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if let Some(window) = self.window_mut(gate) {
-            window.overload.on_shed(now, window.estimate.silence(now), waited, timeout);
+        if let Some(window) =
+            self.window_mut(gate).filter(|it| it.overload.is_on() || !it.estimate.is_impaired(now))
+        {
+            window.overload.on_shed(now, waited, timeout);
         }
     }
 
@@ -179,33 +194,45 @@ impl Controller {
         self.peers.get_mut(peer).into_iter().for_each(|state| state.window.reopen());
     }
 
-    pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
+    /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
+    pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         state.has_large_calls |= sample.is_large;
         let reorders = now < state.reorders_until;
-        let is_busy =
-            demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
-        let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
-        if !is_busy && !is_quick {
-            self.slow_until = now + sample.rtt;
-        }
-        // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
-        let is_beside = is_quick && now < self.slow_until && sample.lost == 0 && demand.shared_wait.is_some();
-        self.shared.estimate.on_release(now, sample.rtt, sample.is_progress);
-        if is_busy || reorders {
-            self.shared.on_progress(now, sample, demand.shared_wait);
-        } else if !is_beside {
-            self.shared.estimate.on_sample(sample);
-            self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
-        }
+        let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
-        // A peer may be busy with long requests, which need no slot. To hold back a few short calls would not cure their losses.
-        let is_in_use = state.window.used as usize > BUSY_CALLS || demand.peer_wait.is_some();
+        // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
+        let is_in_use = state.window.used as usize > BUSY_CALLS.max(own.calls / 2) || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
-            true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
-            false => state.window.on_progress(now, sample, demand.peer_wait),
+            true => state.window.on_signal(now, sample, own, window::OWN),
+            false => state.window.on_progress(now, sample, own),
         }
+        self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);
+    }
+
+    /// Gives the shared window an answer, whose delay and losses count if it has a `witness`.
+    fn tell_shared(&mut self, now: Time, witness: Option<PeerKey>, mut sample: Sample, demand: Demand) {
+        if sample.is_stale {
+            sample.rtt = sample.rtt.min(self.shared.estimate.longest_plausible(now));
+        }
+        let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
+        self.shared.estimate.on_release(now, sample.rtt, sample.is_progress);
+        let Some(peer) = witness else { return self.shared.on_progress(now, sample, demand) };
+        if !is_quick {
+            self.slow_until = now + sample.rtt;
+        } else if now < self.slow_until && sample.lost == 0 && demand.wait.is_some() {
+            // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
+            return;
+        }
+        // A shared buffer drops the packets of many peers. One peer's run of losses is that peer's trouble.
+        if sample.lost > 0 && std::mem::replace(&mut self.last_to_lose, peer) == peer {
+            (sample.packets, sample.lost) = (0, 0);
+        } else if !self.shared.is_congested(now) {
+            sample.lost = sample.lost.min(1);
+        }
+        self.shared.estimate.on_sample(sample);
+        self.shared.on_signal(now, sample, demand, window::SHARED);
     }
 
     fn window(&self, gate: Gate) -> Option<&Window> {

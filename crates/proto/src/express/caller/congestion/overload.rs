@@ -1,6 +1,6 @@
 //! Whether a window's queue is overloaded, so that steps are shed long before their deadlines (rule R7).
 //!
-//! Nothing is shed early until steps have kept running out of time while answers came. From then on the queue is kept short, as
+//! Nothing is shed early until steps have kept running out of time while answers came as usual. From then on the queue is kept short, as
 //! CoDel keeps it, so that service is back as soon as the overload is over.
 
 use std::time::Duration;
@@ -11,8 +11,7 @@ use crate::units::Time;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// In an overload, a step may wait for one part in this many of its time: about 120 ms by default.
 const PATIENCE_PARTS: u32 = 16;
-/// An overload is over when the queue is found empty this long after a step was last shed. With no answer for half as long,
-/// steps wait for an outage, which proves no overload.
+/// An overload is over when the queue is found empty this long after a step was last shed.
 const CALM_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -29,11 +28,11 @@ impl Overload {
         timeout <= self.timeout && self.is_proven() && waited > timeout / PATIENCE_PARTS
     }
 
-    /// Takes a step that was shed after such a `silence`.
-    pub fn on_shed(&mut self, now: Time, silence: Duration, waited: Duration, timeout: Duration) {
-        if silence > CALM_AFTER / 2 {
-            return;
-        }
+    pub fn is_on(&self) -> bool {
+        self.is_proven() && !self.timeout.is_zero()
+    }
+
+    pub fn on_shed(&mut self, now: Time, waited: Duration, timeout: Duration) {
         let is_first = timeout > self.timeout || !self.is_proven() && now > self.shed_at + CALM_AFTER;
         if is_first && waited > timeout / 4 {
             (self.timeout, self.began) = (timeout, now);

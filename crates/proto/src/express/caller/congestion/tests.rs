@@ -37,15 +37,11 @@ impl Rig {
         slots.iter_mut().for_each(|slot| self.controller.take(gate, slot));
         for nth in 0..count {
             self.now = self.now + MS;
+            let (waiting, calm) =
+                (Demand { wait: self.wait, calls: 100 }, |calls| Demand { wait: None, calls });
             let (peer, demand) = match gate {
-                Gate::Peer(peer) => (
-                    peer,
-                    Demand { peer_wait: self.wait, shared_wait: None, peer_calls: 100, all_calls: 100 },
-                ),
-                Gate::Shared => (
-                    self.peers[nth % 20],
-                    Demand { peer_wait: None, shared_wait: self.wait, peer_calls: 5, all_calls: 100 },
-                ),
+                Gate::Peer(peer) => (peer, [waiting, calm(100)]),
+                Gate::Shared => (self.peers[nth % 20], [calm(5), waiting]),
             };
             self.controller.on_answer(self.now, peer, sample(nth), demand);
         }
@@ -198,4 +194,32 @@ fn an_overload_is_over_once_the_queue_is_empty_and_nothing_has_been_shed_for_a_w
     assert!(rig.sheds_after(200, TIMEOUT));
     rig.run(Gate::Shared, 0, 200, |_| answer(1, 0));
     assert!(!rig.sheds_after(200, TIMEOUT));
+}
+
+#[test]
+fn one_quiet_peers_losses_do_not_cut_the_shared_window() {
+    let mut rig = Rig::new();
+    rig.run(Gate::Shared, 2, 2_000, |nth| answer(30, if nth % 20 == 0 { 5 } else { 0 }));
+    assert!(rig.limit(Gate::Shared) >= 1_000 && !rig.controller.is_congested(rig.now));
+}
+
+#[test]
+fn answers_that_lay_through_a_pause_make_no_peer_seem_clear() {
+    let mut rig = Rig::new();
+    rig.run(Gate::Shared, 20, 200, |_| answer(20, 0));
+    rig.run(Gate::Shared, 20, 10, |_| Sample { is_stale: true, ..answer(700, 0) });
+    assert!(!rig.controller.is_clear(rig.peers[19]));
+}
+
+#[test]
+fn steps_that_run_out_of_time_while_few_answers_come_prove_no_overload() {
+    let mut rig = Rig::new();
+    rig.run(Gate::Shared, 0, 2_000, |_| answer(1, 0));
+    rig.wait = Some(TIMEOUT);
+    for nth in 0..40 {
+        rig.run(Gate::Shared, 0, 5, |_| answer(1, 0));
+        rig.now = rig.now + 45 * MS;
+        rig.shed(usize::from(nth >= 20), TIMEOUT, false);
+    }
+    assert!(!rig.sheds_after(1_000, TIMEOUT));
 }

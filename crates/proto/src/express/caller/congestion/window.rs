@@ -8,10 +8,10 @@
 
 use std::time::Duration;
 
-use super::Sample;
-use super::estimate::Estimate;
-use super::loss::{Loss, LossDetector};
+use super::estimate::{AMBIENT_TIMES, Estimate};
+use super::loss::LossDetector;
 use super::overload::Overload;
+use super::{Demand, Sample};
 use crate::units::Time;
 
 /// The limit at first, which holds several of the widest steps. Beyond it a window grows only while it is full, and
@@ -26,9 +26,9 @@ const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
 /// It lasts this long after an overflow, or after a wait of over so many seconds.
 const TIGHT_FOR: Duration = Duration::from_secs(3);
 const TIGHT_WAIT: f32 = 0.15;
-/// Behind a queue of less than this, the tight target costs little, so suspicious loss is enough. Otherwise the first callers to
-/// see an overflow would end it, and bear all of the wait.
-const SHORT_QUEUE: f32 = 0.01;
+/// It rises above a queue that has kept so many calls behind one slot, through so many answers without a loss.
+const STARVED_CALLS: usize = 64;
+const STARVED_ANSWERS: u8 = 4;
 /// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow it is three fewer.
 const USUAL_TIMES: f32 = 1.4;
 const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
@@ -51,13 +51,13 @@ const TRIPS_NEEDED: u32 = 3;
 pub(super) struct Role {
     /// The usual queue is averaged over so many answers at least.
     usual_answers: f32,
-    /// The share of loss that is tolerated in addition, for each second in which backing off has been in vain.
+    /// The share of loss that AIMD forgives, for each second of waiting.
     patience: f32,
 }
 
 /// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role = Role { usual_answers: 1_000.0, patience: 0.0 };
-pub(super) const OWN: Role = Role { usual_answers: 16.0, patience: 0.3 };
+pub(super) const SHARED: Role = Role { usual_answers: 1_000.0, patience: 0.08 };
+pub(super) const OWN: Role = Role { usual_answers: 16.0, patience: 0.4 };
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -78,8 +78,10 @@ pub(super) struct Window {
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
-    /// For how long calls have lately waited with the window at its floor.
-    in_vain: f32,
+    /// The answers since the last loss.
+    clean_answers: u8,
+    /// A queue that has lasted without loss since the last overflow, and so is no measure of that buffer.
+    harmless_queue: f32,
 }
 
 impl Default for Window {
@@ -94,7 +96,8 @@ impl Default for Window {
             tight_until: Time(0),
             cut_until: Time(0),
             trial: None,
-            in_vain: 0.0,
+            clean_answers: 0,
+            harmless_queue: 0.0,
         }
     }
 }
@@ -110,11 +113,6 @@ impl Window {
 
     pub fn is_congested(&self, now: Time) -> bool {
         now < self.tight_until.max(self.cut_until)
-    }
-
-    /// Whether an overflow or a long queue has lately lowered the limit. Suspicious loss alone has not.
-    pub fn has_been_cut(&self, now: Time) -> bool {
-        now < self.cut_until || self.overflow.is_some_and(|(at, _)| now < at + TIGHT_FOR)
     }
 
     /// A step leaves time for a repair too, and more of it after an overflow. The rest of an admitted step needs one round trip.
@@ -134,31 +132,27 @@ impl Window {
         (self.limit, self.overflow, self.tight_until) = (self.limit.max(INITIAL_LIMIT), None, Time(0));
     }
 
-    /// Takes an answer whose delay and losses are not this window's concern. Its queue's front has had such a `wait`.
-    pub fn on_progress(&mut self, now: Time, sample: Sample, wait: Option<Duration>) {
-        self.note_calm(now, sample, wait, OWN);
-        self.grow(sample, 1.0, self.aimd_share(now, seconds(wait)), seconds(wait));
+    /// Takes an answer whose delay and losses are not this window's concern.
+    pub fn on_progress(&mut self, now: Time, sample: Sample, demand: Demand) {
+        self.note_calm(now, sample, demand, OWN);
+        self.grow(sample, 1.0, self.aimd_share(now, demand.seconds()), demand.seconds());
     }
 
     /// Takes an answer that speaks for this window's bottleneck.
-    pub fn on_signal(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
-        self.note_calm(now, sample, wait, role);
-        let (waits, wait) = (wait.is_some(), seconds(wait));
-        let spare = SPARE_SLOTS[usize::from(now < self.tight_until)];
+    pub fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
+        self.note_calm(now, sample, demand, role);
+        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
-        self.in_vain = match waits && self.limit < floor.max(0.0) + 2.0 {
-            true => (self.in_vain + self.estimate.gap).min(1.0),
-            false => self.in_vain / (1.0 + self.estimate.gap / AIMD_TIME),
-        };
-        self.note_losses(now, sample, wait, role.patience * self.in_vain.min(wait));
-        let headroom = self.note_delay(now, sample, wait, floor, role);
+        self.note_losses(now, sample, demand);
+        let headroom = self.note_delay(now, sample, wait, floor);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
-        self.limit = (self.limit - aimd_share * LOSS_CUT * f32::from(sample.lost.min(2))).max(1.0);
+        let excess = self.loss.excess(sample, role.patience * wait);
+        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
     }
 
-    fn note_calm(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
-        if wait.is_none() {
+    fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
+        if demand.wait.is_none() {
             self.overload.on_empty_queue(now);
             if self.estimate.queue.max(self.estimate.queue_in(sample)) < LONG_TARGET + self.estimate.path {
                 self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
@@ -166,32 +160,32 @@ impl Window {
         }
     }
 
-    fn note_losses(&mut self, now: Time, sample: Sample, wait: f32, more_tolerance: f32) {
-        let Estimate { queue, path, .. } = self.estimate;
-        let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used)
-        {
-            Loss::Tolerable => false,
-            Loss::Suspicious => (4.0 * path..SHORT_QUEUE).contains(&queue),
-            Loss::Overflow => {
-                self.trial = None;
-                (self.overflow, self.limit) = (Some((now, wait)), self.limit.min(self.used as f32));
-                true
-            }
-        };
-        if tightens || now < self.tight_until && wait > TIGHT_WAIT {
+    fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand) {
+        let has_overflowed = self.loss.shows_overflow(sample, self.estimate.has_queue(), self.used);
+        if has_overflowed {
+            (self.trial, self.harmless_queue) = (None, 0.0);
+            (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
+        }
+        if has_overflowed || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
+        }
+        self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
+        let is_starved = self.limit < 2.0 && demand.calls >= STARVED_CALLS && !self.overload.is_on();
+        if is_starved && self.clean_answers >= STARVED_ANSWERS {
+            self.harmless_queue = AMBIENT_TIMES * self.estimate.queue;
         }
     }
 
     /// Returns the most that this answer may add to the limit, which is negative if the queue is too long.
-    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
-        let Estimate { queue: mean_queue, held, path, .. } = self.estimate;
+    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32) -> f32 {
+        let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
-            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
+            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
+            + self.harmless_queue;
         let target = if now < self.tight_until { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
@@ -209,9 +203,7 @@ impl Window {
         if self.is_on_trial(target) {
             return -DELAY_CUT;
         }
-        // Repairs that fall behind show in the time for which a peer's slots are held, whatever has hidden the losses.
-        let repairs = if role.patience > 0.0 { (held - path) / long } else { 0.0 };
-        (1.0 - (queue / target).max(repairs)).max(-DELAY_CUT)
+        (1.0 - queue / target).max(-DELAY_CUT)
     }
 
     /// Ends a trial once the queue has fallen, or the window has and the queue has not. That cut was in vain, and is undone.
@@ -249,8 +241,4 @@ impl Window {
             self.limit += gain.min(headroom);
         }
     }
-}
-
-fn seconds(wait: Option<Duration>) -> f32 {
-    wait.map_or(0.0, |wait| wait.as_secs_f32())
 }

@@ -31,7 +31,9 @@ impl Flight {
         if self.is_overdue {
             return Time::NEVER;
         }
-        let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
+        // This peer may lie behind a longer queue than most.
+        let queued = session.rtt.min(2 * rto.timeout().min(MAX_RTO)) * 5 / 4;
+        let timeout = rto.timeout_for(session.response_time.get()).max(queued).min(self.ceiling);
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
