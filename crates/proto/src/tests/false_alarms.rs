@@ -96,10 +96,7 @@ fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
 
 #[test]
 fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
-    expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
-        let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
-        assert!(failures == 0, "{failures} calls failed");
-    });
+    assert_eq!([60, 80].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 2]);
 }
 
 /// Host 0 calls host 2 five times a second, and the packets to it that `is_lost` picks never arrive. Host 1 gets many small calls.

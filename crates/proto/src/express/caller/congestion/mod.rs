@@ -94,8 +94,9 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
-    /// The peer whose loss the shared window saw last.
+    /// Only a second peer shows that a loss, or reordering, is on the path that all share.
     last_to_lose: PeerKey,
+    last_to_reorder: PeerKey,
 }
 
 impl Controller {
@@ -186,6 +187,10 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
+            let other = std::mem::replace(&mut self.last_to_reorder, peer);
+            if other != peer && self.reorders(now, other) {
+                self.shared.reopen();
+            }
         }
     }
 
