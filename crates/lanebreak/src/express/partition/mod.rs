@@ -31,7 +31,7 @@ use crate::Stats;
 use crate::closable::Closable;
 use crate::lanes::Lanes;
 use crate::meter::Latencies;
-use crate::serve::{Accepted, FairQueue};
+use crate::serve::{Accepted, FairQueue, Responses};
 use crate::yield_budget::YieldBudget;
 
 /// After this long a thread begins no further pass or read. It may have only a tenth of a core, and other tasks with deadlines.
@@ -60,6 +60,7 @@ pub(super) struct Shared {
     pub jobs: FairQueue<Accepted>,
     /// Whether the latest of those took less time than their packets do.
     has_quick_jobs: AtomicBool,
+    pub responses: Responses,
     sender: Sender,
     yields: YieldBudget<YIELD_PARTS>,
     /// Readable when the state machine's next timer is due.
@@ -102,6 +103,7 @@ impl Shared {
             unopened: Unopened::default(),
             jobs: FairQueue::default(),
             has_quick_jobs: false.into(),
+            responses: Responses::default(),
             sender: Sender::default(),
             yields: YieldBudget::default(),
             alarm: Closable::new(alarm),
@@ -143,7 +145,11 @@ impl Shared {
     }
 
     fn has_input(&self) -> bool {
-        self.state.has_commands() || !self.unopened.is_empty()
+        self.has_commands() || !self.unopened.is_empty()
+    }
+
+    fn has_commands(&self) -> bool {
+        !self.responses.is_empty() || self.state.has_commands()
     }
 }
 
