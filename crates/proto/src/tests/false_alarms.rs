@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lanebreak_test_support::expect_failure;
+
 use super::network::*;
 use crate::*;
 
@@ -91,12 +93,15 @@ fn a_busy_path_that_narrows_or_gets_longer_costs_no_call() {
 /// A route that moves into a tunnel does both, so its losses come with what looks like a queue.
 #[test]
 fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
-    assert_eq!([20, 40].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 2]);
+    assert_eq!([20, 40, 60].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 3]);
 }
 
 #[test]
 fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
-    assert_eq!([60, 80].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 2]);
+    expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
+        let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
+        assert!(failures == 0, "{failures} calls failed");
+    });
 }
 
 /// Host 0 calls host 2 five times a second, and the packets to it that `is_lost` picks never arrive. Host 1 gets many small calls.

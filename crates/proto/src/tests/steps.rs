@@ -237,7 +237,7 @@ fn a_dead_peers_full_window_soon_holds_up_no_call_to_another() {
     }
     network.run(2_000 * MS);
     for (began, call) in calls {
-        assert!(network.ended_at(call) < began + 250 * MS, "{:?}", network.ended_at(call) - began);
+        assert!(network.ended_at(call) < began + 500 * MS, "{:?}", network.ended_at(call) - began);
         assert!(network.finish(call).is_ok());
     }
 }

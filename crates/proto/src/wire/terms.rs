@@ -66,7 +66,7 @@ impl Test {
     /// Reads a packet, if it has the length that it states.
     pub fn parse(packet: &[u8]) -> Result<&Self, Dropped> {
         let (test, _) = Self::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
-        let is_whole = packet.len() == test.bytes.get().into() && packet.len() >= Self::BYTES;
+        let is_whole = packet.len() == usize::from(test.bytes.get()) && packet.len() >= Self::BYTES;
         if is_whole { Ok(test) } else { Err(Dropped::Malformed) }
     }
 

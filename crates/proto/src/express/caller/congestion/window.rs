@@ -26,8 +26,7 @@ const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
 /// It lasts this long after an overflow, or after a wait of over so many seconds.
 const TIGHT_FOR: Duration = Duration::from_secs(3);
 const TIGHT_WAIT: f32 = 0.15;
-/// It rises above a queue that has kept so many calls behind one slot, through so many answers without a loss.
-const STARVED_CALLS: usize = 64;
+/// It rises above a queue that has kept many calls behind one slot, through so many answers without a loss.
 const STARVED_ANSWERS: u8 = 4;
 /// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow it is three fewer.
 const USUAL_TIMES: f32 = 1.4;
@@ -53,11 +52,13 @@ pub(super) struct Role {
     usual_answers: f32,
     /// The share of loss that AIMD forgives, for each second of waiting.
     patience: f32,
+    /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
+    starved_calls: usize,
 }
 
 /// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role = Role { usual_answers: 1_000.0, patience: 0.08 };
-pub(super) const OWN: Role = Role { usual_answers: 16.0, patience: 0.4 };
+pub(super) const SHARED: Role = Role { usual_answers: 1_000.0, patience: 0.08, starved_calls: 64 };
+pub(super) const OWN: Role = Role { usual_answers: 16.0, patience: 0.4, starved_calls: usize::MAX };
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -143,7 +144,7 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
-        self.note_losses(now, sample, demand);
+        self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
@@ -160,7 +161,7 @@ impl Window {
         }
     }
 
-    fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand) {
+    fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         let has_overflowed = self.loss.shows_overflow(sample, self.estimate.has_queue(), self.used);
         if has_overflowed {
             (self.trial, self.harmless_queue) = (None, 0.0);
@@ -170,8 +171,9 @@ impl Window {
             self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
-        let is_starved = self.limit < 2.0 && demand.calls >= STARVED_CALLS && !self.overload.is_on();
-        if is_starved && self.clean_answers >= STARVED_ANSWERS {
+        let is_starved =
+            self.limit < 2.0 && demand.calls >= role.starved_calls && demand.seconds() > self.estimate.rtt;
+        if is_starved && !self.overload.is_on() && self.clean_answers >= STARVED_ANSWERS {
             self.harmless_queue = AMBIENT_TIMES * self.estimate.queue;
         }
     }
