@@ -6,6 +6,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 - [A window for each peer, and one for the rest](a-window-for-each-peer.md)
 - [Needless retries, and the second contest for short calls](needless-retries.md)
+- [Needless refusals of short calls](needless-refusals.md)
 - [A folder spreads by gossip, and its holder chooses the piece](folders-spread-by-gossip.md)
 - [Roles are named keys](roles-are-named-keys.md)
 - [A platform calls services](services.md)
