@@ -9,9 +9,16 @@ use super::Sample;
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
 const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
-/// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
+/// A buffer has overflowed when the sum passes this, and a margin for large windows.
 const OVERFLOW_SUM: f32 = 2.0;
-const SLOTS_PER_LOSS: f32 = 20.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Loss {
+    Tolerable,
+    /// Half as much as an overflow needs, behind a queue.
+    Suspicious,
+    Overflow,
+}
 
 #[derive(Default)]
 pub(super) struct LossDetector {
@@ -21,15 +28,20 @@ pub(super) struct LossDetector {
 }
 
 impl LossDetector {
-    /// Takes an answer's counts, and returns whether a buffer has overflowed.
-    pub fn shows_overflow(&mut self, sample: Sample, has_queue: bool, used: u32) -> bool {
+    /// Takes an answer's counts.
+    pub fn on_sample(&mut self, sample: Sample, has_queue: bool, margin: f32) -> Loss {
         let tolerance = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
-        let sum = self.sum + lost - tolerance * f32::from(sample.packets);
-        let has_overflowed = sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS;
-        self.sum = if has_overflowed { 0.0 } else { sum.max(0.0) };
-        has_overflowed
+        self.sum = (self.sum + lost - tolerance * f32::from(sample.packets)).max(0.0);
+        if self.sum > OVERFLOW_SUM + margin {
+            self.sum = 0.0;
+            Loss::Overflow
+        } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {
+            Loss::Suspicious
+        } else {
+            Loss::Tolerable
+        }
     }
 
     /// Takes the same counts, and returns the losses beyond a `forgiven` share of packets.

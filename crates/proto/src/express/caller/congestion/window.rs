@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use super::estimate::{AMBIENT_TIMES, Estimate};
-use super::loss::LossDetector;
+use super::loss::{Loss, LossDetector};
 use super::overload::Overload;
 use super::{Demand, Sample};
 use crate::units::Time;
@@ -52,13 +52,30 @@ pub(super) struct Role {
     usual_answers: f32,
     /// The share of loss that AIMD forgives, for each second of waiting.
     patience: f32,
+    /// An overflow takes one more loss for each so many slots in use.
+    slots_per_loss: f32,
+    /// Behind a shorter queue, suspicious loss is enough for the tight target. Otherwise the first of a peer's callers to see an
+    /// overflow would end it, and bear all of the wait.
+    short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
 }
 
 /// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role = Role { usual_answers: 1_000.0, patience: 0.08, starved_calls: 64 };
-pub(super) const OWN: Role = Role { usual_answers: 16.0, patience: 0.4, starved_calls: usize::MAX };
+pub(super) const SHARED: Role = Role {
+    usual_answers: 1_000.0,
+    patience: 0.08,
+    slots_per_loss: 20.0,
+    short_queue: 0.0,
+    starved_calls: 64,
+};
+pub(super) const OWN: Role = Role {
+    usual_answers: 16.0,
+    patience: 0.4,
+    slots_per_loss: 60.0,
+    short_queue: 0.01,
+    starved_calls: usize::MAX,
+};
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -162,12 +179,15 @@ impl Window {
     }
 
     fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
-        let has_overflowed = self.loss.shows_overflow(sample, self.estimate.has_queue(), self.used);
-        if has_overflowed {
+        let loss =
+            self.loss.on_sample(sample, self.estimate.has_queue(), self.used as f32 / role.slots_per_loss);
+        let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
+        let tightens = loss == Loss::Overflow || loss == Loss::Suspicious && is_short;
+        if loss == Loss::Overflow {
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
         }
-        if has_overflowed || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
+        if tightens || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
