@@ -11,7 +11,7 @@ The shared window was the suspect. It was the cause of only some of this:
 |---|---|---|
 | `behind` | [The server read ahead](../bugs/fixed/bug-a-server-that-reads-ahead-is-polled-to-death.md). It was not the controller | Leave a crowd's requests in the socket |
 | Calls to healthy peers wait 0.75 s after another peer dies | A call that waited for the dead peer's window stood in front of whole steps, until its session lapsed | Steps pass such calls |
-| One peer's trouble sheds calls to all | Its run of losses passed for an overflow of the shared path. Two stray losses also brought the tight target, which jitter never meets, and the backlog then kept it on | A loss needs a second peer as witness. Only an overflow tightens |
+| One peer's trouble sheds calls to all | Its run of losses passed for an overflow of the shared path. Two stray losses also brought the tight target, which jitter never meets, and the backlog then kept it on | A loss needs a second peer as witness. Only an overflow tightens that window |
 | Calls are shed just after a partial outage | Steps that ran out of time proved an overload, if any answers came | Answers must come at half their usual rate |
 | Meshes fail after a pause | Answers that lay in a socket raised the mean round trip at once. Every other peer then seemed clear, and the whole backlog left together | That mean rises no faster than time passes |
 | Meshes wait 0.6 s on idle links | After a true overflow, 20 ms of jitter held every window at one slot | A queue that lasts without loss is harmless |
@@ -20,20 +20,20 @@ The shared window was the suspect. It was the cause of only some of this:
 
 ## Each change alone
 
-All figures are simulated. Commit TRIAL has a switch for each change, and the scripts. *Healthy P99* is of the calls in `storms` that meet no outage. Percentages come from a least-squares screen on random seeds. The *hard meshes* are five or six seeds that failed.
+All figures are simulated. Commit edc8be16 has a switch for each change, and the scripts. *Healthy P99* is of the calls in `storms` that meet no outage. Percentages come from a least-squares screen on random seeds. The *hard meshes* are five or six seeds that failed.
 
 | Change | Effect |
 |---|---|
 | A loss needs a second peer | Healthy P99 -32% |
 | A burst counts as one loss, until the shared window is congested | Healthy P99 51 to 22 ms. `steps-path-cut`'s step P99 7.7 to 3.7 ms |
-| Suspicious loss no longer tightens | Healthy P99 -16%, `fitting`'s -8% |
+| Suspicious loss tightens only a peer's window | For neither window: healthy P99 -16% and `fitting`'s -8%, but `saturate`'s 117 ms for 56 |
 | An overload needs half the usual rate | 40 storms: 299 errors to 111 |
 | Faulty peers take no shared slots | The same: 299 to 83 |
 | Overtakings at two peers reopen the shared window | The last three storms of 200 that failed: 92 errors to 0 |
 | A pause is no queue | Hard meshes: 1,598 errors to 79 |
 | The harmless queue | Hard meshes: 2,777 to 15. With 32 calls for 64, the shrunk relapse fails three times as many |
-| Forgiven loss, in place of three rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
-| An overflow needs one more loss for 20 slots, for 10 | With 30, unknown at ports -42%. With 60, calls fail beside a TCP neighbour |
+| Forgiven loss, in place of three older rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
+| An overflow needs one more loss for 60 slots, or 20 if shared, for 10 | With 30, unknown at ports -42%. With 60 for both, calls fail beside a TCP neighbour |
 | A timeout of 1.25 times the session's round trip | Without it, mesh errors +24% |
 | Long requests' losses do not cut a window that few calls use | `backlog`'s P99 32 to 7 ms |
 | The wait is the oldest step's | No effect was measured. A trace showed 53 ms where a step had waited 1.5 s |
@@ -64,7 +64,7 @@ The shrunk relapse decided most of these. Its 120 callers need two slots each, a
 | The estimator's gains; 100 ms before an overload; the cube; halving in a round trip | RFC 6298; CoDel; CUBIC; FAST TCP |
 | 110 ms; 8% | Just over the ordinary jitter and loss |
 | The rest of R4 and R5 | The first release, but for the floor and 32 calls, which are in [needless retries](needless-retries.md) |
-| 20 slots; 64 calls; 4 answers; 0.4 and 0.08 of loss a second; 1.25; half the usual rate | The trials above. Only the first two and 0.4 were tried against neighbours |
+| 20 and 60 slots; 64 calls; 4 answers; 0.4 and 0.08 of loss a second; 1.25; half the usual rate | The trials above. Only the first two and 0.4 were tried against neighbours |
 | The rest of R6 and R7 | [The first entry](a-window-for-each-peer.md#the-constants), which also has a load for each older mechanism |
 
-R4 to R7 now have under 900 words, but 57 named constants, where the aim was 35.
+R4 to R7 now have under 900 words, but 56 named constants, where the aim was 35.

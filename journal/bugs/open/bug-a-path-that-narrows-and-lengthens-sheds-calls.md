@@ -32,4 +32,4 @@ An expected failure in `crates/proto/src/tests/false_alarms.rs`:
 
 ## Mended in part
 
-A path that proves narrow now reopens its peer's window, and a slow check of the size ends after three rounds. No call fails at 20 or 40 ms each way. At 80 ms, 6,550 of 15,000 still do.
+A path that proves narrow now reopens its peer's window, and a slow check of the size ends after three rounds. No call fails at 20, 40 or 60 ms each way. At 80 ms, 1,125 of 15,000 still do.
