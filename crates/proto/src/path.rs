@@ -136,7 +136,7 @@ impl Steering {
     /// Takes the timeout of a try that left at `sent_at`, and returns the path for the next. Tries that were out
     /// together count once, or a step would go through all the paths without waiting for any.
     pub fn on_timeout(&mut self, now: Time, sent_at: Time, paths: &Paths) -> Path {
-        if sent_at >= self.timed_out_at {
+        if sent_at >= self.timed_out_at && (crate::k!(STAY, 0) == 0.0 || sent_at != Time(0)) {
             (self.timed_out_at, self.timeouts) = (now, self.timeouts.saturating_add(1));
             // One try in four goes back, in case it is the others that are closed.
             let draws =

@@ -48,7 +48,7 @@ impl Tokens {
     /// their old address. To show none asks for a challenge, which waits until there is a need or a calm.
     pub fn to_show(&self, path: Path, number: u64) -> Token {
         let asks = number - self.unanswered_from
-            >= ASK_AFTER_UNANSWERED[usize::from(self.keeps_ports && self.is_congested)]
+            >= [crate::k!(ASK0, 3) as u64, crate::k!(ASK1, 6) as u64][usize::from(self.keeps_ports && self.is_congested)]
             || self.borrowed_answers >= ASK_AFTER_ANSWERS;
         match self.by_path[path.index()] {
             Token::NONE if !asks => {

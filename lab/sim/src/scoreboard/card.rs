@@ -88,7 +88,7 @@ impl Card {
             shed: failed(true),
             bystanders,
             unknown: history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count() as u64,
-            stall_ms: counters.longest_stall_ms.unwrap_or(0.0),
+            stall_ms: if lanebreak_proto::k!(STRICT, 0) > 0.0 { *short_ns.last().unwrap() as f64 / 1e6 } else { counters.longest_stall_ms.unwrap_or(0.0) },
             drops: counters.switch_drops + counters.kernel_drops,
             goodput_gbps: long_goodput_gbps(workload, history).filter(|_| has_bulk).unwrap_or(whole_gbps),
             step_p99_us: short_ns
@@ -114,6 +114,7 @@ fn steps(load: &Load, history: &History) -> Vec<Step> {
             Outcome::Ok => call.ended_ns.map_or(DEADLINE_NS, |ns| ns - row.start_ns),
             _ => DEADLINE_NS,
         };
+        if lanebreak_proto::k!(F, 0) > 0.0 && took_ns as f32 > lanebreak_proto::k!(F, 0) * 1e6 && !load.exposed[number] { println!("F {} {} {:?} {} {}", row.src.0, row.dst.0, call.outcome, row.start_ns / 1_000_000, call.ended_ns.unwrap_or(0) / 1_000_000); } // T
         let is_apart = load.exposed[number] && !load.sheds_whole_steps;
         let step = steps.entry((row.step.ok_or(number), is_apart)).or_default();
         step.took_ns = step.took_ns.max(took_ns);

@@ -203,6 +203,7 @@ impl Load {
     /// Simulates the load.
     pub fn play(&self) -> Result<History, ConfigError> {
         let (one_way_cuts, holds) = (self.one_way_cuts.clone(), self.holds.clone());
+        if lanebreak_proto::k!(T, 0) > 0.0 { println!("{holds:?} {:?}", Vec::from_iter(one_way_cuts.iter().filter(|c| c.from == c.to))); } // T
         crate::play(&Script { one_way_cuts, holds, ..Script::new(&self.workload, self.options) }, |_| ())
     }
 

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use lanebreak_workload::Action::{Busy, Duplicate, Isolate, Jitter, Kill, Loss, Pause, Reorder};
-use lanebreak_workload::{Host, MS, Topology};
+use lanebreak_workload::{DEADLINE_NS, Host, MS, Topology};
 
 use super::draw::{Draw, Steps, THROUGHOUT};
 use crate::script::{Hold, OneWayCut};
@@ -38,12 +38,13 @@ pub(super) fn storms(draw: &mut Draw) {
 fn outage(draw: &mut Draw, host: u32) -> Range<u64> {
     let start_ms = draw.rng.u64(500..END_MS - 2_000);
     let end_ms = start_ms + draw.pick(&[10, 100, 600, 1_300, 2_600]);
-    let (target, span_ns, first_ms) = (host..host + 1, start_ms * MS..end_ms * MS, start_ms - 500);
+    let (target, span_ns, first_ms) = (host..host + 1, start_ms * MS..end_ms * MS, start_ms.saturating_sub(DEADLINE_NS / MS));
     let others = (0..draw.workload.topology.hosts()).map(Host);
     let cut = |from, to| OneWayCut { from, to, span_ns: span_ns.clone() };
     match draw.rng.u32(..7) {
         0 => {
             draw.fault(Kill, target, start_ms..end_ms, 0.0);
+            if lanebreak_proto::k!(STRICT, 0) > 0.0 { return start_ms - 100..end_ms + 1000; } // T
             return first_ms..end_ms.max(start_ms + MARGIN_MS);
         }
         1 => draw.fault(Pause, target, start_ms..end_ms, 0.0),
@@ -52,6 +53,7 @@ fn outage(draw: &mut Draw, host: u32) -> Range<u64> {
         4 => draw.one_way_cuts.extend(others.map(|other| cut(other, Host(host)))),
         _ => draw.holds.push(Hold { host: Host(host), span_ns }),
     }
+    if lanebreak_proto::k!(STRICT, 0) > 0.0 { return start_ms - 100..end_ms + 600; } // T
     first_ms..if end_ms > start_ms + MARGIN_MS { end_ms - MARGIN_MS } else { 0 }
 }
 

@@ -67,7 +67,7 @@ impl<T> Caller<T> {
         let calls = calls.iter().filter_map(|&call| self.calls.get(call)).filter(|call| !call.is_urgent());
         let shared = ahead(Gate::Shared).filter(|_| calls.clone().any(|call| !self.is_clear(call.peer)));
         let peers =
-            calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_gone(now, call.peer)));
+            calls.filter_map(|call| ahead(Gate::Peer(call.peer)).filter(|_| !self.is_ailing(now, call.peer)));
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
     }
 
@@ -83,7 +83,15 @@ impl<T> Caller<T> {
     /// Whether a peer has been silent for longer than congestion would explain. Its window then holds up no step.
     pub(super) fn is_gone(&self, now: Time, peer: PeerKey) -> bool {
         let since = self.peers.get(peer).and_then(|peer| peer.silent_since());
-        since.is_some_and(|since| now > since + GONE_AFTER + 2 * self.rto.timeout())
+        since.is_some_and(|since| now > since + GONE_AFTER + crate::k!(GONE, 2) as u32 * self.rto.timeout())
+    }
+
+    fn is_ailing(&self, now: Time, peer: PeerKey) -> bool {
+        self.is_gone(now, peer) || self.congestion.is_impaired(now, peer)
+    }
+
+    pub(super) fn is_apart(&self, now: Time, peer: PeerKey) -> bool {
+        crate::k!(APART, 0) > 0.0 && self.congestion.reorders(now, peer) || crate::k!(APART, 0) > 1.0 && self.is_gone(now, peer)
     }
 
     /// Whether a call may pass its peer's window. One that would only wait for a handshake may, and comes back after that.
@@ -123,7 +131,7 @@ impl<T> Caller<T> {
             self.congestion.take(Gate::Peer(peer), &mut self.calls[handle].slot);
         }
         let has_room = has_slot || self.congestion.has_room(Gate::Shared);
-        let bypasses = (!has_room || self.congestion.is_congested(now)) && self.is_clear(peer);
+        let bypasses = (!has_room || self.congestion.is_congested(now)) && (self.is_clear(peer) || self.is_apart(now, peer));
         if has_room || bypasses {
             return self.send_call(now, handle, bypasses, shared);
         }
@@ -163,7 +171,7 @@ impl<T> Caller<T> {
                         false => self.admit(now, now - waited, handle, hurries, shared),
                     }
                 }
-                may_go
+                may_go || crate::k!(HOL, 0) > 0.0 && matches!(gate, Gate::Peer(peer) if self.is_ailing(now, peer)) && self.backlog.first_step(gate).is_some_and(|id| self.advance_step(now, gate, id, shared))
             }
             Front::Step(id) => self.advance_step(now, gate, id, shared),
         }
@@ -172,12 +180,12 @@ impl<T> Caller<T> {
     fn advance_step(&mut self, now: Time, gate: Gate, id: StepId, shared: &mut Shared<T>) -> bool {
         let Some((step, first)) = self.backlog.step(id).and_then(|step| Some((step, self.first_open(step)?)))
         else {
-            self.backlog.pop(gate);
+            self.backlog.pop_step(gate);
             self.backlog.take_step(id);
             return true;
         };
         let is_exempt = match gate {
-            Gate::Peer(peer) => self.is_gone(now, peer),
+            Gate::Peer(peer) => self.is_ailing(now, peer),
             Gate::Shared => step
                 .calls
                 .iter()
@@ -193,7 +201,7 @@ impl<T> Caller<T> {
         if !is_exempt && !self.congestion.has_room(gate) {
             return false;
         }
-        self.backlog.pop(gate);
+        self.backlog.pop_step(gate);
         let Some(step) = self.backlog.take_step(id) else { return true };
         match self.slowest_gate(now, &step.calls, Some(now - step.since)) {
             Some(gate) => self.backlog.put_back(id, Step { gate, ..step }),
@@ -219,6 +227,7 @@ impl<T> Caller<T> {
         let Some(timeout) = self.first_open(&step).map(Call::timeout) else { return };
         self.congestion.on_shed(now, step.gate, now - step.since, timeout);
         shared.counters.steps_shed += 1;
+        crate::tally(now, match (step.gate == Gate::Shared, now - step.since > timeout * 6 / 10) { (true, true) => "SHED", (true, false) => "EARLY", (false, true) => "PSHED", _ => "PEARLY" }, step.calls.len() as f32); // T
         step.calls.into_iter().for_each(|call| self.end(call, Err(SHED), shared));
     }
 }

@@ -168,9 +168,10 @@ impl<T> Caller<T> {
             && let Addressing::Caller(tokens) = &mut session.channel.addressing
         {
             tokens.is_congested = self.doubts.is_congested(now);
+            if crate::k!(DBG, 0) > 0.0 { eprintln!("h{} {}ms to {} unans {} heard {:?} {:?}", crate::HOST.load(std::sync::atomic::Ordering::Relaxed), now.0 / 1000000, session.channel.peer, flight.is_unanswered(now, false), now - session.heard_at, session.prober); } // T
         }
         if let Stage::Sent(flight) = &self.calls[call].stage
-            && flight.is_unanswered(now)
+            && flight.is_unanswered(now, self.peers[self.calls[call].peer].is_silent())
             && let Some(session) = self.sessions.get_mut(&flight.session)
             && now >= session.heard_at + TRUST_FOR
             && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
@@ -186,7 +187,7 @@ impl<T> Caller<T> {
         let id = SessionId(test.session.get());
         let session = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?;
         let is_unanswered =
-            |call| matches!(&self.calls[call].stage, Stage::Sent(flight) if flight.is_unanswered(now));
+            |call| matches!(&self.calls[call].stage, Stage::Sent(flight) if flight.is_unanswered(now, false));
         let has_unanswered =
             now >= session.heard_at + TRUST_FOR || session.calls().take(MAX_PROMPT_PROBES).any(is_unanswered);
         let (Some(prober), channel) = (&mut session.prober, &mut session.channel) else {

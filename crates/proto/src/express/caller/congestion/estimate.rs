@@ -37,6 +37,7 @@ pub(super) struct Estimate {
     usual_queue: f32,
     /// Answers a second.
     usual_rate: f32,
+    rate: f32,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
 }
@@ -44,6 +45,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
+        self.rate = self.rate(now) + f32::from(is_progress) / crate::k!(RATE_TIME, 0.1);
         self.gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32().min(RECENT_TIME);
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
@@ -81,7 +83,7 @@ impl Estimate {
 
     /// The longest queue that says nothing of congestion.
     pub fn ambient(&self) -> f32 {
-        AMBIENT_TIMES * self.usual_queue + self.path / PATH_PARTS
+        crate::k!(AMBIENT_TIMES) * self.usual_queue + self.path / PATH_PARTS
     }
 
     pub fn has_queue(&self) -> bool {
@@ -100,6 +102,14 @@ impl Estimate {
     /// For how long an answer has been overdue.
     pub fn silence(&self, now: Time) -> Duration {
         (now - self.answered_at).saturating_sub(Duration::from_secs_f32(self.rtt))
+    }
+
+    fn rate(&self, now: Time) -> f32 {
+        self.rate / (1.0 + (now - self.answered_at).as_secs_f32() / crate::k!(RATE_TIME, 0.1))
+    }
+
+    pub fn is_impaired(&self, now: Time) -> bool {
+        self.rate(now) < self.usual_rate * crate::k!(IMPAIRED, 0.5)
     }
 
     fn weight(&self) -> f32 {

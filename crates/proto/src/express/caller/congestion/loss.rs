@@ -31,13 +31,13 @@ pub(super) struct LossDetector {
 impl LossDetector {
     /// Takes an answer's counts. A share of `more` is tolerated beyond the usual.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, more: f32, used: u32) -> Loss {
-        let most = (REPAIR_TIME / sample.rtt.as_secs_f32()).max(QUEUED_TOLERANCE);
-        let tolerance = (more + if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE }).min(most);
+        let most = (crate::k!(REPAIR_TIME) / sample.rtt.as_secs_f32()).max(QUEUED_TOLERANCE);
+        let tolerance = (more + if has_queue { crate::k!(QUEUED_TOLERANCE) } else { crate::k!(CALM_TOLERANCE) }).min(most);
         // One burst, as from an outage, shows little however long it is.
-        self.sum = (self.sum + f32::from(sample.lost).min(OVERFLOW_SUM + 1.0)
+        self.sum = (self.sum + f32::from(sample.lost).min(if has_queue { crate::k!(BURST, 3) } else { crate::k!(CBURST, 3) })
             - tolerance * f32::from(sample.packets))
         .max(0.0);
-        if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
+        if self.sum > crate::k!(OVERFLOW_SUM) + used as f32 / crate::k!(SLOTS_PER_LOSS) {
             self.sum = 0.0;
             Loss::Overflow
         } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {

@@ -88,6 +88,7 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
+    last_lossy: [PeerKey; 2],
 }
 
 impl Controller {
@@ -130,6 +131,14 @@ impl Controller {
             || is_behind_shared && self.shared.overload.sheds(waited, timeout)
     }
 
+    pub fn is_impaired(&self, now: Time, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| crate::k!(AIL, 0) > 0.0 && now < it.reorders_until || crate::k!(AIL, 0) > 1.0 && !it.window.has_room() && it.window.estimate.is_impaired(now) && !it.window.overload.is_on())
+    }
+
+    pub fn reorders(&self, now: Time, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| now < it.reorders_until)
+    }
+
     /// Whether no slot is held.
     pub fn is_idle(&self) -> bool {
         self.shared.used == 0 && self.peers.values().all(|peer| peer.window.used == 0)
@@ -160,6 +169,7 @@ impl Controller {
 
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
         if let Some(window) = self.window_mut(gate) {
+            if crate::k!(RATE, 0) > 0.0 && window.estimate.is_impaired(now) && !window.overload.sheds(timeout, timeout) { return; }
             window.overload.on_shed(now, window.estimate.silence(now), waited, timeout);
         }
     }
@@ -171,6 +181,7 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
+            if crate::k!(REOPEN, 0) > 0.0 { self.shared.reopen(); }
         }
     }
 
@@ -195,13 +206,18 @@ impl Controller {
         if is_busy || reorders {
             self.shared.on_progress(now, sample, demand.shared_wait);
         } else if !is_beside {
+            let mut sample = sample;
+            if crate::k!(WITNESS, 0) > 0.0 && sample.lost > 0 {
+                if self.last_lossy[..crate::k!(WITNESS, 0) as usize].contains(&peer) { (sample.lost, sample.packets) = (0, 0); } else { self.last_lossy = [peer, self.last_lossy[0]]; }
+            }
+            sample.lost = sample.lost.min(crate::k!(SBURST, 100) as u16);
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
         }
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         // A peer may be busy with long requests, which need no slot. To hold back a few short calls would not cure their losses.
-        let is_in_use = state.window.used as usize > BUSY_CALLS || demand.peer_wait.is_some();
+        let is_in_use = state.window.used as usize > BUSY_CALLS.max(crate::k!(MOSTLY, 0) as usize * demand.peer_calls / 2) || demand.peer_wait.is_some();
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
             false => state.window.on_progress(now, sample, demand.peer_wait),

@@ -44,7 +44,7 @@ impl Overload {
     /// The wait that a caller still claims just after it has begun to shed. If it yielded at once, those that were about to shed
     /// too would get all that they ask for, and keep a long queue for as long as the overload lasts.
     pub fn claim(&self, now: Time) -> Duration {
-        if now < self.began + CALM_AFTER { self.timeout * 3 / 4 } else { Duration::ZERO }
+        if crate::k!(CLAIM, 1) > 0.0 && now < self.began + CALM_AFTER { self.timeout * 3 / 4 } else { Duration::ZERO }
     }
 
     pub fn on_empty_queue(&mut self, now: Time) {
@@ -52,6 +52,8 @@ impl Overload {
             self.timeout = Duration::ZERO;
         }
     }
+
+    pub fn is_on(&self) -> bool { self.is_proven() && self.timeout > Duration::ZERO }
 
     fn is_proven(&self) -> bool {
         self.shed_at >= self.began + INTERVAL

@@ -80,6 +80,7 @@ pub(super) struct Window {
     trial: Option<Trial>,
     /// For how long calls have lately waited with the window at its floor.
     in_vain: f32,
+    lossy_at: Time, clean: f32, jit: f32, last_q: f32,
 }
 
 impl Default for Window {
@@ -94,7 +95,7 @@ impl Default for Window {
             tight_until: Time(0),
             cut_until: Time(0),
             trial: None,
-            in_vain: 0.0,
+            in_vain: 0.0, lossy_at: Time(0), clean: 0.0, jit: 0.0, last_q: 0.0,
         }
     }
 }
@@ -105,7 +106,7 @@ impl Window {
     }
 
     pub fn has_room_to_retry(&self) -> bool {
-        self.used < 2 * (self.limit as u32 + 1)
+        self.used < crate::k!(RR, 2) as u32 * (self.limit as u32 + 1)
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -125,7 +126,7 @@ impl Window {
         if is_admitted {
             trip.min(most)
         } else {
-            (TRIPS_NEEDED * trip).min(most).max((rtt + rtt / 4).min(timeout / 2))
+            (crate::k!(TRIPS, 3) as u32 * trip).min(most).max((rtt + rtt / 4).min(timeout / 2))
         }
     }
 
@@ -144,24 +145,26 @@ impl Window {
     pub fn on_signal(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
         self.note_calm(now, sample, wait, role);
         let (waits, wait) = (wait.is_some(), seconds(wait));
-        let spare = SPARE_SLOTS[usize::from(now < self.tight_until)];
-        let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
+        let spare = [1.0, crate::k!(SPARE, -3)][usize::from(now < self.tight_until)];
+        let floor = crate::k!(USUAL_TIMES) * self.estimate.usual_slots() + spare;
         self.in_vain = match waits && self.limit < floor.max(0.0) + 2.0 {
             true => (self.in_vain + self.estimate.gap).min(1.0),
             false => self.in_vain / (1.0 + self.estimate.gap / AIMD_TIME),
         };
-        self.note_losses(now, sample, wait, role.patience * self.in_vain.min(wait));
+        self.note_losses(now, sample, wait, role.patience * crate::k!(PATIENCE, 1) * self.in_vain.min(wait));
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
-        self.limit = (self.limit - aimd_share * LOSS_CUT * f32::from(sample.lost.min(2))).max(1.0);
+        if role.patience == 0.0 { for (n, v) in [("=lim", self.limit), ("=used", self.used as f32), ("=wait", wait * 1e3), ("=q", self.estimate.queue * 1e3), ("=least", floor), ("=tight", f32::from(now < self.tight_until)), ("lost", sample.lost.into())] { crate::tally(now, n, v); } } else { for (n, v) in [("=Plim", self.limit), ("=Pused", self.used as f32), ("=Pwait", wait * 1e3), ("=Pq", self.estimate.queue * 1e3), ("Plost", sample.lost.into())] { crate::tally(now, n, v); } } // T
+        let sample = Sample { lost: if self.estimate.has_queue() { sample.lost } else { sample.lost.min(crate::k!(CCUT, 9) as u16) }, ..sample };
+        self.limit = (self.limit - aimd_share * crate::k!(LOSS_CUT) / (1.0 + wait * crate::k!(CUTW, 0)) * f32::from(sample.lost.min(2))).max(1.0);
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
         if wait.is_none() {
             self.overload.on_empty_queue(now);
             if self.estimate.queue.max(self.estimate.queue_in(sample)) < LONG_TARGET + self.estimate.path {
-                self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
+                self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers.min(crate::k!(UA, 1000)));
             }
         }
     }
@@ -171,15 +174,20 @@ impl Window {
         let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used)
         {
             Loss::Tolerable => false,
-            Loss::Suspicious => (4.0 * path..SHORT_QUEUE).contains(&queue),
+            Loss::Suspicious => { if sample.lost > 0 && crate::k!(LAPSE_S, 1) > 0.0 { self.lossy_at = now; } (4.0 * path..crate::k!(SHORT_QUEUE)).contains(&queue) }
             Loss::Overflow => {
+                crate::tally(now, "ovf", 1.0); // T
                 self.trial = None;
+                self.lossy_at = now;
                 (self.overflow, self.limit) = (Some((now, wait)), self.limit.min(self.used as f32));
                 true
             }
         };
-        if tightens || now < self.tight_until && wait > TIGHT_WAIT {
-            self.tight_until = now + TIGHT_FOR;
+        self.clean = if self.lossy_at == now { 0.0 } else { self.clean + 1.0 };
+        let q = self.estimate.queue_in(sample);
+        if !self.estimate.is_quick(sample.rtt.as_secs_f32()) { self.jit += ((self.last_q - q).max(0.0) - self.jit) / 16.0; self.last_q = q; }
+        if tightens || now < self.tight_until && wait > crate::k!(TIGHT_WAIT) {
+            self.tight_until = now + Duration::from_secs_f32(crate::k!(TF, 3));
         }
     }
 
@@ -190,16 +198,16 @@ impl Window {
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
         let long = (path + LONG_TARGET + lift).max(ambient);
-        let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
-            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2]);
-        let target = if now < self.tight_until { tight.min(long) } else { long };
+        let tight = crate::k!(T0, 0.002).max(ambient - crate::k!(TSUB, 0.002)).max(crate::k!(JIT, 0) * self.jit)
+            + wait * (crate::k!(T1, 0.025) + wait * crate::k!(T2, 0.015)) + crate::k!(LAPSE, 0) * (now - self.lossy_at).as_secs_f32().min(wait * crate::k!(LAPSE_W, 1));
+        let target = if now < self.tight_until && (now - self.lossy_at).as_secs_f32() < crate::k!(QUIET, 99) && self.clean < crate::k!(CLEAN, 1e9) { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
             return 1.0;
         }
         if queue.min(mean_queue) > target {
             self.limit = self.limit.min(floor.max(self.used as f32));
-            if !self.is_congested(now) && self.limit >= TRIAL_SLOTS {
+            if !self.is_congested(now) && self.limit >= crate::k!(TRIAL_SLOTS) {
                 self.trial = Some(Trial { limit: self.limit, peak_queue: mean_queue });
             }
             if wait > 0.0 || self.trial.is_some() {
@@ -210,7 +218,7 @@ impl Window {
             return -DELAY_CUT;
         }
         // Repairs that fall behind show in the time for which a peer's slots are held, whatever has hidden the losses.
-        let repairs = if role.patience > 0.0 { (held - path) / long } else { 0.0 };
+        let repairs = if role.patience * crate::k!(REPAIRS, 1) > 0.0 { (held - path) / long } else { 0.0 };
         (1.0 - (queue / target).max(repairs)).max(-DELAY_CUT)
     }
 
@@ -233,14 +241,14 @@ impl Window {
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
     fn aimd_share(&self, now: Time, wait: f32) -> f32 {
         let Some((at, wait_then)) = self.overflow else { return 0.0 };
-        let faded = (now - at).as_secs_f32() / AIMD_TIME + (wait - wait_then).max(0.0) / AIMD_WAIT;
+        let faded = (now - at).as_secs_f32() / crate::k!(AIMD_TIME) + (wait - wait_then).max(0.0) / crate::k!(AIMD_WAIT);
         1.0 - faded.min(1.0).powi(3)
     }
 
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {
         let gain = match self.used as f32 {
             used if self.limit < INITIAL_LIMIT.max(used + 1.0) => {
-                1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait) / self.limit.max(1.0)
+                1.0 - aimd_share + (crate::k!(I0, 0.5) + crate::k!(I1, 2) * wait) / self.limit.max(1.0)
             }
             used if self.limit > 2.0 * used => -UNUSED_CUT,
             _ => 0.0,
