@@ -148,3 +148,15 @@ pub(super) fn late_callers(draw: &mut Draw) {
     let (width, bytes) = (draw.count(4, 36), [draw.count(100, 1_300); 2]);
     draw.steps(Steps { width, bytes, ..Steps::new(0..3_000, calls_per_s, 0..hosts, 0..hosts) });
 }
+
+/// Each host is a rack, whose switch moves a limited number of packets, as a tunnel does. Host 0 is called most, so its limit is
+/// 95 to 115% of what its calls would need at a packet each way.
+pub(super) fn hot_hosts(draw: &mut Draw) {
+    let (hosts, calls_per_s, share) = (draw.count(12, 50), draw.between(1_000.0, 5_000.0), draw.between(1.0, 1.5));
+    let packet_cost_ns = (share * 1e9 / (4.0 * calls_per_s)) as u64;
+    draw.network(Topology { host_cores: 1, packet_cost_ns, ..rack(hosts) });
+    let bytes = [draw.count(100, 500); 2];
+    let own = Steps { width: draw.count(4, 36), bytes, ..Steps::new(0..6_000, calls_per_s, 0..1, 1..hosts) };
+    draw.steps(own);
+    draw.steps(Steps { bytes, ..Steps::new(0..6_000, calls_per_s, 1..hosts, 0..1) });
+}

@@ -127,6 +127,11 @@ impl Session {
 
     /// Only an unmarked hello has been welcomed. An outage may just have ended, so marks are tested at once.
     pub fn give_up_marks<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        if crate::k!(MARKS, 0) > 0.0 && self.channel.has_token() && self.heard_at != Time::default() {
+            let terms = self.channel.terms();
+            self.prober.get_or_insert_default().check(now, terms, terms.packet_bytes, true);
+            return self.send_probes(shared);
+        }
         shared.counters.marks_given_up += 1;
         self.channel.set_terms(Terms { is_marked: false, ..self.channel.terms() });
         self.prober.insert(Box::default()).raise(

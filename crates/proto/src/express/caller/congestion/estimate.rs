@@ -38,6 +38,8 @@ pub(super) struct Estimate {
     /// Answers a second.
     usual_rate: f32,
     rate: f32,
+    slow: f32,
+    lowest: f32,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
 }
@@ -58,9 +60,11 @@ impl Estimate {
             (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32(), self.weight());
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
+        self.slow += (self.rtt - self.slow) * (self.gap / crate::k!(SLOWQ, 0)).min(1.0);
         self.samples += 1.0;
         self.rtt += (rtt - self.rtt) * weight;
         self.queue += (self.queue_in(sample) - self.queue) * weight;
+        self.lowest = if self.samples <= crate::k!(LOWN, 16) { self.rtt } else { self.rtt.min(self.lowest + (self.rtt - self.lowest) * self.gap / crate::k!(LOWT, 20)) };
         self.usual_queue = self.usual_queue.min(2.0 * self.queue);
     }
 
@@ -83,7 +87,7 @@ impl Estimate {
 
     /// The longest queue that says nothing of congestion.
     pub fn ambient(&self) -> f32 {
-        crate::k!(AMBIENT_TIMES) * self.usual_queue + self.path / PATH_PARTS
+        (crate::k!(AMBIENT_TIMES) * self.usual_queue).max(crate::k!(LOWK, 0) * (self.queue - (self.rtt - self.lowest)).min(crate::k!(LOWMAX, 1)) * f32::from(self.samples >= crate::k!(LOWS, 0))) + self.path / PATH_PARTS
     }
 
     pub fn has_queue(&self) -> bool {
@@ -91,7 +95,7 @@ impl Estimate {
     }
 
     pub fn is_quick(&self, rtt: f32) -> bool {
-        QUICK_PARTS * rtt < self.rtt
+        crate::k!(QUICK_PARTS) * rtt < if crate::k!(SLOWQ, 0) > 0.0 { self.rtt.min(self.slow) } else { self.rtt }
     }
 
     /// The slots that the usual rate needs now, by Little's law.
@@ -110,6 +114,10 @@ impl Estimate {
 
     pub fn is_impaired(&self, now: Time) -> bool {
         self.rate(now) < self.usual_rate * crate::k!(IMPAIRED, 0.5)
+    }
+
+    pub fn bound(&self, now: Time) -> Duration {
+        Duration::from_secs_f32(self.rtt + (RECENT_ANSWERS * (now - self.answered_at).as_secs_f32() * crate::k!(HOSTQ, 0)).min(0.065))
     }
 
     fn weight(&self) -> f32 {

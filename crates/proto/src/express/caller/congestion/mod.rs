@@ -56,6 +56,7 @@ pub(super) struct Sample {
     pub lost: u16,
     /// The request or the response has less than the top priority, so others may pass the queue that it meets.
     pub is_large: bool,
+    pub is_stale: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
 }
@@ -196,6 +197,8 @@ impl Controller {
         let reorders = now < state.reorders_until;
         let is_busy =
             demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
+        let (own_sample, mut sample) = (sample, sample);
+        if crate::k!(HOSTQ, 0) > 0.0 && sample.is_stale { sample.rtt = sample.rtt.min(self.shared.estimate.bound(now)); }
         let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
         if !is_busy && !is_quick {
             self.slow_until = now + sample.rtt;
@@ -214,6 +217,7 @@ impl Controller {
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
         }
+        let sample = own_sample;
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         // A peer may be busy with long requests, which need no slot. To hold back a few short calls would not cure their losses.

@@ -80,7 +80,7 @@ pub(super) struct Window {
     trial: Option<Trial>,
     /// For how long calls have lately waited with the window at its floor.
     in_vain: f32,
-    lossy_at: Time, clean: f32, jit: f32, last_q: f32,
+    lossy_at: Time, clean: f32, full_rtt: f32, jit: f32, last_q: f32,
 }
 
 impl Default for Window {
@@ -95,7 +95,7 @@ impl Default for Window {
             tight_until: Time(0),
             cut_until: Time(0),
             trial: None,
-            in_vain: 0.0, lossy_at: Time(0), clean: 0.0, jit: 0.0, last_q: 0.0,
+            in_vain: 0.0, lossy_at: Time(0), clean: 0.0, full_rtt: 0.0, jit: 0.0, last_q: 0.0,
         }
     }
 }
@@ -146,7 +146,7 @@ impl Window {
         self.note_calm(now, sample, wait, role);
         let (waits, wait) = (wait.is_some(), seconds(wait));
         let spare = [1.0, crate::k!(SPARE, -3)][usize::from(now < self.tight_until)];
-        let floor = crate::k!(USUAL_TIMES) * self.estimate.usual_slots() + spare;
+        let floor = crate::k!(USUAL_TIMES).min(crate::k!(U0, 9) + wait) * self.estimate.usual_slots() + spare;
         self.in_vain = match waits && self.limit < floor.max(0.0) + 2.0 {
             true => (self.in_vain + self.estimate.gap).min(1.0),
             false => self.in_vain / (1.0 + self.estimate.gap / AIMD_TIME),
@@ -179,6 +179,7 @@ impl Window {
                 crate::tally(now, "ovf", 1.0); // T
                 self.trial = None;
                 self.lossy_at = now;
+                self.full_rtt = self.estimate.rtt;
                 (self.overflow, self.limit) = (Some((now, wait)), self.limit.min(self.used as f32));
                 true
             }
@@ -196,10 +197,11 @@ impl Window {
         let Estimate { queue: mean_queue, held, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
+        let lift = if self.trial.is_some() { 0.0 } else { claim / crate::k!(WAIT_PARTS) + crate::k!(L2, 0) * wait * wait };
         let long = (path + LONG_TARGET + lift).max(ambient);
-        let tight = crate::k!(T0, 0.002).max(ambient - crate::k!(TSUB, 0.002)).max(crate::k!(JIT, 0) * self.jit)
+        let tight = crate::k!(T0, 0.002).max(ambient - crate::k!(TSUB, 0.002)).max(crate::k!(JIT, 0) * self.jit).max(crate::k!(BETA, 0) * (self.full_rtt - path))
             + wait * (crate::k!(T1, 0.025) + wait * crate::k!(T2, 0.015)) + crate::k!(LAPSE, 0) * (now - self.lossy_at).as_secs_f32().min(wait * crate::k!(LAPSE_W, 1));
+        let tight = tight + self.overflow.map_or(0.0, |(at, then)| crate::k!(FADE, 0) * LONG_TARGET * ((now - at).as_secs_f32() / crate::k!(FT, 4) + (wait - then).max(0.0) / crate::k!(FW, 0.8)).min(1.0).powi(3));
         let target = if now < self.tight_until && (now - self.lossy_at).as_secs_f32() < crate::k!(QUIET, 99) && self.clean < crate::k!(CLEAN, 1e9) { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
@@ -248,7 +250,7 @@ impl Window {
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {
         let gain = match self.used as f32 {
             used if self.limit < INITIAL_LIMIT.max(used + 1.0) => {
-                1.0 - aimd_share + (crate::k!(I0, 0.5) + crate::k!(I1, 2) * wait) / self.limit.max(1.0)
+                1.0 - aimd_share + (crate::k!(TOLW, 0) * wait).min(crate::k!(TOLMAX, 0.08)) * crate::k!(LOSS_CUT) * f32::from(sample.packets.min(8)) + (crate::k!(I0, 0.5) + crate::k!(I1, 2) * wait) / self.limit.max(1.0)
             }
             used if self.limit > 2.0 * used => -UNUSED_CUT,
             _ => 0.0,

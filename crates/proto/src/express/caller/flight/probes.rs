@@ -31,7 +31,7 @@ impl Flight {
         if self.is_overdue {
             return Time::NEVER;
         }
-        let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
+        let timeout = rto.timeout_for(session.response_time.get()).max(session.rtt.min(Duration::from_millis(500)).min(rto.timeout() * crate::k!(OWNCAP, 2) as u32).mul_f32(crate::k!(OWN, 0))).min(self.ceiling);
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
