@@ -120,6 +120,8 @@ impl Estimate {
         Duration::from_secs_f32(self.rtt + (RECENT_ANSWERS * (now - self.answered_at).as_secs_f32() * crate::k!(HOSTQ, 0)).min(0.065))
     }
 
+    pub fn lowest_queue(&self) -> f32 { self.queue - (self.rtt - self.lowest) }
+
     fn weight(&self) -> f32 {
         (1.0 / (self.samples + 1.0).min(RECENT_ANSWERS)).max(self.gap / RECENT_TIME)
     }

@@ -194,6 +194,7 @@ impl Controller {
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, demand: Demand) {
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         state.has_large_calls |= sample.is_large;
+        (self.shared.calls, state.window.calls) = (demand.all_calls as f32, demand.peer_calls as f32);
         let reorders = now < state.reorders_until;
         let is_busy =
             demand.peer_wait.is_some() || demand.peer_calls > BUSY_CALLS.max(demand.all_calls / BUSY_PARTS);
@@ -213,7 +214,9 @@ impl Controller {
             if crate::k!(WITNESS, 0) > 0.0 && sample.lost > 0 {
                 if self.last_lossy[..crate::k!(WITNESS, 0) as usize].contains(&peer) { (sample.lost, sample.packets) = (0, 0); } else { self.last_lossy = [peer, self.last_lossy[0]]; }
             }
-            sample.lost = sample.lost.min(crate::k!(SBURST, 100) as u16);
+            let lost = sample.lost.min(if self.shared.has_been_cut(now) { crate::k!(SBURST2, crate::k!(SBURST, 100)) } else { crate::k!(SBURST, 100) } as u16);
+            if crate::k!(SPK, 0) > 0.0 { sample.packets = sample.packets.saturating_sub(sample.lost - lost); }
+            sample.lost = lost;
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
         }

@@ -80,7 +80,7 @@ pub(super) struct Window {
     trial: Option<Trial>,
     /// For how long calls have lately waited with the window at its floor.
     in_vain: f32,
-    lossy_at: Time, clean: f32, full_rtt: f32, jit: f32, last_q: f32,
+    lossy_at: Time, clean: f32, boost: f32, run: f32, pub calls: f32, credit: f32, full_rtt: f32, jit: f32, last_q: f32,
 }
 
 impl Default for Window {
@@ -95,7 +95,7 @@ impl Default for Window {
             tight_until: Time(0),
             cut_until: Time(0),
             trial: None,
-            in_vain: 0.0, lossy_at: Time(0), clean: 0.0, full_rtt: 0.0, jit: 0.0, last_q: 0.0,
+            in_vain: 0.0, lossy_at: Time(0), clean: 0.0, boost: 0.0, run: 0.0, calls: 0.0, credit: 0.0, full_rtt: 0.0, jit: 0.0, last_q: 0.0,
         }
     }
 }
@@ -157,7 +157,11 @@ impl Window {
         self.grow(sample, headroom, aimd_share, wait);
         if role.patience == 0.0 { for (n, v) in [("=lim", self.limit), ("=used", self.used as f32), ("=wait", wait * 1e3), ("=q", self.estimate.queue * 1e3), ("=least", floor), ("=tight", f32::from(now < self.tight_until)), ("lost", sample.lost.into())] { crate::tally(now, n, v); } } else { for (n, v) in [("=Plim", self.limit), ("=Pused", self.used as f32), ("=Pwait", wait * 1e3), ("=Pq", self.estimate.queue * 1e3), ("Plost", sample.lost.into())] { crate::tally(now, n, v); } } // T
         let sample = Sample { lost: if self.estimate.has_queue() { sample.lost } else { sample.lost.min(crate::k!(CCUT, 9) as u16) }, ..sample };
-        self.limit = (self.limit - aimd_share * crate::k!(LOSS_CUT) / (1.0 + wait * crate::k!(CUTW, 0)) * f32::from(sample.lost.min(2))).max(1.0);
+        let tol = (if role.patience > 0.0 { crate::k!(CRED, 0) } else { crate::k!(SCRED, 0) } * wait).min(crate::k!(TOLMAX, 0.08));
+        let lost = f32::from(sample.lost.min(2));
+        let credit = self.credit + tol * f32::from(sample.packets) - lost;
+        self.credit = credit.clamp(0.0, 2.0);
+        self.limit = (self.limit - aimd_share * crate::k!(LOSS_CUT) / (1.0 + wait * crate::k!(CUTW, 0)) * (-credit).max(0.0)).max(1.0);
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, wait: Option<Duration>, role: Role) {
@@ -202,6 +206,13 @@ impl Window {
         let tight = crate::k!(T0, 0.002).max(ambient - crate::k!(TSUB, 0.002)).max(crate::k!(JIT, 0) * self.jit).max(crate::k!(BETA, 0) * (self.full_rtt - path))
             + wait * (crate::k!(T1, 0.025) + wait * crate::k!(T2, 0.015)) + crate::k!(LAPSE, 0) * (now - self.lossy_at).as_secs_f32().min(wait * crate::k!(LAPSE_W, 1));
         let tight = tight + self.overflow.map_or(0.0, |(at, then)| crate::k!(FADE, 0) * LONG_TARGET * ((now - at).as_secs_f32() / crate::k!(FT, 4) + (wait - then).max(0.0) / crate::k!(FW, 0.8)).min(1.0).powi(3));
+        let tight = if self.calls >= crate::k!(LOWC, 0) { tight.max(crate::k!(LOW2, 0) * self.estimate.lowest_queue() + crate::k!(LOWADD, 0) * wait * (0.025 + wait * 0.015)) } else { tight };
+        self.run = if sample.lost > 0 { 0.0 } else { self.run + 1.0 };
+        if self.lossy_at == now { self.boost = 0.0; }
+        if now < self.tight_until && self.limit < 2.0 && self.calls >= crate::k!(SC, 1e9) && self.run >= crate::k!(SRUN, 4) && !self.overload.is_on() {
+            if crate::k!(SACC, 0) > 0.0 { self.estimate.accept_queue(); } else { self.boost = mean_queue * crate::k!(SK, 1.3); }
+        }
+        let tight = tight + self.boost;
         let target = if now < self.tight_until && (now - self.lossy_at).as_secs_f32() < crate::k!(QUIET, 99) && self.clean < crate::k!(CLEAN, 1e9) { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
