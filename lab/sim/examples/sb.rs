@@ -65,7 +65,7 @@ fn play(text: &str) {
     if let Some(rest) = text.strip_prefix("s/") {
         let (n, seed) = rest.split_once(':').unwrap();
         let seed = seed.parse().unwrap();
-        w = scenarios::find(n).unwrap().build(seed, 0.05);
+        w = scenarios::find(n).unwrap().build(seed, lanebreak_proto::k!(SCALE, 5) as f64 / 100.0);
         h = simulate(&w, Options { seed, stand_ins: true, ..Options::default() }, |_| ()).unwrap();
         let mut steps = std::collections::BTreeMap::<_, u64>::new();
         for (i, (r, c)) in w.trace.iter().zip(&h.calls).enumerate().filter(|x| x.1.0.is_short()) {

@@ -97,6 +97,8 @@ fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
 }
 
 #[test]
+fn narrow_scan() { panic!("{:?}", [10, 30, 50, 60, 70, 80, 90].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372))); }
+#[test]
 fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
     expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
         let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);

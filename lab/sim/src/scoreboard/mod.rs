@@ -80,6 +80,7 @@ pub const FAMILIES: &[Family] = &[
     drawn("meshes", EXPRESS, 36, short_calls::meshes, "all call all across busy uplinks, through an outage"),
     drawn("storms", EXPRESS, 30, storms::storms, "all call all, while each host has outages and weather of its own"),
     drawn("hot-hosts", EXPRESS, 15, short_calls::hot_hosts, "a mesh in which one host's packets, in and out, are about all that it can move"),
+    drawn("neigh", EXPRESS, 1, short_calls::neigh, ""),
     drawn("late-callers", EXPRESS, 60, short_calls::late_callers, "a mesh on busy cores, or with a CPU quota"),
     drawn("port-overloads", EXPRESS, 75, short_calls::port_overloads, "up to four times what one port carries, beside bystanders"),
     drawn("uplink-overloads", EXPRESS, 30, short_calls::uplink_overloads, "steps offer up to four times the uplinks, beside bystanders"),

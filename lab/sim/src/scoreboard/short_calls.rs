@@ -160,3 +160,10 @@ pub(super) fn hot_hosts(draw: &mut Draw) {
     draw.steps(own);
     draw.steps(Steps { bytes, ..Steps::new(0..6_000, calls_per_s, 1..hosts, 0..1) });
 }
+
+pub(super) fn neigh(draw: &mut Draw) {
+    draw.workload.topology = Topology { link_gbps: 0.1, ..rack(8) };
+    (draw.options.warm, draw.options.no_priorities) = (true, true);
+    draw.steps(Steps { width: 4, ..Steps::new(0..7_000, 2000.0, 0..1, 1..8) });
+    draw.fault(lanebreak_workload::Action::Neighbour, 0..1, 1000..9000, 4.0);
+}

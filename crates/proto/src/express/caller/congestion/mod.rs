@@ -89,7 +89,7 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
-    last_lossy: [PeerKey; 2],
+last_re: PeerKey,    last_lossy: [PeerKey; 2],
 }
 
 impl Controller {
@@ -182,7 +182,7 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
-            if crate::k!(REOPEN, 0) > 0.0 { self.shared.reopen(); }
+            let other = std::mem::replace(&mut self.last_re, peer); if crate::k!(REOPEN, 0) > 0.0 && other != peer && self.reorders(now, other) { self.shared.reopen(); }
         }
     }
 
@@ -224,7 +224,7 @@ impl Controller {
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         // A peer may be busy with long requests, which need no slot. To hold back a few short calls would not cure their losses.
-        let is_in_use = state.window.used as usize > BUSY_CALLS.max(crate::k!(MOSTLY, 0) as usize * demand.peer_calls / 2) || demand.peer_wait.is_some();
+        let is_in_use = state.window.used as usize > BUSY_CALLS.max(crate::k!(MOSTLY, 0) as usize * demand.peer_calls / 6) || demand.peer_wait.is_some();
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
             false => state.window.on_progress(now, sample, demand.peer_wait),

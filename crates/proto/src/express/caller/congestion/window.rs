@@ -151,7 +151,7 @@ impl Window {
             true => (self.in_vain + self.estimate.gap).min(1.0),
             false => self.in_vain / (1.0 + self.estimate.gap / AIMD_TIME),
         };
-        self.note_losses(now, sample, wait, role.patience * crate::k!(PATIENCE, 1) * self.in_vain.min(wait));
+        self.note_losses(now, sample, wait, role.patience * crate::k!(PATIENCE, 1) * self.in_vain.min(wait), role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
@@ -173,12 +173,12 @@ impl Window {
         }
     }
 
-    fn note_losses(&mut self, now: Time, sample: Sample, wait: f32, more_tolerance: f32) {
+    fn note_losses(&mut self, now: Time, sample: Sample, wait: f32, more_tolerance: f32, role: Role) {
         let Estimate { queue, path, .. } = self.estimate;
-        let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, self.used)
+        let tightens = match self.loss.on_sample(sample, self.estimate.has_queue(), more_tolerance, if role.patience > 0.0 { self.used / crate::k!(PSL, 1) as u32 } else { self.used })
         {
             Loss::Tolerable => false,
-            Loss::Suspicious => { if sample.lost > 0 && crate::k!(LAPSE_S, 1) > 0.0 { self.lossy_at = now; } (4.0 * path..crate::k!(SHORT_QUEUE)).contains(&queue) }
+            Loss::Suspicious => { if sample.lost > 0 && crate::k!(LAPSE_S, 1) > 0.0 { self.lossy_at = now; } (4.0 * path..if role.patience > 0.0 { 0.01 } else { crate::k!(SHORT_QUEUE) }).contains(&queue) }
             Loss::Overflow => {
                 crate::tally(now, "ovf", 1.0); // T
                 self.trial = None;
@@ -208,8 +208,8 @@ impl Window {
         let tight = tight + self.overflow.map_or(0.0, |(at, then)| crate::k!(FADE, 0) * LONG_TARGET * ((now - at).as_secs_f32() / crate::k!(FT, 4) + (wait - then).max(0.0) / crate::k!(FW, 0.8)).min(1.0).powi(3));
         let tight = if self.calls >= crate::k!(LOWC, 0) { tight.max(crate::k!(LOW2, 0) * self.estimate.lowest_queue() + crate::k!(LOWADD, 0) * wait * (0.025 + wait * 0.015)) } else { tight };
         self.run = if sample.lost > 0 { 0.0 } else { self.run + 1.0 };
-        if self.lossy_at == now { self.boost = 0.0; }
-        if now < self.tight_until && self.limit < 2.0 && self.calls >= crate::k!(SC, 1e9) && self.run >= crate::k!(SRUN, 4) && !self.overload.is_on() {
+        if self.overflow.is_some_and(|it| it.0 == now) { self.boost = 0.0; }
+        if (role.patience == 0.0 || crate::k!(PSC, 0) > 0.0) && self.estimate.rtt < crate::k!(SRTT, 9) && wait > self.estimate.rtt && self.limit < 2.0 && self.calls >= crate::k!(SC, 1e9) && self.run >= crate::k!(SRUN, 4) && !self.overload.is_on() {
             if crate::k!(SACC, 0) > 0.0 { self.estimate.accept_queue(); } else { self.boost = mean_queue * crate::k!(SK, 1.3); }
         }
         let tight = tight + self.boost;
