@@ -33,7 +33,7 @@ All figures are simulated. Commit edc8be16 has a switch for each change, and the
 | A pause is no queue | Hard meshes: 1,598 errors to 79 |
 | The harmless queue | Hard meshes: 2,777 to 15. With 32 calls for 64, the shrunk relapse fails three times as many |
 | Forgiven loss, in place of three older rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
-| An overflow needs one more loss for 60 slots, or 20 if shared, for 10 | With 30, unknown at ports -42%. With 60 for both, calls fail beside a TCP neighbour |
+| An overflow needs one more loss for 20 slots, for 10 | With 30, unknown at ports -42%. With 60, calls fail beside a TCP neighbour |
 | A timeout of 1.25 times the session's round trip | Without it, mesh errors +24% |
 | Long requests' losses do not cut a window that few calls use | `backlog`'s P99 32 to 7 ms |
 | The wait is the oldest step's | No effect was measured. A trace showed 53 ms where a step had waited 1.5 s |
@@ -64,7 +64,7 @@ The shrunk relapse decided most of these. Its 120 callers need two slots each, a
 | The estimator's gains; 100 ms before an overload; the cube; halving in a round trip | RFC 6298; CoDel; CUBIC; FAST TCP |
 | 110 ms; 8% | Just over the ordinary jitter and loss |
 | The rest of R4 and R5 | The first release, but for the floor and 32 calls, which are in [needless retries](needless-retries.md) |
-| 20 and 60 slots; 64 calls; 4 answers; 0.4 and 0.08 of loss a second; 1.25; half the usual rate | The trials above. Only the first two and 0.4 were tried against neighbours |
+| 20 slots; 64 calls; 4 answers; 0.4 and 0.08 of loss a second; 1.25; half the usual rate | The trials above. Only the first two and 0.4 were tried against neighbours |
 | The rest of R6 and R7 | [The first entry](a-window-for-each-peer.md#the-constants), which also has a load for each older mechanism |
 
-R4 to R7 now have under 900 words, but 56 named constants, where the aim was 35.
+R4 to R7 now have under 900 words, but 57 named constants, where the aim was 35.

@@ -4,7 +4,7 @@ Found as: the scoreboard's rare `fitting` loads
 
 Kind: Calls that fail though their load fits
 
-Users see: A caller with more than six or so peers can have most of its calls shed, if its own link loses over 8% of its packets amid jitter, or has over 60 ms of jitter each way from the start and then a brief outage.
+Users see: A caller with more than six or so peers can have most of its calls shed, if its own link has over 60 ms of jitter each way from the start and then a brief outage.
 
 ## How it showed
 
@@ -19,6 +19,10 @@ The shared window takes loss of over 8% behind any queue that is longer than the
 
 A peer's window tolerates more loss while backing off is in vain. The same rule for the shared window cures `fitting:53`, but overloaded uplinks then leave 15 times as many calls unknown. That load is ordinary, so it wins.
 [The decision](../../decisions/a-window-for-each-peer.md) has the figures.
+
+## Mended in part
+
+[Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. Of 60 other seeds, three rare ones fail 25 calls in all.
 
 ## Test
 

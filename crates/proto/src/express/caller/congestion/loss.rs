@@ -9,8 +9,9 @@ use super::Sample;
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
 const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
-/// A buffer has overflowed when the sum passes this, and a margin for large windows.
+/// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
 const OVERFLOW_SUM: f32 = 2.0;
+const SLOTS_PER_LOSS: f32 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Loss {
@@ -29,12 +30,12 @@ pub(super) struct LossDetector {
 
 impl LossDetector {
     /// Takes an answer's counts.
-    pub fn on_sample(&mut self, sample: Sample, has_queue: bool, margin: f32) -> Loss {
+    pub fn on_sample(&mut self, sample: Sample, has_queue: bool, used: u32) -> Loss {
         let tolerance = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
         self.sum = (self.sum + lost - tolerance * f32::from(sample.packets)).max(0.0);
-        if self.sum > OVERFLOW_SUM + margin {
+        if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
             self.sum = 0.0;
             Loss::Overflow
         } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {

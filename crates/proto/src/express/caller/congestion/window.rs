@@ -52,8 +52,6 @@ pub(super) struct Role {
     usual_answers: f32,
     /// The share of loss that AIMD forgives, for each second of waiting.
     patience: f32,
-    /// An overflow takes one more loss for each so many slots in use.
-    slots_per_loss: f32,
     /// Behind a shorter queue, suspicious loss is enough for the tight target. Otherwise the first of a peer's callers to see an
     /// overflow would end it, and bear all of the wait.
     short_queue: f32,
@@ -62,20 +60,10 @@ pub(super) struct Role {
 }
 
 /// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role = Role {
-    usual_answers: 1_000.0,
-    patience: 0.08,
-    slots_per_loss: 20.0,
-    short_queue: 0.0,
-    starved_calls: 64,
-};
-pub(super) const OWN: Role = Role {
-    usual_answers: 16.0,
-    patience: 0.4,
-    slots_per_loss: 60.0,
-    short_queue: 0.01,
-    starved_calls: usize::MAX,
-};
+pub(super) const SHARED: Role =
+    Role { usual_answers: 1_000.0, patience: 0.08, short_queue: 0.0, starved_calls: 64 };
+pub(super) const OWN: Role =
+    Role { usual_answers: 16.0, patience: 0.4, short_queue: 0.01, starved_calls: usize::MAX };
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -179,8 +167,7 @@ impl Window {
     }
 
     fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
-        let loss =
-            self.loss.on_sample(sample, self.estimate.has_queue(), self.used as f32 / role.slots_per_loss);
+        let loss = self.loss.on_sample(sample, self.estimate.has_queue(), self.used);
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
         let tightens = loss == Loss::Overflow || loss == Loss::Suspicious && is_short;
         if loss == Loss::Overflow {
