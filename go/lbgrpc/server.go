@@ -3,8 +3,8 @@ package lbgrpc
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -23,6 +23,8 @@ type Server struct {
 	*grpc.Server
 	// Config has the settings of the endpoint. It may be changed before Serve.
 	Config lanebreak.Config
+
+	jobs jobs
 
 	mutex     sync.Mutex
 	endpoints []*lanebreak.Endpoint
@@ -55,6 +57,7 @@ func (s *Server) Stop() {
 
 // GracefulStop refuses new calls as not executed, and waits for those that have begun: first on Lanebreak, and then on HTTP/2.
 func (s *Server) GracefulStop() {
+	s.jobs.drain()
 	for _, endpoint := range s.stop() {
 		// It fails only if the endpoint has been closed already.
 		_ = endpoint.Drain(context.Background())
@@ -72,19 +75,15 @@ func (s *Server) stop() []*lanebreak.Endpoint {
 }
 
 func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
-	streams := map[string]bool{}
+	config := s.Config
+	config.Handlers = map[string]lanebreak.Handler{}
+	maps.Copy(config.Handlers, s.Config.Handlers)
 	for name, service := range s.GetServiceInfo() {
 		for _, method := range service.Methods {
-			streams["/"+name+"/"+method.Name] = method.IsClientStream || method.IsServerStream
+			if !method.IsClientStream && !method.IsServerStream {
+				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(s.handle)
+			}
 		}
-	}
-	config := s.Config
-	config.GRPC = func(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
-		// An unknown method may have a handler too, and that takes a stream.
-		if isStream, known := streams[request.Method]; isStream || !known {
-			return failure(codes.Unimplemented, "this server has no such unary method, and serves streams only on HTTP/2"), nil
-		}
-		return s.handle(ctx, request)
 	}
 
 	s.mutex.Lock()
@@ -99,8 +98,16 @@ func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
 	return endpoint, err
 }
 
+type roleKey struct{}
+
+// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
+func Role(ctx context.Context) (role string, onLanebreak bool) {
+	role, onLanebreak = ctx.Value(roleKey{}).(string)
+	return role, onLanebreak
+}
+
 // handle gives a call to the gRPC server as a request of HTTP/2.
-func (s *Server) handle(ctx context.Context, request *lanebreak.Request) (headers, body []byte) {
+func (s *Server) handle(ctx context.Context, request *lanebreak.Request) []byte {
 	md, _ := parseLines(string(request.Metadata))
 	header := make(http.Header, len(md))
 	for name, values := range md {
@@ -110,17 +117,13 @@ func (s *Server) handle(ctx context.Context, request *lanebreak.Request) (header
 	s.ServeHTTP(&response, (&http.Request{
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: header,
 		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
-	}).WithContext(ctx))
+	}).WithContext(context.WithValue(ctx, roleKey{}, request.Role)))
 	if response.refused {
-		return failure(codes.Internal, response.body.String()), nil
+		return failure(codes.Internal, "not-executed", response.body.String())
 	}
 	response.WriteHeader(http.StatusOK)
 	response.endSection()
-	return response.lines, response.body.Bytes()
-}
-
-func failure(code codes.Code, message string) []byte {
-	return fmt.Appendf(nil, "content-type:application/grpc\n\ngrpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))
+	return encodeResponse(response.body.Bytes(), response.lines)
 }
 
 // A recorder is an [http.ResponseWriter] that writes the lines of the headers, and takes whatever is set later for trailers.
@@ -137,6 +140,8 @@ func (r *recorder) Flush() { r.WriteHeader(http.StatusOK) }
 
 func (r *recorder) Write(data []byte) (int, error) {
 	r.WriteHeader(http.StatusOK)
+	// The room is for the lines, which follow the message.
+	r.body.Grow(len(data) + len(r.lines) + 64)
 	return r.body.Write(data)
 }
 
@@ -151,10 +156,15 @@ func (r *recorder) WriteHeader(code int) {
 // endSection moves the fields that have been set to the lines.
 func (r *recorder) endSection() {
 	for name, values := range r.header {
+		name = strings.ToLower(strings.TrimPrefix(name, http.TrailerPrefix))
+		// A handler may pass on the trailers of a call of its own, whose outcome says nothing of this one's.
+		if strings.HasPrefix(name, "lanebreak-") {
+			continue
+		}
 		for _, value := range values {
-			// A newline must not begin another field. The library refuses the NUL that takes its place.
-			line := strings.TrimPrefix(name, http.TrailerPrefix) + ":" + value
-			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", "\x00")...), '\n')
+			// A newline must not begin another field.
+			line := name + ":" + value
+			r.lines = append(append(r.lines, strings.ReplaceAll(line, "\n", " ")...), '\n')
 		}
 	}
 	r.lines = append(r.lines, '\n')
