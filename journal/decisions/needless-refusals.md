@@ -35,7 +35,7 @@ All figures are simulated. Commit edc8be16 has a switch for each change, and the
 | Forgiven loss, in place of three older rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
 | An overflow needs one more loss for 20 slots, for 10 | With 30, unknown at ports -42%. With 60, calls fail beside a TCP neighbour |
 | A timeout of 1.25 times the session's round trip | Without it, mesh errors +24% |
-| Long requests' losses do not cut a window that few calls use | `backlog`'s P99 32 to 7 ms |
+| Long requests' losses do not cut a window that few calls use | `backlog`'s P99 32 to 5 ms |
 | The wait is the oldest step's | No effect was measured. A trace showed 53 ms where a step had waited 1.5 s |
 | A session keeps its marks while they are tested | `meshes:2013`: 47 unknown to 0 |
 

@@ -207,11 +207,13 @@ impl Controller {
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
-        // A peer may be busy with long requests, which need no slot. To hold back its few short calls would not cure their losses.
-        let is_in_use =
-            state.window.used as usize > BUSY_CALLS.max(own.calls / BUSY_PARTS) || own.wait.is_some();
+        let used = state.window.used as usize;
+        // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
+        let is_mostly_long = own.wait.is_none() && 2 * used < own.calls;
+        let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
+        let is_in_use = used > BUSY_CALLS || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
-            true => state.window.on_signal(now, sample, own, window::OWN),
+            true => state.window.on_signal(now, signal, own, window::OWN),
             false => state.window.on_progress(now, sample, own),
         }
         self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);
