@@ -38,6 +38,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A cushion for late threads](a-cushion-for-late-threads.md) | How much queue to keep, and what it costs the step | |
 | [A wide cipher](a-wide-cipher.md) | Sealing out of place, and why sessions agree on AEGIS-128X4 | |
 | [Stripes](stripes.md) | One message on all threads, and on several paths | |
+| [A page alone](a-page-alone.md) | Invited responses, whole grants and vigils; why a flood of pages stays dear | |
 | [Cheaper pages](cheaper-pages.md) | What calls of 8 to 500 KB share, and what stops them | |
 | [A grant names its chunks](grants-name-chunks.md) | Why a grant is a set of chunks, and not an offset | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [Four trade-offs, each built both ways](four-trade-offs.md) | Two lanes, the prefix, a learned budget and the system calls, each measured against its rival | in part, [one scheduler](one-scheduler-for-bulk.md) |
@@ -90,6 +91,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [The thread that waits does the work](the-thread-that-waits.md) | Callers send and read for themselves, which saves wakings | |
 | [Bulk threads give way](bulk-threads-give-way.md) | Bulk threads yield their core after each turn | |
 | [Fewer wakings for a step](fewer-wakings.md) | Looks, polling and a yield | in part, [cheaper when behind](cheaper-when-behind.md) |
+| [A backlog in rounds](a-backlog-in-rounds.md) | A host that is behind reads all, and answers peer by peer | |
+| [The tail is the scheduler](the-tail-is-the-scheduler.md) | The stages of a slow step, on idle cores and on busy ones | |
 | [A driver without a tick](a-driver-without-a-tick.md) | Leases, timers that the reader fires, and an expiry without a lock | |
 | [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
 | [What a short call costs](what-a-short-call-costs.md) | Cache misses, bounded slabs, and holds that did not pay | |
