@@ -168,3 +168,20 @@ fn a_server_that_polls_busily_leaves_a_contended_core_to_others() {
     });
     assert!(results.iter().all(|&(_, cpu_time, sleeps)| cpu_time < 100 * MS && sleeps > 70), "{results:?}");
 }
+
+#[test]
+fn a_runtime_that_has_stopped_calling_is_not_woken_by_the_replies_of_others() {
+    let (pair, threads) = (Pair::new(Reader::Background, Polling::Briefly), Threads::default());
+    // Its replies come too late for a waiter that polls.
+    pair.server.handle("echo", Handler::inline(|request| (sleep(MS), Ok(request.into_body())).1));
+    let (mut builder, worker) = (tokio::runtime::Builder::new_multi_thread(), threads.clone());
+    let runtime =
+        builder.worker_threads(1).enable_io().on_thread_start(move || worker.enlist()).build().unwrap();
+    let count = || threads.sum("status", "\nvoluntary_ctxt_switches:");
+    for _ in 0..2 {
+        let call = runtime.spawn(pair.client.call(pair.server.address(), "echo", "hi"));
+        assert_eq!(runtime.block_on(call).unwrap().unwrap(), "hi");
+        let (before, (), after) = (count(), pair.call(300, Duration::ZERO), count());
+        assert!(after - before < 50, "{} wakings", after - before);
+    }
+}

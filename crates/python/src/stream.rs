@@ -25,9 +25,6 @@ use crate::request::{Opening, Request};
 use crate::source::Source;
 use crate::{error, lock, message};
 
-/// Short streams that follow each other within this long share a runtime. Starting one takes longer than such a stream.
-const LEAST_LIFE: Duration = Duration::from_millis(20);
-
 /// One thread. Dropping this ends its streams, and does not wait for it.
 struct Runtime(Option<tokio::runtime::Runtime>);
 
@@ -35,14 +32,6 @@ impl Runtime {
     fn start() -> PyResult<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         Ok(Self(Some(builder.worker_threads(1).thread_name("lb-streams").enable_all().build()?)))
-    }
-
-    /// One that lasts for [`LEAST_LIFE`], and then for as long as it is held.
-    fn start_shared() -> PyResult<Arc<Self>> {
-        let runtime = Arc::new(Self::start()?);
-        let held = runtime.clone();
-        runtime.handle().spawn(async { tokio::time::sleep(LEAST_LIFE).map(|()| drop(held)).await });
-        Ok(runtime)
     }
 
     fn handle(&self) -> &tokio::runtime::Handle {
@@ -63,8 +52,8 @@ type Tracker = Arc<OnceLock<Arc<WorkTracker>>>;
 #[derive(Default)]
 pub struct Streams {
     serving: Mutex<Option<(Runtime, Vec<Server>)>>,
-    /// It reads the endpoint's replies, which would cost plain calls a hand-over. So it hardly outlasts the streams.
-    calling: Mutex<Weak<Runtime>>,
+    /// It is kept between streams, since starting one takes longer than a short stream.
+    calling: Mutex<Option<Arc<Runtime>>>,
     pub waiting: Tracker,
 }
 
@@ -91,14 +80,15 @@ impl Streams {
     /// Cancels the streams that are being served.
     pub fn close(&self) {
         lock(&self.serving).take();
+        lock(&self.calling).take();
     }
 
     /// Opens a stream at once, whether or not its items are asked for.
     pub fn open(&self, client: Client, request: Bytes, timeout: Option<f64>) -> PyResult<Responses> {
         let client = timeout.map(stream_timeout).transpose()?.into_iter().fold(client, Client::with_timeout);
         let mut calling = lock(&self.calling);
-        let runtime = calling.upgrade().map_or_else(Runtime::start_shared, Ok)?;
-        *calling = Arc::downgrade(&runtime);
+        let runtime = calling.clone().map_or_else(|| Runtime::start().map(Arc::new), Ok)?;
+        *calling = Some(runtime.clone());
         let opening = Aborting(runtime.handle().spawn(async move { client.stream(request).await }));
         let opened = async move { (&mut { opening }.0).await.expect("its runtime is kept") };
         let keeping_runtime = move |item| {

@@ -10,6 +10,11 @@ use tokio::task::yield_now;
 
 use super::partition::{Descriptors, Partition};
 use crate::lanes::Lanes;
+use crate::serve::Spawner;
+
+/// A task that has been woken so many times in a row for others' calls leaves those to their own waiters. Starting another
+/// costs about as much as those hand-overs did.
+const MAX_READS_FOR_OTHERS: u8 = 16;
 
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.
 pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
@@ -40,10 +45,12 @@ impl ReadingTask {
         let shared = self.0.shared();
         let registration = &shared.readers.task;
         // The first read takes the partition from the background thread.
-        let mut is_first = true;
+        let (mut is_first, mut reads_for_others, spawner) = (true, 0, Spawner::current());
         while let Some(readable) =
             if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
         {
+            let is_needed = self.0.serves() || spawner.has_waiters() || registration.is_corked.load(SeqCst);
+            reads_for_others = if is_needed { 0 } else { reads_for_others + 1 };
             if registration.is_corked.load(SeqCst) {
                 yield_now().await;
                 registration.is_corked.store(false, SeqCst);
@@ -58,7 +65,10 @@ impl ReadingTask {
                 && shared.readers.pollers.succeed()
                 && !shared.has_open_calls()
             {
-                return self.retire();
+                return self.retire(|partition| partition.shared().has_open_calls());
+            }
+            if reads_for_others == MAX_READS_FOR_OTHERS {
+                return self.retire(|_| spawner.has_waiters());
             }
         }
     }
@@ -75,11 +85,11 @@ impl ReadingTask {
 
     /// Makes way for waiters that poll, or each of their replies would wake a second worker for nothing. The next waiter that
     /// has to sleep starts another task.
-    fn retire(self) {
+    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
         let partition = self.0.clone();
         drop(self);
         // A call may have begun meanwhile, and its waiter have counted on this task.
-        if partition.shared().has_open_calls() || partition.shared().has_backlog() {
+        if is_needed(&partition) || partition.shared().has_backlog() {
             read_on(&partition, &Handle::current());
         }
     }
@@ -107,8 +117,9 @@ impl SpinningTask {
     async fn run(self) {
         let (runtime, partitions) = (Handle::current(), Vec::from_iter(self.0.partitions()));
         let mut has_read = false;
-        while std::mem::take(&mut has_read) || self.0.spin() {
-            for partition in partitions.iter().filter(|it| it.shared().readers.task.is_with(&runtime)) {
+        let own = || partitions.iter().filter(|it| it.shared().readers.task.is_with(&runtime));
+        while own().next().is_some() && (std::mem::take(&mut has_read) || self.0.spin()) {
+            for partition in own() {
                 if lanebreak_udp::any_readable(partition.shared().port.socket.get().iter().map(AsFd::as_fd)) {
                     has_read = true;
                     while !partition.attend() {

@@ -95,6 +95,10 @@ impl Spawner {
         Waiter(self.clone())
     }
 
+    pub fn has_waiters(&self) -> bool {
+        self.waiters.load(Relaxed) > 0
+    }
+
     /// Has the next task that begins flush `relay`.
     pub fn flush_first(&self, relay: Weak<Relay>) {
         let relays = &mut self.state().relays;
@@ -131,7 +135,7 @@ impl Spawner {
     }
 
     fn max_unstarted(&self) -> usize {
-        if self.waiters.load(Relaxed) == 0 {
+        if !self.has_waiters() {
             return MAX_UNSTARTED_PER_WORKER * self.workers;
         }
         let fit = MAX_UNSTARTED_TIME.as_nanos() as u64 / self.poll_ns.load(Relaxed).max(1);
