@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,13 +182,14 @@ func TestAPolicyJudgesEachMethodAndTheRoleCannotBeForged(t *testing.T) {
 	address, server := freeAddress(t), lbgrpc.NewServer()
 	server.Config.Allow = map[string][]string{"tester": {pb.TestService_EmptyCall_FullMethodName}}
 	serve(t, server, address, func(ctx context.Context) error {
-		if roles := fmt.Sprint(metadata.ValueFromIncomingContext(ctx, "lanebreak-role")); roles != "[tester]" {
-			return errors.New(roles)
+		if role, _ := lbgrpc.Role(ctx); role != "tester" {
+			return status.Error(codes.Unauthenticated, role)
 		}
 		return nil
 	})
 	client := connect(t, lbgrpc.NewClient, address)
 	expect(metadata.AppendToOutgoingContext(t.Context(), "lanebreak-role", "admin"), t, client, codes.OK, "")
+	expect(t.Context(), t, connect(t, grpc.NewClient, address), codes.Unauthenticated, "")
 	if _, err := client.UnaryCall(t.Context(), nil); status.Code(err) != codes.PermissionDenied {
 		t.Fatal(err)
 	}
@@ -245,4 +248,56 @@ func TestAClosedConnectionAndAnUnusableTargetAreErrors(t *testing.T) {
 			t.Errorf("%q was taken", target)
 		}
 	}
+}
+
+func TestSlowCallsToAServiceRunOnceEachWhileAMemberStops(t *testing.T) {
+	var runs atomic.Int32
+	var addresses []string
+	servers := []*lbgrpc.Server{lbgrpc.NewServer(), lbgrpc.NewServer()}
+	for _, server := range servers {
+		addresses = append(addresses, freeAddress(t))
+		serve(t, server, addresses[len(addresses)-1], func(context.Context) error {
+			runs.Add(1)
+			time.Sleep(1200 * time.Millisecond)
+			return nil
+		})
+	}
+	endpoint := must(lanebreak.Open("127.0.0.1:0", lanebreak.Config{}))
+	defer endpoint.Close()
+	members := must(lanebreak.NewService(strings.Join(addresses, ",")))
+	client := connect(t, grpc.NewClient, addresses[0], lbgrpc.Over(endpoint, members.Any()))
+	var calls sync.WaitGroup
+	for i := range 200 {
+		calls.Go(func() { expect(t.Context(), t, client, codes.OK, "") })
+		if time.Sleep(5 * time.Millisecond); i == 100 {
+			calls.Go(servers[0].GracefulStop)
+		}
+	}
+	if calls.Wait(); runs.Load() != 200 {
+		t.Error(runs.Load(), "runs")
+	}
+}
+
+func TestASlowCallWhoseServerStopsIsUnknownEvenIfItWaitsForReady(t *testing.T) {
+	address, server := freeAddress(t), lbgrpc.NewServer()
+	serve(t, server, address, func(ctx context.Context) error {
+		time.Sleep(700 * time.Millisecond)
+		go server.Stop()
+		<-ctx.Done()
+		return nil
+	})
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unknown, "unknown", grpc.WaitForReady(true))
+}
+
+func TestAHandlerCannotPassOnTheOutcomeOfAnotherCall(t *testing.T) {
+	address := freeAddress(t)
+	var runs atomic.Int32
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		if runs.Add(1) > 1 {
+			return errors.New("it ran twice")
+		}
+		must(0, grpc.SetTrailer(ctx, metadata.Pairs(lbgrpc.OutcomeKey, "not-executed")))
+		return status.Error(codes.Unavailable, "as my own call was")
+	})
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unavailable, "", grpc.WaitForReady(true))
 }
