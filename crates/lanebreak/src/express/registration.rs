@@ -19,6 +19,9 @@ use crate::relay::Relay;
 
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
+/// After so many calls from outside any runtime, the task asks whether it is still needed. Each of their replies wakes it for
+/// nothing, and that many cost about as much as starting another task.
+const OUTSIDE_CALLS: u64 = 16;
 
 /// The partition's descriptors as the runtime watches them, and the relay on that runtime.
 type Watched = (Vec<AsyncFd<OwnedFd>>, Arc<Relay>);
@@ -27,6 +30,7 @@ type Watched = (Vec<AsyncFd<OwnedFd>>, Arc<Relay>);
 pub(super) struct Registration {
     runtime: AtomicU64,
     task: AtomicWaker,
+    outside_calls: AtomicU64,
     watched: Mutex<Option<Watched>>,
     /// Commands have been left for the task.
     pub is_corked: AtomicBool,
@@ -39,6 +43,19 @@ impl Registration {
 
     pub fn is_with(&self, runtime: &Handle) -> bool {
         self.runtime.load(SeqCst) == hash_of(runtime)
+    }
+
+    /// This thread starts a call in the partition.
+    pub fn on_call(&self) {
+        let is_outside = self.exists() && tokio::task::try_id().is_none() && Handle::try_current().is_err();
+        if is_outside && self.outside_calls.fetch_add(1, SeqCst) + 1 == OUTSIDE_CALLS {
+            self.wake();
+        }
+    }
+
+    /// Whether [`OUTSIDE_CALLS`] have begun since this last said so.
+    pub fn take_outside_calls(&self) -> bool {
+        self.outside_calls.fetch_update(SeqCst, SeqCst, |calls| (calls >= OUTSIDE_CALLS).then_some(0)).is_ok()
     }
 
     /// Returns whether `runtime` has got the place, which it must later [give up](Self::give_up).

@@ -12,10 +12,6 @@ use super::partition::{Descriptors, Partition};
 use crate::lanes::Lanes;
 use crate::serve::Spawner;
 
-/// A task that has been woken so many times in a row for others' calls leaves those to their own waiters. Starting another
-/// costs about as much as those hand-overs did.
-const MAX_READS_FOR_OTHERS: u8 = 16;
-
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.
 pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
     let (shared, lanes) = (partition.shared(), partition.lanes());
@@ -45,12 +41,10 @@ impl ReadingTask {
         let shared = self.0.shared();
         let registration = &shared.readers.task;
         // The first read takes the partition from the background thread.
-        let (mut is_first, mut reads_for_others, spawner) = (true, 0, Spawner::current());
+        let (mut is_first, spawner) = (true, Spawner::current());
         while let Some(readable) =
             if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
         {
-            let is_needed = self.0.serves() || spawner.has_waiters() || registration.is_corked.load(SeqCst);
-            reads_for_others = if is_needed { 0 } else { reads_for_others + 1 };
             if registration.is_corked.load(SeqCst) {
                 yield_now().await;
                 registration.is_corked.store(false, SeqCst);
@@ -67,7 +61,7 @@ impl ReadingTask {
             {
                 return self.retire(|partition| partition.shared().has_open_calls());
             }
-            if reads_for_others == MAX_READS_FOR_OTHERS {
+            if registration.take_outside_calls() && !spawner.has_waiters() {
                 return self.retire(|_| spawner.has_waiters());
             }
         }
@@ -83,7 +77,7 @@ impl ReadingTask {
         true
     }
 
-    /// Makes way for waiters that poll, or each of their replies would wake a second worker for nothing. The next waiter that
+    /// Makes way for waiters that read for themselves, or each of their replies would wake a second worker for nothing. The next waiter that
     /// has to sleep starts another task.
     fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
         let partition = self.0.clone();

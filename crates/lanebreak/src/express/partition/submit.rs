@@ -39,6 +39,8 @@ impl Partition {
             _ => self.submit(command),
         }
         self.lanes.balance_callers();
+        #[cfg(feature = "tokio")]
+        self.shared().readers.task.on_call();
     }
 
     /// Carries out a command, and sends what comes of it.
