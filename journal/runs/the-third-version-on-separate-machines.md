@@ -9,6 +9,7 @@ The first release did well on one machine, and carried half of TCP's rate on 200
    with no priorities and no known rate? The same small cluster tries the mesh and the faults among 51, so that the larger one is not spent on mistakes in the scripts.
 2. **What rate does everyone-to-everyone carry among 200, and what do faults cost at 70% of it?**
 3. **Does a checkpoint reach 256 hosts in 1.5 times one copy's time?**
+4. The first answer raised another: **why does bulk get only 0.56 of TCP's goodput on busy VMs** (51 VMs)? One machine gives 0.8 on busy cores, and the simulator fills the link. Our guess is that the tunnel's own late thread passes for a queue.
 
 ## The machines
 
