@@ -58,6 +58,25 @@ At 2,000 calls a second, a thousand calls had 26 retransmissions, 28 probes and 
 
 The watermarks work between machines: of some 35,000 calls that were sent to dead hosts, all but 18 ran at the successors.
 
+## 51 VMs: why bulk was slow
+
+b09f8955 prints the controller's state at each interval, and has the switches. The load was five of the main job's waves, 1.7 s apart.
+The guess held. The delays of successive grants differed by 1 to 3 ms, and the target's margin was 0.6 ms. So the gain jumped between 0.5 and 1.25, and what arrived stayed below the estimated rate.
+
+| Gbit/s, each run | Idle | Busy cores | Flood P99 on busy cores, ms |
+|---|---|---|---|
+| As it was | 1.12, 1.12, 1.26 | 0.66, 0.71, 0.77 | 60, 87, 109 |
+| A margin of at least 3 ms | 1.51 | 0.74 | 111 |
+| At least 8 ms | | 0.78 | 126 |
+| At least the jitter, as RFC 3550 measures it, up to 4 base round trips | 1.40, 0.47* | 0.79, 0.84 | 89, 143 |
+| The same, up to 1 | 0.98*, 0.70* | | |
+| Twice the jitter, up to 4 | 1.66 | **0.86, 0.88, 0.90** | 62, 71, 68 |
+| `tcp-dscp` | 1.10*, 1.18, 1.30 | 0.92, 0.95, 1.10 | 519, 259, 240 |
+
+In the starred runs the quiet P99 was 57 to 273 ms too, so something else disturbed the VMs. They say little.
+With 8 ms, the startup that is repeated while time is short took our own queue for ambient delay, which rose from 5 to 42 ms.
+The slowest steps came in bunches that ended at one instant, after all their requests had run on time. We take those for stalls of one tunnel connection, but did not trace them.
+
 ## Simulated first: 2,400 machines
 
 `lanebreak sim fleet-peak --warm --hosts tuned --no-priorities`, with the same library: 2.6 million calls in 20 ms at 100 Gbit/s, ten incasts on machines with eight endpoints, a hot host, and a rack that dies as the rate doubles.
