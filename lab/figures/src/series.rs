@@ -154,6 +154,7 @@ impl Run<'_> {
         lab.args(["--transport", transport, "--seed", &self.seed.to_string()]).stdin(Stdio::null());
         let before = Ticks::read()?;
         let output = lab.output().with_context(|| format!("cannot run {}", program.display()))?;
+        let _ = fs::write("/tmp/bulk/stderr", &output.stderr);
         let steal_percent = Ticks::read()?.steal_percent_since(&before);
         ensure!(report_file.exists(), "{lab:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
 
@@ -164,7 +165,7 @@ impl Run<'_> {
             measures.set(Measure::WholeSteps, whole_percent);
         }
         fs::write(measures_file, format!("{}{measures}", self.heading()))?;
-        if measures.get(Measure::Broken) == Some(0.0) {
+        if measures.get(Measure::Broken) == Some(0.0) && false {
             ["trace.csv", "calls.csv", "executions.csv"]
                 .iter()
                 .try_for_each(|file| fs::remove_file(dir.join(file)))?;

@@ -191,6 +191,13 @@ impl Bottleneck {
         MIN_GAIN.max(MAX_GAIN - (MAX_GAIN - 1.0) * margins)
     }
 
+    pub fn within_known(&self, rate: Rate) -> Rate { self.known.map_or(rate, |k| k.min(rate)) }
+    pub fn on_early_sample(&mut self, rate: Rate) {
+        if let Phase::Startup { rate: Some(before), .. } = self.phase {
+            self.rate = self.rate.map(|known| known.max(rate.min(before.times(STARTUP_GAIN))));
+        }
+    }
+
     /// No message is left. What shared the link with the last ones says little of the next.
     pub fn pause(&mut self) {
         self.rate = self.known.or(self.rate);
