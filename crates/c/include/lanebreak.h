@@ -151,8 +151,8 @@ typedef struct {
   lb_error *error;
   // It lies in the call's `into`, if that was given.
   lb_bytes response;
-  // Only for lb_submit_grpc.
-  lb_bytes headers;
+  // For a lone call to a service, with no `into` and no backup: the address of the member that responded. Otherwise NULL.
+  const char *peer;
   lb_memory *memory;
 } lb_result;
 
@@ -174,9 +174,6 @@ typedef struct {
   const char *role;
   // For how long after lb_poll the caller still waits.
   uint64_t time_left_us;
-  // Only with the setting serve_grpc. The method is then a path, the metadata is the headers and the body a framed message, as
-  // for lb_submit_grpc. The headers have any role and timeout.
-  bool is_grpc;
 } lb_request;
 
 // Either something that was submitted has completed, or a request has arrived.
@@ -209,6 +206,16 @@ lb_error *lb_submit(const lb_endpoint *endpoint,
                     uint64_t timeout_us,
                     uint64_t token);
 
+// Like lb_submit, but it first polls for up to 0.2 ms, as lb_step would before it slept. If that sets `has_completed`, no
+// completion follows. It is for runtimes with coroutines, where a quick reply then needs no thread to be woken.
+lb_error *lb_step_or_submit(const lb_endpoint *endpoint,
+                            const lb_call *calls,
+                            lb_result *results,
+                            size_t count,
+                            uint64_t timeout_us,
+                            uint64_t token,
+                            bool *has_completed);
+
 // Frees what these results point to, errors included, and leaves them empty. A result of all zeros is ignored.
 void lb_results_free(lb_result *results, size_t count);
 
@@ -231,6 +238,11 @@ lb_error *lb_poll(const lb_endpoint *endpoint,
                   int timeout_ms,
                   size_t *count);
 
+// Runs `work(argument)`, and only then sends the calls and answers that it has made. Those for one peer share their packets,
+// which costs both ends much less. `work` must neither wait for any of them, nor throw.
+lb_error *lb_together(void (*work)(void*),
+                      void *argument);
+
 // Cancels whatever is under way with this token. It still completes, soon and without a word from any peer. Unless all of its
 // calls had ended, each then has the error LB_KIND_CANCELLED.
 lb_error *lb_cancel(const lb_endpoint *endpoint,
@@ -249,16 +261,6 @@ void lb_free(lb_endpoint *endpoint);
 // Frees an error that a function returned. NULL is ignored.
 void lb_error_free(lb_error *error);
 
-// For gRPC libraries: like lb_submit, for one unary call that any of Lanebreak's gRPC servers and proxies takes.
-//
-// The method is "/package.Service/Method". The metadata is the headers, each a line "name:value\n", and their grpc-timeout is
-// the only limit on time. The request, which is copied, and the response each have gRPC's prefix of five bytes. The result's
-// headers are followed by an empty line and the trailers. A failure of the transport is a status there, as docs/grpc.md lists.
-lb_error *lb_submit_grpc(const lb_endpoint *endpoint,
-                         const lb_call *call,
-                         lb_result *result,
-                         uint64_t token);
-
 // Answers with a copy of `response`.
 lb_error *lb_respond(lb_request *request, lb_bytes response);
 
@@ -269,9 +271,6 @@ lb_error *lb_respond_lent(lb_request *request,
 
 // Answers with an error. The meaning of `code` is your own, and 0 is none. The first 1,024 bytes of `message` travel.
 lb_error *lb_fail(lb_request *request, uint16_t code, const char *message);
-
-// Answers a request of gRPC, in the form of lb_submit_grpc's result.
-lb_error *lb_respond_grpc(lb_request *request, lb_bytes headers, lb_bytes response);
 
 // Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 bool lb_is_cancelled(const lb_request *request);
@@ -287,6 +286,12 @@ lb_error *lb_service_open(const char *members, lb_service **service);
 
 // Replaces the members of a service that was made from a list. Only the keys of those that come or go move.
 lb_error *lb_service_set_members(const lb_service *service, const char *const *members, size_t count);
+
+// Tells a service that the member at `address`, a result's peer, is draining. It is for a protocol whose servers say so in a
+// response. Calls avoid that member for a tenth of a second, and then until it answers a ping.
+lb_error *lb_service_report_draining(const lb_service *service,
+                                     const lb_endpoint *endpoint,
+                                     const char *address);
 
 // Frees a service. Calls that are under way go on. NULL is ignored.
 void lb_service_free(lb_service *service);
