@@ -101,7 +101,7 @@ impl Default for Window {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.used < self.limit as u32
+        self.used < (self.limit as u32).max(k!("WF", 0) as u32)
     }
 
     pub fn has_room_to_retry(&self) -> bool {
