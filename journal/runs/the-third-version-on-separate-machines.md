@@ -77,6 +77,60 @@ In the starred runs the quiet P99 was 57 to 273 ms too, so something else distur
 With 8 ms, the startup that is repeated while time is short took our own queue for ambient delay, which rose from 5 to 42 ms.
 The slowest steps came in bunches that ended at one instant, after all their requests had run on time. We take those for stalls of one tunnel connection, but did not trace them.
 
+## 201 VMs, at 40943546
+
+By then a late thread was no loss, and a backlog was served peer by peer. Each figure is of one run.
+
+**The mesh among 200** (steps of 12, `--skew 0.25`, 6 s). *Late* calls succeeded, but over two seconds after they were due.
+
+| Calls a second a host | Lanebreak P50, ms | P99 | Failed; late | TCP P50 | P99 | Failed; late |
+|---|---|---|---|---|---|---|
+| 1,000 | 5.1 | 150 | 0 | 7.2 | 96 | 0 |
+| 2,000 | 30 | 302 | 0 | 99 | 521 | 0 |
+| 2,500 (ours at 9ccad886, no switch) | 51 | 579 | 0 | 306 | 2,005 | **8,623; 35,988** |
+| 3,000 | 80 | 1,917 | **39,644; 2,334** | 507 | 2,064 | **7,147; 55,272** |
+
+So we carry 2,500 and TCP 2,000, in steps too coarse to say more than that the ratio lies between 1 and 1.5. The first release carried half of TCP's rate. Retransmissions fell from 26 in a thousand calls to 3.
+At 3,000 every failed call of ours had been made by one of four VMs, whose tunnels lost 3% of their packets. Every call to those four succeeded. TCP's failures were spread over all callers.
+
+| Tried at 3,000 (9ccad886) | Failed |
+|---|---|
+| As it is | 41,990 |
+| Requests of up to 2,800 B wait for each other (rule W9), not only those of half a packet | 25,981 |
+| That, for half of the queue and up to 300 ms | 21,215 |
+| Windows that never go under 2,000 | 31,612, and now at every caller |
+| All three | 12,389, all at one VM |
+
+The runs were made in this order, and the VMs' speed drifts, so the falling figures may flatter the later rows.
+
+**Faults**, at 1,400 calls a second a host, which is 70% of TCP's rate (`machines-mesh-200 --scale 1.4`, 3.92 million calls). A third of the hosts are hit. **Whole and Once held in every run.**
+
+| | Failed | Of those, between healthy hosts | Ended after over 2 s | Back in, s |
+|---|---|---|---|---|
+| Frozen for 1 s | 496 | **22** | 0 | 0.8 |
+| `tcp-dscp` | 480 | 0 | 24 | 1.1 |
+| Killed, and down for about 1.5 s | 6,882 | **10** | 0 | **2.7** |
+| `tcp-dscp` | 90,859 | 0 | 48 | 1.5 |
+| Killed in turn over 3 s, each down for about 1 s | 2,021 | 0 | **252** | **1.9** |
+| `tcp-dscp` | 69,925 | 0 | 0 | 0.9 |
+| Cut off, for up to 4.3 s | 101,963 | **125** | **3,084** | 2.2 |
+| `tcp-dscp`, for up to 5.4 s | 403,576 | 0 | 28,884 | over 3.5 |
+
+- The two cuts are not alike: a cut takes seconds to reach all VMs, and to end.
+- The lab's TCP fails a call to a dead host at once, and so has no backlog to clear. Ours wait for the successor, and most then run. Each is *back* by its own usual P90, and TCP's is several times as long.
+- In the rolling restart, one restarted host failed 1,908 of its own calls, and went on shedding for 2.5 s. **Not traced.**
+- The failures between healthy hosts were mostly shed, so they may have shared a step with a call to a host that was hit. Not traced.
+- The late ends that we read were at 2.1 to 2.2 s. They include the wait for Tokio to run the caller's task, on one saturated core.
+
+**A checkpoint of 500 MB to all 200**, with every link capped at 100 Mbit/s. One copy alone took 53.6 s, where the link allows about 42.
+
+| | First, s | Median | 95% | Last | Copies that the source sent |
+|---|---|---|---|---|---|
+| 40943546 | 74 | 94 | 103 | 119 | 1.75 |
+| 2e717ed9 | 85 | 92 | 100 | two were stopped at 105 | 1.67 |
+
+Every finished copy had the source's checksum. That is 2.2 times one copy's time, and 2.0 or more, where the aim is 1.5. The steps that were to run meanwhile did not start, by mistakes in our scripts.
+
 ## Simulated first: 2,400 machines
 
 `lanebreak sim fleet-peak --warm --hosts tuned --no-priorities`, with the same library: 2.6 million calls in 20 ms at 100 Gbit/s, ten incasts on machines with eight endpoints, a hot host, and a rack that dies as the rate doubles.

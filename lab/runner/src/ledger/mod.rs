@@ -14,6 +14,7 @@ mod tests;
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -65,6 +66,7 @@ pub struct Ledger {
     rows: &'static [PackedRow],
     pool: &'static [u8],
     memory: Memory,
+    fingerprint: OnceLock<u64>,
 }
 
 impl Ledger {
@@ -108,15 +110,15 @@ impl Ledger {
             Page::take(&mut memory, Host(host), share, own_rows)
         });
         let (pages, payloads) = (pages.collect(), Payloads::new(Bytes::from_static(pool)));
-        Ok(Self { notices, payloads, pages, rows, pool, memory })
+        Ok(Self { notices, payloads, pages, rows, pool, memory, fingerprint: OnceLock::new() })
     }
 
     /// Differs between ledgers whose rows or payloads do.
     pub fn fingerprint(&self) -> u64 {
         let bytes = self.rows.as_bytes().iter().chain(self.pool.iter().take(64));
         // FNV-1a, which is the same in every build.
-        bytes
-            .fold(0xcbf2_9ce4_8422_2325, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
+        let step = |hash: u64, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        *self.fingerprint.get_or_init(|| bytes.fold(0xcbf2_9ce4_8422_2325, step))
     }
 
     /// Maps every page that this host will touch, and no more of the payloads than it needs.
