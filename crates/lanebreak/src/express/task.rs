@@ -10,6 +10,7 @@ use tokio::task::yield_now;
 
 use super::partition::{Descriptors, Partition};
 use crate::lanes::Lanes;
+use crate::serve::Spawner;
 
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.
 pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
@@ -40,7 +41,7 @@ impl ReadingTask {
         let shared = self.0.shared();
         let registration = &shared.readers.task;
         // The first read takes the partition from the background thread.
-        let mut is_first = true;
+        let (mut is_first, spawner) = (true, Spawner::current());
         while let Some(readable) =
             if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
         {
@@ -58,7 +59,10 @@ impl ReadingTask {
                 && shared.readers.pollers.succeed()
                 && !shared.has_open_calls()
             {
-                return self.retire();
+                return self.retire(|partition| partition.shared().has_open_calls());
+            }
+            if registration.take_outside_calls() && !spawner.has_waiters() {
+                return self.retire(|_| spawner.has_waiters());
             }
         }
     }
@@ -73,13 +77,13 @@ impl ReadingTask {
         true
     }
 
-    /// Makes way for waiters that poll, or each of their replies would wake a second worker for nothing. The next waiter that
+    /// Makes way for waiters that read for themselves, or each of their replies would wake a second worker for nothing. The next waiter that
     /// has to sleep starts another task.
-    fn retire(self) {
+    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
         let partition = self.0.clone();
         drop(self);
         // A call may have begun meanwhile, and its waiter have counted on this task.
-        if partition.shared().has_open_calls() || partition.shared().has_backlog() {
+        if is_needed(&partition) || partition.shared().has_backlog() {
             read_on(&partition, &Handle::current());
         }
     }
@@ -107,8 +111,9 @@ impl SpinningTask {
     async fn run(self) {
         let (runtime, partitions) = (Handle::current(), Vec::from_iter(self.0.partitions()));
         let mut has_read = false;
-        while std::mem::take(&mut has_read) || self.0.spin() {
-            for partition in partitions.iter().filter(|it| it.shared().readers.task.is_with(&runtime)) {
+        let own = || partitions.iter().filter(|it| it.shared().readers.task.is_with(&runtime));
+        while own().next().is_some() && (std::mem::take(&mut has_read) || self.0.spin()) {
+            for partition in own() {
                 if lanebreak_udp::any_readable(partition.shared().port.socket.get().iter().map(AsFd::as_fd)) {
                     has_read = true;
                     while !partition.attend() {
