@@ -66,6 +66,7 @@ func (c *Config) settings() (settings [][2]string) {
 			add(name, fmt.Sprint(value))
 		}
 	}
+	add("jobs", "true")
 	if c.BusyPolling {
 		add("polling", "busy")
 	}
@@ -104,7 +105,7 @@ type Endpoint struct {
 	closed bool
 
 	// requests goes to the goroutines that have served one request, and wait for another. idle counts them.
-	requests chan *C.lb_request
+	requests chan *C.lb_job
 	idle     atomic.Int32
 	// unstarted counts the requests whose goroutines are about to run.
 	unstarted atomic.Int32
@@ -143,7 +144,7 @@ func Open(address string, config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
-	e.requests = make(chan *C.lb_request)
+	e.requests = make(chan *C.lb_job)
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)
 		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}

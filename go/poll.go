@@ -111,8 +111,8 @@ func (e *Endpoint) poll(b *batch) bool {
 			return errors.Is(err, ErrClosed)
 		}
 		for _, completion := range b.completions[:b.count] {
-			if completion.request != nil {
-				e.dispatch(completion.request)
+			if completion.job != nil {
+				e.dispatch(completion.job)
 			} else if wake := e.waiters.remove(completion.token); wake != nil {
 				wake()
 			}

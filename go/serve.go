@@ -55,25 +55,30 @@ type Request struct {
 var errNoAnswer = errors.New("the handler gave no answer")
 
 // dispatch gives a request to an idle goroutine, or else to a new one.
-func (e *Endpoint) dispatch(raw *C.lb_request) {
+func (e *Endpoint) dispatch(job *C.lb_job) {
 	e.unstarted.Add(1)
 	select {
-	case e.requests <- raw:
+	case e.requests <- job:
 	default:
-		go func(raw *C.lb_request) {
-			for ; raw != nil; e.idle.Add(-1) {
-				e.serve(raw)
-				if raw = nil; e.idle.Add(1) <= maxIdle {
-					raw = <-e.requests
+		go func(job *C.lb_job) {
+			for ; job != nil; e.idle.Add(-1) {
+				e.serve(job)
+				if job = nil; e.idle.Add(1) <= maxIdle {
+					job = <-e.requests
 				}
 			}
-		}(raw)
+		}(job)
 	}
 }
 
-// serve runs a request's handler, and answers once however that ends.
-func (e *Endpoint) serve(raw *C.lb_request) {
+// serve runs a request's handler, and answers once however that ends. A goroutine may begin long after it was made, so it starts
+// its request itself.
+func (e *Endpoint) serve(job *C.lb_job) {
 	e.unstarted.Add(-1)
+	raw := C.lb_start(job)
+	if raw == nil {
+		return
+	}
 	ctx := newContext(e, raw)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
 	var response []byte

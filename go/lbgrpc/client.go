@@ -222,10 +222,11 @@ func (c *unaryCall) fail(ctx context.Context, err error, hasBegun bool) error {
 	switch {
 	case hasBegun:
 		code, outcome, message = codes.Unknown, "unknown", "lbgrpc: the handler began, but asking for its response failed: "+message
-	case errors.Is(err, lanebreak.ErrOutcomeUnknown):
+	case errors.Is(err, lanebreak.ErrResponseTooLarge):
+		code, outcome = codes.ResourceExhausted, "executed"
+	case !errors.Is(err, lanebreak.ErrNotExecuted):
+		// Even if Lanebreak's handler ran, the gRPC server may have given up before it reached the method.
 		code, outcome = codes.Unknown, "unknown"
-	case errors.Is(err, lanebreak.ErrExecuted):
-		code, outcome = codes.Internal, "executed"
 	case errors.Is(err, lanebreak.ErrUnknownMethod):
 		code = codes.Unimplemented
 	case errors.Is(err, lanebreak.ErrForbidden):

@@ -32,3 +32,9 @@ def test_a_guide_works_as_written(guide: str, tmp_path: Path) -> None:
 def test_the_program_in_the_guide_for_go_is_its_example() -> None:
     program = re.findall(r"```go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.DOTALL)[0]
     assert program in (ROOT / "go/example/main.go").read_text()
+
+
+def test_the_library_asks_for_a_feature_that_it_needs_to_link_alone() -> None:
+    """The guides' test uses the workspace's build, whose other packages would hide its lack."""
+    tree = "cargo tree --locked -p lanebreak-c --edges normal --invert once_cell --depth 0 --format {f}"
+    assert "std" in subprocess.check_output(tree.split(), cwd=ROOT, text=True).strip().split(",")

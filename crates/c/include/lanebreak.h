@@ -91,6 +91,9 @@ typedef enum {
 // One UDP address that both calls and serves.
 typedef struct lb_endpoint lb_endpoint;
 
+// A request that has not been executed yet.
+typedef struct lb_job lb_job;
+
 // The library's own memory behind a result.
 typedef struct lb_memory lb_memory;
 
@@ -182,6 +185,8 @@ typedef struct {
   uint64_t token;
   // If this is not NULL, the token means nothing. The request counts as executed from now on, and must be answered once.
   lb_request *request;
+  // With the setting "jobs", this comes in place of a request, and must be given to lb_start once.
+  lb_job *job;
 } lb_completion;
 
 #ifdef __cplusplus
@@ -260,6 +265,9 @@ void lb_free(lb_endpoint *endpoint);
 
 // Frees an error that a function returned. NULL is ignored.
 void lb_error_free(lb_error *error);
+
+// Frees a job, and gives its request, which counts as executed from now on. NULL if it is too late for that, and for NULL.
+lb_request *lb_start(lb_job *job);
 
 // Answers with a copy of `response`.
 lb_error *lb_respond(lb_request *request, lb_bytes response);

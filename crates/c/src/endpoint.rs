@@ -13,7 +13,7 @@ use lanebreak_completion::{Loans, Operation};
 
 use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
-use crate::requests::{Incoming, lb_request};
+use crate::requests::{Incoming, lb_job, lb_request};
 use crate::settings::{self, Settings, lb_setting};
 
 /// cbindgen:ignore
@@ -35,7 +35,8 @@ pub struct lb_endpoint {
     pub endpoint: Endpoint,
     pub queue: Arc<Queue>,
     address: CString,
-    methods: Vec<String>,
+    methods: Vec<Arc<str>>,
+    gives_jobs: bool,
     /// A program that only makes blocking calls never polls, so the queue reads no replies until the first submission.
     reply_reader: Once,
     owner: Owner,
@@ -53,7 +54,7 @@ impl lb_endpoint {
     }
 
     fn open(address: &str, settings: Settings) -> Result<Self> {
-        let Settings { mut builder, methods, fails_fast } = settings;
+        let Settings { mut builder, methods, fails_fast, gives_jobs } = settings;
         let queue = Queue::new().map_err(setup)?;
         for (position, method) in (0..).zip(&methods) {
             let queue = Arc::downgrade(&queue);
@@ -70,7 +71,8 @@ impl lb_endpoint {
             endpoint,
             queue,
             address,
-            methods,
+            methods: methods.into_iter().map(Arc::from).collect(),
+            gives_jobs,
             reply_reader: Once::new(),
             owner: Owner::this_process(),
         })
@@ -79,10 +81,14 @@ impl lb_endpoint {
     /// `None` for a request whose caller has given up.
     fn complete(&self, token: u64, event: Option<Event>) -> Option<lb_completion> {
         let Some(Event::Call(job)) = event else {
-            return Some(lb_completion { token, request: ptr::null_mut() });
+            return Some(lb_completion { token, request: ptr::null_mut(), job: None });
         };
-        let request = Incoming::release(&self.methods[token as usize], job.start()?, &self.queue);
-        Some(lb_completion { token: 0, request })
+        let job =
+            lb_job { job, method: self.methods[token as usize].clone(), queue: Arc::downgrade(&self.queue) };
+        Some(match self.gives_jobs {
+            true => lb_completion { token: 0, request: ptr::null_mut(), job: Some(Box::new(job)) },
+            false => lb_completion { token: 0, request: job.start()?, job: None },
+        })
     }
 
     fn close(&self) {
@@ -127,6 +133,8 @@ pub struct lb_completion {
     pub token: u64,
     /// If this is not NULL, the token means nothing. The request counts as executed from now on, and must be answered once.
     pub request: *mut lb_request,
+    /// With the setting "jobs", this comes in place of a request, and must be given to lb_start once.
+    pub job: Option<Box<lb_job>>,
 }
 
 /// Starts an endpoint on `address`, "HOST:PORT", and the port after it. "0.0.0.0:0" suits one that only calls.

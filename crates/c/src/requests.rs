@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
 use std::time::Instant;
 
-use lanebreak::{Bytes, Request, Responder, Status};
+use lanebreak::{Bytes, Job, Request, Responder, Status};
 use lanebreak_completion::{Loans, Operation};
 
 use crate::arguments::{lb_bytes, required, text};
@@ -40,13 +40,27 @@ pub struct Incoming {
     queue: Weak<Queue>,
 }
 
-impl Incoming {
-    /// Gives a request to C.
-    pub fn release(
-        method: &str,
-        (request, responder): (Request, Responder),
-        queue: &Arc<Queue>,
-    ) -> *mut lb_request {
+/// A request that has not been executed yet.
+pub struct lb_job {
+    pub job: Job,
+    pub method: Arc<str>,
+    pub queue: Weak<Queue>,
+}
+
+/// Frees a job, and gives its request, which counts as executed from now on. NULL if it is too late for that, and for NULL.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_start(job: Option<Box<lb_job>>) -> *mut lb_request {
+    let mut request = None;
+    guard(|| required(job, "job").map(|job| request = job.start()));
+    request.unwrap_or(ptr::null_mut())
+}
+
+impl lb_job {
+    /// Gives the request to C.
+    pub fn start(self) -> Option<*mut lb_request> {
+        let Self { job, method, queue } = self;
+        queue.upgrade().filter(|queue| !queue.is_closed())?;
+        let (request, responder) = job.start()?;
         let role = request.role().unwrap_or("");
         let _text = format!("{method}\0{role}\0{}\0", request.peer());
         let [method, role, peer] =
@@ -54,18 +68,16 @@ impl Incoming {
         let (body, metadata) = (lb_bytes::of(request.body()), lb_bytes::of(request.metadata()));
         let time_left_us = request.deadline().saturating_duration_since(Instant::now()).as_micros() as u64;
         let view = lb_request { method, body, metadata, peer, role, time_left_us };
-        Box::into_raw(Box::new(Self {
-            view,
-            _text,
-            request,
-            responder: Some(responder),
-            queue: Arc::downgrade(queue),
-        }))
-        .cast()
+        Some(
+            Box::into_raw(Box::new(Incoming { view, _text, request, responder: Some(responder), queue }))
+                .cast(),
+        )
     }
+}
 
+impl Incoming {
     unsafe fn take(request: *mut lb_request) -> Result<Box<Self>> {
-        // SAFETY: the caller's pointer is null, or comes from `release`.
+        // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
         Ok(unsafe { Box::from_raw(required(ptr::NonNull::new(request), "request")?.as_ptr().cast()) })
     }
 
@@ -127,7 +139,7 @@ pub unsafe extern "C" fn lb_fail(
 /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {
-    // SAFETY: the caller's pointer is null, or comes from `Incoming::release`.
+    // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
     unsafe { request.cast::<Incoming>().as_ref() }.is_some_and(|request| request.request.is_cancelled())
 }
 
@@ -136,7 +148,7 @@ pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Option<Box<lb_error>> {
     guard(|| {
-        // SAFETY: the caller's pointer is null, or comes from `Incoming::release`.
+        // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
         let request = required(unsafe { request.cast::<Incoming>().as_mut() }, "request")?;
         let waker = Waker::from(Arc::new(Watch {
             queue: request.queue.clone(),

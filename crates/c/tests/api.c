@@ -151,6 +151,19 @@ static void a_watch_tells_a_handler_that_its_caller_has_given_up(void) {
     lb_results_free(&result, 1);
 }
 
+static void a_job_that_is_started_too_late_was_not_executed(void) {
+    lb_free(server);
+    OK(lb_open("127.0.0.1:0", (lb_setting[]){{"serve", "work"}, {"jobs", "true"}}, 2, &server));
+    call.peer = lb_address(server);
+    lb_result result;
+    OK(lb_submit(client, &call, &result, 1, 500000, 1));
+    lb_job *job = next(server).job;
+    completes(client, 1);
+    usleep(100000);
+    assert(job && !lb_start(job) && !lb_start(NULL) && result.error->outcome != LB_OUTCOME_EXECUTED);
+    lb_results_free(&result, 1);
+}
+
 static void a_drain_refuses_new_calls_and_waits_for_the_others(void) {
     lb_result results[2];
     OK(lb_submit(client, &call, &results[0], 1, 0, 1));
@@ -313,6 +326,7 @@ int main(void) {
         a_step_mixes_buffers_and_failures_and_keeps_its_order,
         a_call_that_is_cancelled_at_any_moment_returns_its_buffers,
         a_watch_tells_a_handler_that_its_caller_has_given_up,
+        a_job_that_is_started_too_late_was_not_executed,
         a_drain_refuses_new_calls_and_waits_for_the_others,
         freeing_an_endpoint_writes_its_results_and_spares_its_requests,
         a_service_places_keys_and_follows_its_members,
