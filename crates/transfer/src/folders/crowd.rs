@@ -16,11 +16,13 @@ use super::wire::Introductions;
 use crate::message::Ticket;
 
 /// The most pieces that are on their way or unwritten.
-pub const MAX_PIECES: usize = 16;
+const MAX_PIECES: usize = 16;
 /// On a slow link. Among peers, a piece that waits for this host's link keeps its sender from serving another.
 const PIECES_AMONG_PEERS: usize = 2;
 /// Offers that come together are taken, up to so many more.
 const SPARE_PIECES: usize = 1;
+/// A host that is alone keeps nobody waiting, but on a slow link its pieces must still arrive within a call's time.
+const TIMES_MORE_ALONE: usize = 2;
 const NEIGHBOURS: usize = 8;
 /// About so many hosts ask the source at a time. They keep its link full, and more would fill it with their requests.
 const ASKERS_OF_THE_SOURCE: usize = 32;
@@ -165,7 +167,7 @@ impl Crowd {
 
     fn room(&self, spare: usize, now: Instant) -> usize {
         let among_peers = PIECES_AMONG_PEERS + spare + self.received.recent_pieces(now);
-        let wanted = if self.others_pulling == 0 { MAX_PIECES } else { among_peers };
+        let wanted = if self.others_pulling == 0 { TIMES_MORE_ALONE * among_peers } else { among_peers };
         wanted
             .saturating_sub(self.on_time(now).count())
             .min(MAX_PIECES - self.coming.len() - self.unwritten.len())

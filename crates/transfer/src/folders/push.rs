@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use cap_std::fs::Dir;
 use lanebreak::{MAX_TIMEOUT, Payload};
 
-use super::crowd::MAX_PIECES;
 use super::headway::Headway;
 use super::manifest::{Manifest, Part};
 use super::parallel;
@@ -21,6 +20,7 @@ use crate::link::Link;
 use crate::message::Ticket;
 use crate::{Progress, TransferError, lock};
 
+const PIECES_AT_ONCE: usize = 8;
 /// After a piece has failed, or the server had no room for it.
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -98,7 +98,7 @@ fn put(
 ) -> Result<(), TransferError> {
     let (endpoint, peer, controls) = (&link.endpoint, link.peer, link.controls);
     let (began, done_before, buffers) = (Instant::now(), controls.progress().done_bytes, Buffers::default());
-    let sent = parallel::for_each(parts.len(), MAX_PIECES, &|| controls.is_cancelled(), |number| {
+    let sent = parallel::for_each(parts.len(), PIECES_AT_ONCE, &|| controls.is_cancelled(), |number| {
         let part = parts[number];
         let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
         let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))), data.clone()]);
