@@ -93,7 +93,7 @@ fn a_busy_path_that_narrows_or_gets_longer_costs_no_call() {
 /// A route that moves into a tunnel does both, so its losses come with what looks like a queue.
 #[test]
 fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
-    assert_eq!([20, 40].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 2]);
+    assert_eq!([20, 40, 60].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 3]);
 }
 
 #[test]
