@@ -39,7 +39,16 @@ All figures are simulated. Commit edc8be16 has a switch for each change, and the
 | The wait is the oldest step's | No effect was measured. A trace showed 53 ms where a step had waited 1.5 s |
 | A session keeps its marks while they are tested | `meshes:2013`: 47 unknown to 0 |
 
-RESULTS
+## On real processes
+
+`lanebreak figures default push busy pullers-2-apart --quick`, on 32 idle cores, e0498008 and 2323323d in turn. No call failed. Step P50 and P99 in the flood, in ms:
+
+| | Before | After |
+|---|---|---|
+| `pullers-2-apart`, one run | 71; 86 | **4.4; 17** |
+| `default`, two runs | 0.77, 0.73; 3.1, 1.9 | 0.77, 0.76; 2.4, 2.2 |
+| `push` | 1.23, 1.23; 6.1, 5.1 | 1.41, 1.34; 6.9, 7.2 |
+| `busy` | 4.7, 5.0; 21, 40 | 4.9, 5.7; 51, 41 |
 
 ## What failed
 

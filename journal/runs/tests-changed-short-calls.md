@@ -41,3 +41,4 @@ The planted bug `probation-never-ends` became `no-peer-is-clear`, `one-window-fo
 | `a_shrunk_relapse_sheds_no_more…` | An ordinary test again. It is near its limit on one seed, and two constants were chosen with its seeds in view |
 | `heavy_loss_or_long_jitter_in_front_of_many_peers…` | Its first load must now pass, since [the mends of needless refusals](../decisions/needless-refusals.md) |
 | The rig of `congestion/tests.rs` | It gives the same demand as two values |
+| `long_messages_that_short_calls_shut_out_stall_no_longer…` | An ordinary test, with the same limits |

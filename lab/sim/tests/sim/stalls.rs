@@ -90,10 +90,7 @@ fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn long_messages_that_short_calls_shut_out_stall_no_longer_than_they_once_did() {
-    let stalls_ms = SHUT_OUT_STALLS.0;
-    expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
-        assert_stalls_up_to([193.7, 353.3], stalls_ms)
-    });
+    assert_stalls_up_to([193.7, 353.3], SHUT_OUT_STALLS.0);
 }
 
 /// Rules G5 and R5.
