@@ -155,20 +155,22 @@ fn full() -> Endpoint {
 #[test]
 fn a_call_ends_as_overloaded_if_no_other_member_is_left() {
     let (full, draining) = (full(), server("draining"));
+    static REQUESTS: AtomicUsize = AtomicUsize::new(0);
+    full.handle(
+        "who",
+        Handler::queued(drop).permit_if(|_, _, _| {
+            REQUESTS.fetch_add(1, SeqCst);
+            true
+        }),
+    );
     draining.drain().wait();
     let [alone, both] =
         [1, 2].map(|count| Service::new(&[full.address(), draining.address()][..count]).unwrap());
-    let ends_overloaded = |caller: &Endpoint, choice| {
-        let error = who(caller, choice).unwrap_err();
+    for choice in [alone.any(), both.by_key(key_of(&both, draining.address())).or_next()] {
+        let error = who(&caller(), choice).unwrap_err();
         assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Overloaded { .. })), "{error}");
-        assert_eq!(error.peer, Some(full.address()));
-    };
-    ends_overloaded(&caller(), both.by_key(key_of(&both, draining.address())).or_next());
-    let caller = caller();
-    ends_overloaded(&caller, alone.any());
-    caller.ping(full.address(), "").wait().unwrap();
-    eventually("the later call is counted", || caller.stats().counters.calls_ok == 1);
-    assert_eq!(caller.stats().counters.calls_not_executed, 1);
+        assert_eq!((error.peer, REQUESTS.swap(0, SeqCst)), (Some(full.address()), 1));
+    }
 }
 
 #[test]

@@ -181,3 +181,7 @@ impl Crowd {
         self.resting.get(host).is_none_or(|&(until, _)| now >= until)
     }
 }
+
+#[cfg(test)]
+#[path = "crowd_tests.rs"]
+mod tests;
