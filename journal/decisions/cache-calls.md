@@ -67,3 +67,12 @@ eight streams, and so from cores: on 16 that were busy with other work, stores w
 Across a link that either can fill, expect a lead in lookups alone.
 
 Last, the script kills one of three servers while shards are being loaded, and checks that the other two servers' shards still arrive byte-exact.
+
+## One endpoint after all
+
+With stripes, one endpoint uses all its bulk threads for one server, so the client no longer has one for each stream. Sixteen values of 8 MiB on loopback, in GB/s, three runs each in turn:
+
+| Cores | Store: several endpoints | one | Load: several | one |
+|---|---|---|---|---|
+| 32 | 3.5 to 4.2 | 9.4 to 10.0 | 6.8 to 7.0 | 7.5 to 8.8 |
+| 8 | 3.3 to 5.1 | 4.2 to 5.0 | 3.4 to 4.3 | 4.4 to 4.5 |

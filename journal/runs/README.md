@@ -5,6 +5,7 @@
 - [An audit of the new core](an-audit-of-the-new-core.md)
 - [A review of services](a-review-of-services.md)
 - [The new core beside the first release](the-new-core-beside-the-first-release.md)
+- [Tests that changed with the layers](tests-changed-layers.md)
 - [Tests that changed with services](tests-changed-services.md)
 - [Tests that changed with the short calls' windows](tests-changed-short-calls.md)
 - [A review of address validation and terms in wire version 3](a-review-of-addresses-and-terms.md)
