@@ -25,7 +25,7 @@ class Cache:
     reason goes to the logger `lanebreak`. Any number of threads may share it.
 
     A server that is silent for `timeout` seconds (0.3) gives misses until it answers again. `streams` is how many
-    values move at full speed at once; by default it suits the link.
+    threads move values, up to eight.
     """
 
     def __init__(
