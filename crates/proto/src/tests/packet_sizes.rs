@@ -138,3 +138,31 @@ fn a_path_that_fits_is_never_tested_and_random_loss_does_not_shrink_it() {
     let counters = network.hosts[0].express.counters();
     assert_eq!((counters.mtu_lowered, counters.marks_given_up), (0, 0));
 }
+
+/// Rule T3.
+#[test]
+fn a_silent_peer_does_not_delay_the_finding_of_a_black_hole_on_the_way_to_another() {
+    let wait = |is_silent: bool, after_ms: u32| {
+        let mut network = Network::new(3);
+        [1, 2].into_iter().for_each(|server| network.echo(0, server, LONG));
+        network.hosts[2].frozen = is_silent;
+        let keep_calling = |network: &mut Network, ms: u32| {
+            for _ in 0..ms / 5 {
+                [2, 1].into_iter().for_each(|server| _ = network.call(0, server, ECHO, payload(10)));
+                network.run(5 * MS);
+            }
+        };
+        keep_calling(&mut network, after_ms);
+        narrow(&mut network, 1_450, &[0, 1]);
+        keep_calling(&mut network, 150);
+        let (began, call) = (network.now, network.call(0, 1, ECHO, payload(200_000)));
+        keep_calling(&mut network, 2_000);
+        network.ended_at(call) - began
+    };
+    let longest = |is_silent| (0..8).map(|nth| wait(is_silent, 1_400 + 50 * nth)).max().unwrap();
+    assert!(longest(false) < 500 * MS, "CONTROL: it takes as long with no silent peer");
+    let wait = longest(true);
+    lanebreak_test_support::expect_failure("bug-a-silent-peer-hides-a-black-hole", "a call took", || {
+        assert!(wait < 500 * MS, "a call took {wait:?}");
+    });
+}

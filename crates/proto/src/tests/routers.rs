@@ -18,6 +18,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(2);
 struct Router {
     /// It gives host 0 the IP address of host 2.
     translates: bool,
+    /// That address is then host 3's instead.
+    has_moved: bool,
     /// It adds this to host 0's ports.
     port_offset: u16,
     /// Each by its outer address, and the port that was called.
@@ -29,7 +31,7 @@ impl Router {
     fn pass(&mut self, packet: &mut Packet) -> Fate {
         let Addresses { from, to } = packet.addresses();
         if packet.is_callers {
-            let ip = if self.translates { address(2).ip() } else { from.ip() };
+            let ip = if self.translates { address(2 + usize::from(self.has_moved)).ip() } else { from.ip() };
             (packet.from, packet.path) = ((ip, from.port() + self.port_offset).into(), Path::FIRST);
             self.flows.insert((packet.from, to.port()));
         } else if self.flows.contains(&(to, from.port())) {
@@ -45,7 +47,7 @@ impl Router {
 }
 
 fn behind(router: Router) -> (Network, Rc<RefCell<Router>>) {
-    let (mut network, router) = (Network::new(3), Rc::new(RefCell::new(router)));
+    let (mut network, router) = (Network::new(4), Rc::new(RefCell::new(router)));
     let shared = router.clone();
     network.script = Box::new(move |packet| shared.borrow_mut().pass(packet));
     (network, router)
@@ -134,6 +136,35 @@ fn a_router_that_gives_every_flow_a_new_port_at_any_moment_costs_no_call() {
         assert!(network.executed.iter().all(|(_, request)| request.peer == address(2)));
         network.assert_nothing_is_left();
     }
+}
+
+/// Rule V3.
+#[test]
+fn a_router_that_takes_a_new_address_stalls_no_call_beside_a_slow_one() {
+    let longest_wait = |has_a_slow_call: bool| {
+        let (mut network, router) = behind(Router { translates: true, ..Router::default() });
+        network.echo(0, 1, LONG);
+        if has_a_slow_call {
+            network.call(0, 1, HOLD, payload(10));
+        }
+        let calls = Vec::from_iter((0..300).map(|nth| {
+            router.borrow_mut().has_moved = nth >= 80;
+            router.borrow_mut().flows.retain(|(outer, _)| nth < 80 || outer.ip() == address(3).ip());
+            network.run(5 * MS);
+            (network.now, network.call(0, 1, ECHO, payload(10)))
+        }));
+        network.run(2_000 * MS);
+        calls.into_iter().map(|(began, call)| network.ended_at(call) - began).max().unwrap()
+    };
+    assert!(longest_wait(false) < 500 * MS, "CONTROL: calls stall with no slow one too");
+    let wait = longest_wait(true);
+    lanebreak_test_support::expect_failure(
+        "bug-a-slow-call-hides-a-routers-new-address",
+        "a call took",
+        || {
+            assert!(wait < 500 * MS, "a call took {wait:?}");
+        },
+    );
 }
 
 #[test]
