@@ -1,30 +1,62 @@
-# Bulk rates with the wide cipher, stripes, runs of grants and cheaper pages
+# Bulk rates
 
-Between namespaces over veth and a bridge, with **no port** unless one is named, on a Zen 5 VM whose other cores were busy. TLS reached 52 to 60 Gbit/s here, and 92 on the same
-machine when it was quiet. So the ratios count for more than the rates, and differences under 15% are noise. No NIC was used.
+Between namespaces over veth and a bridge, with **no port** unless one is named. No NIC was used. Keys are on, buffers are cold, and every byte is checked. A call takes one connection of TLS or TCP.
 
     cargo build --release && scripts/bench-bulk 4 4 1500 300
 
-Keys are on, buffers are cold, and every byte is checked. A call takes one connection of TLS or TCP. One run at ea7d6b9a; the machine was busier at MTU 9000.
+## On an idle machine
 
-| Four cores an end | Aim | MTU 1500: Gbit/s | of TLS | of TCP | MTU 9000: Gbit/s | of TLS | of TCP |
-|---|---|---|---|---|---|---|---|
-| One call of 64 MB | 70 | 44.1 | 3.09 | 1.90 | 44.0 | 2.82 | 2.71 |
-| 16 MB, 16 at a time | 1.1 of TLS | 54.8 | 0.99 | 0.73 | 51.5 | 0.86 | 0.58 |
-| The same, five cores into three | 100 | 44.4 | 0.89 | 0.55 | | | |
-| 256 KB, 64 at a time | 55 | 43.6 | 0.52 | 0.57 | 25.9 | 0.44 | 0.35 |
-| 64 KB, 256 at a time | | 26.9 | 0.44 | 0.37 | 15.3 | 0.39 | 0.25 |
-| 16 KB, 256 at a time | 24 | 11.8 | 0.39 | 0.28 | 7.2 | 0.35 | 0.26 |
-| 512 KB alone | | 695 us | 0.35 | 0.18 | 861 us | 0.54 | 0.36 |
-| 128 KB alone | | 389 us | 0.33 | 0.24 | 686 us | 0.25 | 0.18 |
-| 16 KB alone | | 195 us | 0.34 | 0.31 | 394 us | 0.18 | 0.19 |
-| 8 KB alone, which is a short message | | 72 us | 0.98 | 0.89 | 68 us | 1.35 | 1.12 |
+One run each, on VMs with an EPYC of family 25. Each cell is Gbit/s, and in brackets the ratio to TLS in the same run. [The manual](../../docs/performance.md#bulk-rates) has the run after
+[lone pages were made quicker](../decisions/a-page-alone.md). That was on another such VM, where TLS was 10 to 30% slower, so compare the ratios.
 
-Every aim was missed on this machine.
+| At 2bd143c3 | Aim | Four cores an end, MTU 1500 | MTU 9000 | Five into three, MTU 1500 |
+|---|---|---|---|---|
+| One call of 64 MB | 70 | 47 (5.5) | 35 (4.2) | 34 (4.2) |
+| 16 MB, 16 at a time | (1.1); 100 from five into three | 49 (1.01) | 49 (1.33) | 38 (1.22) |
+| 256 KB, 64 at a time | 55 | 36 (0.67) | 27 (0.73) | 24 (0.66) |
+| 64 KB, 256 at a time | | 22 (0.44) | 18 (0.50) | 14 (0.50) |
+| 16 KB, 256 at a time | 24 | 10.2 (0.34) | 9.3 (0.40) | 7.7 (0.38) |
+| 512 KB alone | | 827 us (0.73) | 813 us (0.99) | 818 us (0.78) |
+| 128 KB alone | | 536 us (0.48) | 634 us (0.45) | 567 us (0.49) |
+| 16 KB alone | | 369 us (0.32) | 415 us (0.31) | 378 us (0.34) |
+| *An earlier prototype: bare UDP* | | 81 | 107 | 98 |
+| *The same, encrypted* | | 73 | 79 | 74 |
+| *The same, as one message of 64 MB* | | 62 | 58 | |
 
-## Before and after
+The aims in Gbit/s were set on Zen 5, where the encrypted prototype reached 116, and 136 from five cores into three. On this processor it misses both 70 and 100 itself.
+On Zen 5 only a busy machine was to be had. Calls of 16 MB ranged from 21 to 88 Gbit/s there. The best was beside 91 for TLS and 111 for the prototype.
 
-Gbit/s at MTU 1500, medians of three runs in turn, by an earlier prototype's driver, which checks its buffers at the end.
+## The gap to the prototype
+
+The prototype has no recovery, congestion control or short calls. These are CPU-milliseconds a GB for calls of 16 MB, from `perf record` of one run each, which gave 47 Gbit/s for the prototype's 54.
+That processor has no AVX-512, so Lanebreak used AEGIS-128L, and the prototype the slower X4.
+
+| | Sender | the prototype's | Receiver | the prototype's |
+|---|---|---|---|---|
+| Cipher | 138 | 184 | 145 | 167 |
+| The kernel's copy and pages | 175 | 184 | 95 | 102 |
+| The rest of sends, with veth and the bridge | 181 | 190 | 28 | 15 |
+| The rest of receives | 12 | 0 | 45 | 27 |
+| Chunks: bookkeeping, and prefetching for the cipher | 48 | 6 | 67 | 0 |
+| Scheduler | 0 | 0 | 39 | 0 |
+| Sleeping, waking and yielding | 24 | 0 | 95 | 57 |
+| Other | 18 | 6 | 50 | 11 |
+| **All** | 602 | 576 | 559 | 379 |
+
+The sender is the limit, and a byte costs it 5% more. The rest of the gap is idle time: its cores are 88% busy, and the prototype's 98%. Three fifths of its time is the kernel's.
+
+Two runs of each, in turn, gave these. The unchanged code had 45 and the prototype 59. Every change seemed to gain, so the first figure was probably low, and only pinning is clearly outside the noise. None was kept.
+
+| Change | Gbit/s |
+|---|---|
+| Bulk threads pinned to a core each, which a library cannot do by default | 65 |
+| One path for all threads; no stripes | 58; 58 |
+| The receiver wakes by a timer; a least probe timeout of 5 ms | 55; 54 |
+| No prefetching; no pacing; no yields; polling for 25 us | 51; 51; 50; 50 |
+
+## Before and after the wide cipher, stripes and runs
+
+On a busy Zen 5 VM. Gbit/s at MTU 1500, medians of three runs in turn, by an earlier prototype's driver, which checks its buffers at the end.
 
 | | Before | After | TLS | After over before |
 |---|---|---|---|---|
@@ -43,6 +75,5 @@ The prototype's bare encrypted UDP, with no recovery or congestion control, reac
 - **`lanebreak figures fifo --quick --scale 2.5`**, a port of 25 on ten cores: 7.9 Gbit/s, and 62,241 of 341,956 calls failed. `tcp-careful` had 16.8 and no failure, and `tcp-dscp` failed 169,067.
   At 40 it was 10.6 Gbit/s for 19.2, and 38 calls failed. The scale multiplies the steps too, and every run warned that the machine was short of cores. In another run at 25, the first release had 7.1 Gbit/s for 10.8.
 - **`lanebreak figures pages-10 --quick`**, on the same ten cores: 122,005 of 151,252 calls failed, and none over TCP. The first release fails as badly there: 136,844 for 137,795 in another run. Neither failed a call of `pages-3`.
+  On ten idle cores 84,557 still fail with the later probes of rule G5, for 91,330 without. On 32 none does.
 - **A simulated incast** takes 92% of 100 Gbit/s and 86% of 400 at a round trip of 10 us. At 2 ms it takes [11% and 3%](../bugs/open/bug-a-distant-incast-leaves-a-fast-link-idle.md).
-
-Python, the cache, streams and NIXL were not measured.
