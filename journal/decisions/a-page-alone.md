@@ -55,7 +55,7 @@ Calls of 16 KB, 256 at a time, measured as above.
 |---|---|---|
 | Before | 9.9 | |
 | *Each alone* | | |
-| Orders and reports wake their thread only after the last of a batch | 9.9 | yes: no thread is woken under a lock |
+| Orders and reports wake their thread only after the last of a batch | 9.9 | only for reports. An order's waking could have waited behind the application's destructors |
 | Requests wait for the reader, and not for the background thread | 9.5 | no |
 | Sixteen calls in a row go to one thread | 10.5 | no |
 | Bulk threads as `SCHED_BATCH` | 10.5 | no |
@@ -67,7 +67,10 @@ Calls of 16 KB, 256 at a time, measured as above.
 | Threads wake by a timer of 150 us, for mail too | 12.6 | no |
 | Convoys of four bursts; grants once in 16 turns; no pacing | 13.6; 13.2; 14.2 | no |
 
-**The wrong guess** was that wakings make a page dear. With threads woken only by timers, a page cost as much. What does is that its state crosses cores: on one core an end,
+The finished rule for probes leaves one for every 18 pages, where there was one for every 3.6. It gave 8.9 Gbit/s for 7.6 on a busy machine, in three runs of each.
+On an idle one, `scripts/bench-bulk` showed no gain over TLS at 16 KB, and 0.57 of it for 0.44 at 64 KB.
+
+**The wrong guess** was that wakings make a page dear. With threads woken only by timers, a page cost as much. Its state crossing cores seems to: on one core an end,
 with no thread taking another's core, a page cost its receiver 14 us, and on four cores 33. Even a call of 128 B went from 2.6 us to 6.1, on the same VM.
 A page's objects are each made, used and freed on different threads, and no function has a twentieth of the profile.
 

@@ -99,3 +99,8 @@ In three runs of `lab incast` on eight cores Fast was kept, with a flood P99 of 
 
 It added `a_bulk_thread_stops_giving_way_only_while_its_message_is_short_of_time`, which fails if the threads always give way, and `a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane`, which shows that the rare polls still notice a restart within 100 ms.
 The first is sure to reach only the sender's condition, and not a pressed receiver's.
+
+## On few cores
+
+`taskset -c 0-9 unshare -Ur lanebreak figures pages-10 --quick` fails 84,557 of its calls on ten idle cores, at 1.9 Gbit/s, and none on 32. TCP failed none on ten in an earlier run.
+[Fewer probes](../../decisions/a-page-alone.md#a-flood) hardly changed that.

@@ -10,7 +10,6 @@ use crossbeam_queue::SegQueue;
 use lanebreak_proto::{Addresses, Time, ToBulk};
 use lanebreak_udp::{Doorbell, Socket};
 
-use crate::callbacks;
 use crate::closable::Closable;
 
 /// More mail than this is a flood, and further packets are dropped as by a full socket.
@@ -62,8 +61,7 @@ impl Mailbox {
             && !(can_wait && self.only_naps.load(Relaxed))
             && self.asleep.swap(false, Relaxed)
         {
-            // An express pass posts all of its orders, and lets go of its lock, before this thread can take its core.
-            self.doorbell.get().into_iter().for_each(|doorbell| callbacks::run(move || doorbell.ring()));
+            self.ring();
         }
     }
 
