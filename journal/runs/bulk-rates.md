@@ -77,3 +77,24 @@ The prototype's bare encrypted UDP, with no recovery or congestion control, reac
 - **`lanebreak figures pages-10 --quick`**, on the same ten cores: 122,005 of 151,252 calls failed, and none over TCP. The first release fails as badly there: 136,844 for 137,795 in another run. Neither failed a call of `pages-3`.
   On ten idle cores 84,557 still fail with the later probes of rule G5, for 91,330 without. On 32 none does.
 - **A simulated incast** takes 92% of 100 Gbit/s and 86% of 400 at a round trip of 10 us. At 2 ms it takes [11% and 3%](../bugs/open/bug-a-distant-incast-leaves-a-fast-link-idle.md).
+
+## From Python
+
+    python crates/python/bench/rates.py
+
+The aim is 0.7 of Rust's rate, and **it has not been shown**. The one run that came near its end was on ten cores of a machine with a load of 66, where Rust's own rate for large calls swung from 10 to 44 Gbit/s.
+
+| Gbit/s on loopback | Rust | `call_into` | The cache | Streams |
+|---|---|---|---|---|
+| 64 MB alone | 43.9 | 22.4 | 10.6 | 2.2 |
+| 16 MB, 16 at a time | 9.9 | 48.7 | 34.5 | 7.1 |
+| 256 KB, 64 at a time | 24.6 | 25.3 | 14.2 | 13.2 |
+| 16 KB, 256 at a time | 5.9 | 1.8 | 1.5 | 5.6 |
+
+These limits were found by reading, and not by a profile.
+
+- **`call_into`** copies nothing, but every call passes through one event loop at each end. That bounds small pages.
+- **The cache** looks a batch's lengths up before it loads any value, and has at most 64 values under way. The script also waits for each batch before the next.
+- **A stream** has one call of at most 1 MiB under way, so it gets a lone call's rate at best. A large item is also copied when it is yielded, and again when it is joined.
+
+`kv.py loopback` gave the vLLM connector 7.3 Gbit/s and tuned NIXL 9.4, at a load of 140, which shows only that both still run.
