@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -59,8 +59,8 @@ pub(super) struct Shared {
     pub unopened: Unopened,
     /// Requests that have yet to be given to their handlers. Only a reader or the background thread does that.
     pub jobs: FairQueue<Accepted>,
-    /// Whether the latest of those took less time than their packets do.
-    has_quick_jobs: AtomicBool,
+    /// A bit for each of the last 32 jobs, which is set if it was slow to dispatch.
+    slow_jobs: AtomicU32,
     pub responses: Responses,
     sender: Sender,
     yields: YieldBudget<YIELD_PARTS>,
@@ -103,7 +103,7 @@ impl Shared {
             state: Combiner::new(state),
             unopened: Unopened::default(),
             jobs: FairQueue::default(),
-            has_quick_jobs: false.into(),
+            slow_jobs: u32::MAX.into(),
             responses: Responses::default(),
             sender: Sender::default(),
             yields: YieldBudget::default(),

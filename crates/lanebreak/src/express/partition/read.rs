@@ -74,7 +74,7 @@ impl Partition {
         self.send_shared();
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (clock.now(), Progress::default());
-        let (mut reads, mut was_locked) = (self.reads_before_jobs(), false);
+        let (mut reads, mut was_locked) = (self.reads_before_jobs(began), false);
         while reads > 0 && !progress.is_finished && !was_locked {
             was_locked =
                 self.read_socket(if progress.batches == 0 { began } else { clock.now() }, &mut progress);
@@ -93,14 +93,14 @@ impl Partition {
 
     /// A backlog of quick requests is served in rounds: all of it is read, and then each peer is answered in one send. So the longer
     /// the backlog, the less a request costs. Slow requests stay in the socket, where their callers see the queue.
-    fn reads_before_jobs(&self) -> usize {
+    fn reads_before_jobs(&self, now: Time) -> usize {
         let shared = self.shared();
-        match shared.has_quick_jobs.load(Relaxed)
+        match are_quick(shared.slow_jobs.load(Relaxed))
             && self.lanes.accounting.waiting_in(self.index) <= shared.jobs.len()
         {
             true if shared.jobs.is_empty() => ROUND_REQUESTS / BATCHES_PER_READ,
-            true => 0,
-            false => 1,
+            true if now < Time(shared.read_through.load(Relaxed)) + MAX_SOCKET_WAIT => 0,
+            _ => 1,
         }
     }
 
@@ -171,34 +171,42 @@ impl Partition {
     /// begin after `stop_at`.
     pub(super) fn run_jobs(&self, stop_at: Time) -> usize {
         let (shared, clock, mut count) = (self.shared(), self.lanes.clock, 0);
-        let (mut are_quick, mut yield_at) = (shared.has_quick_jobs.load(Relaxed), Time::NEVER);
+        let (mut slow_jobs, mut yield_at) = (shared.slow_jobs.load(Relaxed), Time::NEVER);
         while !shared.jobs.is_empty() && count < 2 * READER_BUDGET {
             let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
-            let (mut now, mut was_quick) = (clock.now(), false);
+            // A peer's turn ends with the first request of the next batch.
+            let (mut now, first) = (clock.now(), count);
             let (outer, until) = (SERVING.replace(shared), now + batch_time);
             yield_at = yield_at.min(now + DRIVE_TIME);
             while now < until
                 && count < 2 * READER_BUDGET
-                && let Some(job) = shared.jobs.pop_in_turn(are_quick)
+                && let Some(job) = shared.jobs.pop_in_turn(count > first && are_quick(slow_jobs))
             {
                 let began = now;
                 now = job.dispatch(&self.lanes, began);
-                // One slow request among quick ones has most likely lost its core.
-                are_quick = std::mem::replace(&mut was_quick, now - began < BATCH_TIME) | was_quick;
+                slow_jobs = slow_jobs << 1 | u32::from(now - began >= BATCH_TIME);
                 count += 1;
             }
             SERVING.set(outer);
-            shared.has_quick_jobs.store(are_quick, Relaxed);
+            shared.slow_jobs.store(slow_jobs, Relaxed);
             if shared.has_commands() {
                 self.flush();
             }
             // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
-            let stops =
-                if are_quick { now >= yield_at } else { until >= stop_at && !shared.jobs.is_crowded() };
+            let stops = if are_quick(slow_jobs) {
+                now >= yield_at
+            } else {
+                until >= stop_at && !shared.jobs.is_crowded()
+            };
             if stops {
                 break;
             }
         }
         count
     }
+}
+
+/// One slow request in 32 has most likely lost its core.
+fn are_quick(slow_jobs: u32) -> bool {
+    slow_jobs.count_ones() <= 1
 }
