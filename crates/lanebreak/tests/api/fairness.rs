@@ -54,3 +54,28 @@ fn requests_that_run_out_of_time_behind_slow_inline_ones_are_not_executed() {
         refused.len()
     );
 }
+
+#[test]
+fn a_peer_that_mixes_quick_requests_with_slow_ones_does_not_keep_the_reader() {
+    static SLOW_RUNS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+    let mut one_core = rustix::thread::CpuSet::new();
+    one_core.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &one_core).unwrap();
+    let moody = Handler::inline(|request| {
+        if request.body() == "slow" {
+            thread::sleep(Duration::from_millis(2));
+            SLOW_RUNS.fetch_add(1, Relaxed);
+        }
+        Ok(Bytes::new())
+    });
+    let builder = || Endpoint::builder().keys(Key::from([7; 32])).handle("moody", moody.clone());
+    let [server, flood, other] = [(); 3].map(|()| builder().bind("127.0.0.1:0").unwrap());
+    let call = |caller: &Endpoint| caller.call(server.address(), "moody", "quick").wait().unwrap();
+    (0..50).for_each(|_| _ = [&flood, &other].map(call));
+    let _step = flood.step((0..1_400).map(|nth| (server.address(), "moody", ["quick", "slow"][nth % 2])));
+    for _ in 0..10 {
+        thread::sleep(Duration::from_millis(10));
+        let (before, _, after) = (SLOW_RUNS.load(Relaxed), call(&other), SLOW_RUNS.load(Relaxed));
+        assert!(after - before < 200, "{} slow requests went first", after - before);
+    }
+}
