@@ -9,7 +9,9 @@ Our reader took 32 packets in order of arrival, which among 63 peers is hardly m
 
 While handlers are quick, a reader takes up to 1,024 requests from its socket, and then serves them peer by peer. It reads no more until they are done, and yields after each 256 or 2 ms.
 Without the bound by time, up to 608 requests of 30 us ran between two turns of another task. With it, the most in 25 runs was 209.
-In queueing theory that is gated service. Slow requests still wait in the socket, where their callers see the queue.
+At first a round counted as quick unless two requests in a row were slow. An independent review mixed the two kinds, and kept another peer waiting for 928 ms.
+Now one in 32 may be slow, a peer's turn lasts for one batch of answers, and the socket is read again after 50 ms.
+Slow requests still wait in the socket, where their callers see the queue.
 The background thread no longer starts the requests of a reader that has a lease, since it had to make a task of each.
 
 A caller that is itself behind puts its retries off by as long as packets have waited in its socket.
