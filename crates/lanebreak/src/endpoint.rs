@@ -149,6 +149,7 @@ impl Endpoint {
     #[must_use = "dropping a step cancels its calls"]
     pub fn step<C: StepCall>(&self, calls: impl IntoIterator<Item = C>) -> Step {
         let (lanes, calls) = (&self.inner.lanes, Vec::from_iter(calls));
+        lanebreak_udp::probe::mark("2built");
         let (partition, mut together) = (lanes.caller(), Vec::with_capacity(calls.len()));
         let issued = lanes.clock.now();
         let latch = Slot::latch(issued + self.timeout, calls.len());
@@ -181,6 +182,7 @@ impl Endpoint {
             Call::new(slot, partition.clone(), name, |response, _| response).within(span)
         };
         let calls = calls.into_iter().enumerate().map(start).collect();
+        lanebreak_udp::probe::mark("3slots");
         partition.start(Command::Step(together));
         Step::new(calls, Call::new(latch, partition, None, |_, _| ()).detached())
     }

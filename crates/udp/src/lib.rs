@@ -48,3 +48,4 @@ pub use socket::{Inert, Options, Socket, receive_buffer_limit};
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};
+pub mod probe;

@@ -104,6 +104,7 @@ impl Host {
         if plan.transport.is_tcp() && plan.host > 0 && plan.addresses[0].ip().is_loopback() {
             counts.clear();
         }
+        if plan.host == 0 { lanebreak_udp::probe::dump() }
         let steps = std::mem::take(&mut *shared.report.lock().expect("no step panics"));
         Ok(Report { span: plan.span, cpu_time, busiest_cpu_time: cpu_time, counts, ..steps })
     }
@@ -124,6 +125,7 @@ impl Host {
 
 impl Shared {
     async fn step(self: Arc<Self>, questions: Vec<Question>, due: Instant, timed_from: Option<Instant>) {
+        if let Some(t) = timed_from { let t = lanebreak_udp::probe::at(t); lanebreak_udp::probe::T0.set(t); lanebreak_udp::probe::LATEST.store(t, std::sync::atomic::Ordering::Relaxed); lanebreak_udp::probe::mark("1start"); } else { lanebreak_udp::probe::now(); }
         let (responses, ended) = (self.client.step(&questions).await, Instant::now());
         let (mut answered, mut wrong) = (0, 0);
         for (question, response) in questions.iter().zip(responses) {

@@ -3,6 +3,8 @@
 //! There is no switch, trace or ledger, so that millions of calls cost nothing but the transport's work.
 
 mod host;
+#[allow(unsafe_code)]
+mod lean;
 mod loads;
 mod machine;
 mod messages;

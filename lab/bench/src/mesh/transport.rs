@@ -31,6 +31,8 @@ pub enum Transport {
     Grpc,
     /// The same calls over Lanebreak
     GrpcLanebreak,
+    /// A bound
+    Lean,
 }
 
 impl Transport {
@@ -51,6 +53,13 @@ impl Transport {
         let serve = move |request: Bytes| answer(host, &request);
         match self {
             Self::Tcp | Self::TcpPolling => return Ok(Client::Tcp(ShortTcp::bind(address, serve)?)),
+            Self::Lean => {
+                tokio::spawn(async { loop { tokio::time::sleep(std::time::Duration::from_secs(1)).await } });
+                tokio::spawn(super::lean::serve(address.ip(), host, |host, request| Box::pin(async move { answer(host, &request) })));
+                let caller = &*Box::leak(Box::new(super::lean::Caller::new(host.into(), (0..64).map(super::machine::address).collect())));
+                tokio::spawn(caller.run());
+                return Ok(Client::Lean(caller));
+            }
             Self::Grpc => return Ok(Client::Grpc(ShortGrpc::over_http2(address, serve)?)),
             Self::GrpcLanebreak => return Ok(Client::Grpc(ShortGrpc::over_lanebreak(address, keys, serve)?)),
             Self::Lanebreak | Self::LanebreakPolling => {}
@@ -74,6 +83,7 @@ pub enum Client {
     Lanebreak(Endpoint, Vec<SocketAddr>),
     Tcp(ShortTcp),
     Grpc(ShortGrpc),
+    Lean(&'static super::lean::Caller),
 }
 
 impl Client {
@@ -81,6 +91,7 @@ impl Client {
     pub async fn connect(&mut self, host: SocketAddr) -> anyhow::Result<()> {
         match self {
             Self::Lanebreak(endpoint, hosts) => endpoint.connect(host).await.map(|()| hosts.push(host))?,
+            Self::Lean(_) => {}
             Self::Tcp(tcp) => tcp.connect(host).await?,
             Self::Grpc(grpc) => grpc.connect(host).await?,
         }
@@ -94,8 +105,10 @@ impl Client {
         match self {
             Self::Lanebreak(endpoint, hosts) => {
                 let step = endpoint.step(calls.map(|(host, request)| (hosts[host], ASK, request)));
+                lanebreak_udp::probe::mark("7returned"); lanebreak_udp::probe::T0.set(0);
                 step.await.into_iter().map(Result::ok).collect()
             }
+            Self::Lean(lean) => lean.step(calls.collect()).await.unwrap_or_default().into_iter().map(Some).collect(),
             Self::Tcp(tcp) => tcp.step(calls).await,
             Self::Grpc(grpc) => grpc.step(calls).await,
         }

@@ -54,7 +54,7 @@ impl Outbox {
         }
         if let Some(writer) = self.writer.get().filter(|_| unsent.bytes <= DIRECT_BYTES) {
             // If this fails, the task will meet the same error.
-            let written = write(writer, unsent.pieces.iter()).unwrap_or(0);
+            let t = lanebreak_udp::probe::now(); let written = write(writer, unsent.pieces.iter()).unwrap_or(0); lanebreak_udp::probe::rec("Ssend", lanebreak_udp::probe::now() - t);
             unsent.advance(written);
         }
         if unsent.bytes > 0 {
@@ -94,7 +94,7 @@ impl Outbox {
             // The lock is not held while the kernel copies megabytes.
             while let Some(pieces) = self.next_pieces() {
                 writer.writable().await?;
-                let written = write(writer, pieces.iter())?;
+                let t = lanebreak_udp::probe::now(); let written = write(writer, pieces.iter())?; lanebreak_udp::probe::rec("Csend", lanebreak_udp::probe::now() - t); lanebreak_udp::probe::since_latest("6sent");
                 self.unsent().advance(written);
             }
         }

@@ -69,7 +69,9 @@ impl ShortTcp {
             connection.outbox.push(row, request);
             (connection, response, None)
         }));
+        lanebreak_udp::probe::mark("2built");
         open.iter().for_each(|(connection, ..)| (self.send)(&connection.outbox));
+        lanebreak_udp::probe::mark("7returned"); lanebreak_udp::probe::T0.set(0);
         let wait_for_all = async {
             // The last call made is likely the last to end, and waiting for it first saves waking for the others.
             for (_, response, received) in open.iter_mut().rev() {

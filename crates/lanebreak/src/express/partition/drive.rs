@@ -94,6 +94,7 @@ impl Partition {
             budget -= 1;
         }
         input(state, now, budget);
+        lanebreak_udp::probe::mark("4proto");
         let read = match read {
             // What seems lost may be among the packets that are left.
             Read::Emptied(at) if !shared.unopened.is_empty() => Read::Filled(at),
@@ -111,6 +112,7 @@ impl Partition {
         std::mem::forget(unwinding);
         let asked = held.release();
         drop(deferral);
+        lanebreak_udp::probe::mark("5sealed"); lanebreak_udp::probe::rec(if self.serves() { "Spass" } else { "Cpass" }, (self.lanes.clock.now() - now).as_nanos() as u64);
         self.deliver(output);
         more || asked
     }
@@ -122,7 +124,7 @@ impl Partition {
         let sends = output.sends.drain();
         if self.shares_sends(sends.len()) {
             sends.for_each(|(transmit, bytes)| self.shared().sender.shared.push((transmit, bytes.into())));
-            self.call_senders();
+            self.call_senders(); lanebreak_udp::probe::mark("5shared");
             self.send_shared();
         } else {
             sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
@@ -167,11 +169,13 @@ impl Partition {
         let (Lanes { clock, express, settings, bulk, .. }, Shared { sender, port, .. }) =
             (&*self.lanes, self.shared());
         let (reserve, neighbours) = (&express.hellos, &express.neighbours);
+        let t = lanebreak_udp::probe::now();
         sender.send(
             &Egress { clock: *clock, port, reserve, neighbours, dscp: &settings.dscp },
             transmit,
             bytes,
         );
+        lanebreak_udp::probe::rec(if self.serves() { "Ssend" } else { "Csend" }, lanebreak_udp::probe::now() - t); if !self.serves() { lanebreak_udp::probe::since_latest("6sent") }
         bulk.count_express_sent(transmit.wire_bytes());
     }
 

@@ -86,6 +86,7 @@ impl Partition {
         } else {
             progress.is_finished &= self.follow_timer(now) > now;
         }
+        match progress.lag { Some(lag) => { lanebreak_udp::probe::rec(if self.serves() { "Slag" } else { "Clag" }, lag.as_nanos() as u64); lanebreak_udp::probe::rec(if self.serves() { "Sread" } else { "Cread" }, (clock.now() - began).as_nanos() as u64) } None => lanebreak_udp::probe::rec("empty", (clock.now() - began).as_nanos() as u64) }
         progress
     }
 

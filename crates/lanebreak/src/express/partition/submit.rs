@@ -32,6 +32,7 @@ impl Partition {
         if !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
             self.read();
         }
+        lanebreak_udp::probe::mark("3zread");
         match &command {
             Command::Call(call, _) if self.lanes.bulk.will_queue(call) => self.post(command),
             _ => self.submit(command),
@@ -94,6 +95,7 @@ impl Partition {
             return Some(command);
         }
         shared.state.push(command);
+        lanebreak_udp::probe::mark("corked");
         if !task.is_corked.swap(true, SeqCst) {
             self.update_lease(now, Input::Read);
             task.wake();
