@@ -32,7 +32,12 @@ impl Pool {
         // Splitting counts a reference with an atomic instruction. Done after the buffer is filled, that
         // would have to wait until every byte had been stored.
         let rest = slab.split_off(bytes);
-        std::mem::replace(slab, rest)
+        let taken = std::mem::replace(slab, rest);
+        if crate::prefetch::on(16) {
+            let spare = slab.spare_capacity_mut();
+            crate::prefetch::prefetch(&spare[..spare.len().min(1024)]);
+        }
+        taken
     }
 
     /// `data`, in a buffer of the pool's.
@@ -43,6 +48,13 @@ impl Pool {
         let mut buffer = self.take(data.len());
         buffer.extend_from_slice(data);
         buffer.freeze()
+    }
+
+    /// Begins to load the room for the next so many `bytes`.
+    pub fn prefetch(&mut self, bytes: usize) {
+        if let Some(slab) = self.slab_for(bytes) {
+            crate::prefetch::prefetch(&slab.spare_capacity_mut()[..bytes]);
+        }
     }
 
     fn slab_for(&mut self, bytes: usize) -> Option<&mut BytesMut> {

@@ -84,6 +84,7 @@ impl Partition {
         // In this order, so that the lock goes first however the pass ends.
         let (deferral, mut held) = (Deferral::begin(), held);
         let (shared, now, state) = (self.shared(), self.lanes.clock.now(), held.state());
+        if lanebreak_proto::prefetch::on(4) { lanebreak_proto::prefetch::prefetch(&*state); }
         let (unwinding, mut budget) = (CloseOnPanic(&self.lanes), PACKETS_PER_PASS);
         // A route or a drain that was asked for before a packet was sent must apply to that packet, so commands come first.
         let obey = |state: &mut State| shared.state.commands().for_each(|command| state.obey(now, command));

@@ -44,6 +44,7 @@ impl Partition {
     pub fn attend(&self) -> bool {
         let (shared, mut spent, began) = (self.shared(), 0, self.lanes.clock.now());
 
+        if lanebreak_proto::prefetch::on(8) { lanebreak_proto::prefetch::prefetch(shared); }
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {

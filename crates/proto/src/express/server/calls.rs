@@ -36,6 +36,11 @@ struct Tables {
 }
 
 impl Calls {
+    /// Begins to load the oldest entries, which the next request frees, and whose places it takes.
+    pub fn prefetch(&self) {
+        self.0.iter().flat_map(|tables| tables.ring.iter().take(4)).for_each(crate::prefetch::prefetch);
+    }
+
     pub fn get(&self, seq: Seq) -> Option<&Served> {
         let tables = self.0.as_ref()?;
         match tables.search_ring(seq) {

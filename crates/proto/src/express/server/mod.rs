@@ -140,6 +140,12 @@ impl Server {
             }
             return Err(Dropped::Stray);
         };
+        if crate::prefetch::on(1) {
+            session.prefetch();
+        }
+        if crate::prefetch::on(2) {
+            shared.pool.prefetch(bytes);
+        }
         let mut body = open_from_caller(
             &mut session.channel,
             (now, waited),
