@@ -35,7 +35,7 @@ const KEEP_FOR: Duration = Duration::from_secs(5);
 
 /// How many express partitions of each kind an endpoint has, if so many `threads` may want one.
 pub fn express_partitions(threads: usize) -> usize {
-    (if crate::prefetch::on(32) { threads / 2 } else { threads })
+    threads.min(crate::knob!("MP", 8))
         .next_power_of_two()
         .min(MAX_EXPRESS_PARTITIONS)
 }
@@ -74,7 +74,7 @@ impl CallerLoad {
         let busy_ns = busy_ns();
         let load = (busy_ns - self.busy_ns) as f64 / (now - self.since).as_nanos() as f64;
         (self.since, self.busy_ns) = (now, busy_ns);
-        let needed = ((load / MAX_LOCK_LOAD).ceil() as usize).clamp(1, each);
+        let needed = ((load / MAX_LOCK_LOAD / crate::knob!("LL", 1) as f64).ceil() as usize).clamp(1, each);
         if needed >= self.in_use || now >= self.needed_at + KEEP_FOR {
             (self.needed_at, self.in_use) = (now, needed);
         }

@@ -35,6 +35,6 @@ impl Lag {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.mean() > BEHIND_ABOVE
+        self.mean() > BEHIND_ABOVE / lanebreak_proto::knob!("BH", 1) as u32
     }
 }

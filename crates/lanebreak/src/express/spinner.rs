@@ -23,12 +23,12 @@ pub(super) struct Spinner {
 
 impl Spinner {
     pub fn on_traffic(&self, clock: Clock) {
-        self.until.store((clock.now() + LINGER).0, Relaxed);
+        self.until.store((clock.now() + LINGER / 50).0, Relaxed);
     }
 
     /// Yields, and returns whether to poll once more.
     pub fn spin(&self, clock: Clock) -> bool {
         let until = self.until.load(Relaxed);
-        until > 0 && clock.now().0 < until && self.yields.try_yield(clock)
+        until > 0 && clock.now().0 < until && (lanebreak_proto::knob!("NY") || self.yields.try_yield(clock))
     }
 }

@@ -105,6 +105,7 @@ impl SpinningTask {
         let (runtime, partitions) = (Handle::current(), Vec::from_iter(self.0.partitions()));
         let mut has_read = false;
         while std::mem::take(&mut has_read) || self.0.spin() {
+ if lanebreak_proto::knob!("SP") { yield_now().await; continue; }
             for partition in partitions.iter().filter(|it| it.shared().readers.task.is_with(&runtime)) {
                 if lanebreak_udp::any_readable(partition.shared().port.socket.get().iter().map(AsFd::as_fd)) {
                     has_read = true;

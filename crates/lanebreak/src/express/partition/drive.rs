@@ -136,6 +136,12 @@ impl Partition {
 
     /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
+        if lanebreak_proto::knob!("SH") && let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            let partition = self.clone();
+            runtime.spawn(async move { partition.send_shared() });
+            runtime.spawn(async {});
+            return;
+        }
         self.call_for_help();
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
@@ -153,6 +159,7 @@ impl Partition {
 
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
+        if lanebreak_proto::knob!("SH") { return sends >= lanebreak_proto::knob!("SH", 0) && !shared.lag.is_behind(); }
         shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
             && self.lanes.settings.cores > 1
             && !shared.lag.is_behind()

@@ -30,7 +30,7 @@ impl Partition {
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is trusted to it.
-        if !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
+        if !lanebreak_proto::knob!("NR") && !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
             self.read();
         }
         match &command {
@@ -96,7 +96,7 @@ impl Partition {
             self.update_lease(now, Input::Read);
         }
         let corks = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
-            && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
+            && (shared.lag.is_behind() || !lanebreak_proto::knob!("SM") && cork::this_thread_sends_much(clock.instant(now))) && !lanebreak_proto::knob!("NK") && (!lanebreak_proto::knob!("GQ") || runtime.metrics().global_queue_depth() > 0)
             && tokio::task::try_id().is_some()
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         if !corks {
