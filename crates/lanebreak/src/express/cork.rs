@@ -14,6 +14,7 @@ const SEND_PARTS: u32 = 8;
 /// So much time can be saved up, which lets a few wide steps leave at once, and twice as much more can be owed.
 const SAVINGS: Duration = Duration::from_millis(6);
 
+thread_local!(pub static SENT: Cell<Option<Instant>> = const { Cell::new(None) });
 thread_local!(static BUDGET: Cell<SendBudget> = const { Cell::new(SendBudget { paid_at: None }) });
 
 /// One thread's time for sends, as a token bucket.
@@ -36,6 +37,7 @@ impl SendBudget {
 
 /// Counts one of this thread's sends.
 pub(super) fn on_send(began: Instant, took: Duration) {
+    SENT.set(Some(began + took));
     BUDGET.set(BUDGET.get().spend(began, took));
 }
 

@@ -99,6 +99,8 @@ impl Partition {
             && (shared.lag.is_behind() || !lanebreak_proto::knob!("SM") && cork::this_thread_sends_much(clock.instant(now))) && !lanebreak_proto::knob!("NK") && (!lanebreak_proto::knob!("GQ") || runtime.metrics().global_queue_depth() > 0)
             && tokio::task::try_id().is_some()
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
+        let corks = corks || (is_answer || matches!(command, Command::Call(..)) && shared.has_open_calls()) && tokio::task::try_id().is_some()
+            && cork::SENT.get().is_some_and(|at| ((clock.instant(now) - at).as_micros() as usize) < lanebreak_proto::knob!("BC", 0));
         if !corks {
             return Some(command);
         }
