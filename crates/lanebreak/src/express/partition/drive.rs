@@ -169,6 +169,7 @@ impl Partition {
     pub fn send_shared(&self) {
         while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
             self.send(&transmit, &bytes);
+ if lanebreak_proto::knob!("YS") { std::thread::yield_now() }
         }
     }
 
