@@ -35,7 +35,7 @@ const KEEP_FOR: Duration = Duration::from_secs(5);
 
 /// How many express partitions of each kind an endpoint has, if so many `threads` may want one.
 pub fn express_partitions(threads: usize) -> usize {
-    threads.next_power_of_two().min(MAX_EXPRESS_PARTITIONS)
+    threads.min(crate::knob!("MP", 8)).next_power_of_two().min(MAX_EXPRESS_PARTITIONS)
 }
 
 /// Which of the endpoint's own `threads` looks after a partition, among `each` that call and `each` that serve.

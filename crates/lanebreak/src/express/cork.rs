@@ -46,7 +46,7 @@ pub(super) fn on_send(began: Instant, took: Duration) {
 }
 
 pub(super) fn this_thread_has_just_sent(now: Instant) -> bool {
-    SENT_AT.get().is_some_and(|at| now < at + BURST)
+    SENT_AT.get().is_some_and(|at| now < at + BURST * lanebreak_proto::knob!("BC", 4) as u32 / 4)
 }
 
 pub(super) fn this_thread_sends_much(now: Instant) -> bool {

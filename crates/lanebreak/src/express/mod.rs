@@ -195,6 +195,7 @@ impl Lanes {
     pub fn caller(self: &Arc<Self>) -> Partition {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static ORDINAL: usize = THREADS.fetch_add(1, Relaxed));
+        if lanebreak_proto::knob!("RR") { return self.partition(THREADS.fetch_add(1, Relaxed) / lanebreak_proto::knob!("RR", 0) % self.express.callers_in_use.load(Relaxed)); }
         self.partition(ORDINAL.with(|ordinal| *ordinal) % self.express.callers_in_use.load(Relaxed))
     }
 

@@ -23,7 +23,7 @@ pub(super) struct Spinner {
 
 impl Spinner {
     pub fn on_traffic(&self, clock: Clock) {
-        self.until.store((clock.now() + LINGER).0, Relaxed);
+        self.until.store((clock.now() + LINGER / 50).0, Relaxed);
     }
 
     /// Yields, and returns whether to poll once more.

@@ -16,7 +16,7 @@ use crate::Polling;
 pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
     let now = lanes.clock.now();
-    let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
+    let has_no_time = lanebreak_proto::knob!("NP", 0) == 1 || lanebreak_proto::knob!("NP", 0) == 2 && super::cork::this_thread_sends_much(lanes.clock.instant(now)) || partition.is_relieved(now) || partition.shared().lag.is_far_behind();
     let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),

@@ -135,6 +135,12 @@ impl Partition {
 
     /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
+        if lanebreak_proto::knob!("SH") && self.much() && let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            let partition = self.clone();
+            runtime.spawn(async move { partition.send_shared() });
+            runtime.spawn(async {});
+            return;
+        }
         self.call_for_help();
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
@@ -150,8 +156,10 @@ impl Partition {
         self.try_yield();
     }
 
+    fn much(&self) -> bool { crate::express::cork::this_thread_sends_much(std::time::Instant::now()) }
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
+        if lanebreak_proto::knob!("SH") && self.much() { return sends >= lanebreak_proto::knob!("SH", 0) && (lanebreak_proto::knob!("SB") || !shared.lag.is_behind()); }
         shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
             && self.lanes.settings.cores > 1
             && !shared.lag.is_behind()

@@ -104,7 +104,7 @@ impl Partition {
             self.update_lease(now, Input::Read);
         }
         let is_pressed = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
-            && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
+            && (shared.lag.is_behind() || !(lanebreak_proto::knob!("SM") && matches!(command, Command::Step(_))) && cork::this_thread_sends_much(clock.instant(now)))
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
         if !(is_pressed || is_in_burst) || tokio::task::try_id().is_none() {

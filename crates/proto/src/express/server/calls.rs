@@ -56,7 +56,7 @@ impl Calls {
     /// The call's number must have no entry.
     pub fn insert(&mut self, call: Served) {
         let tables = self.0.get_or_insert_default();
-        if tables.ring.len() == RING_ENTRIES
+        if tables.ring.len() == RING_ENTRIES * crate::knob!("RG", 1)
             && let Some(oldest) = tables.ring.pop_front()
         {
             tables.insert_in_trees(oldest);
