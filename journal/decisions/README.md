@@ -96,6 +96,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A driver without a tick](a-driver-without-a-tick.md) | Leases, timers that the reader fires, and an expiry without a lock | |
 | [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
 | [What a short call costs](what-a-short-call-costs.md) | Cache misses, bounded slabs, and holds that did not pay | |
+| [A step's timeline](a-steps-timeline.md) | The bound on busy hosts, policies and prefetching that did not pay, and corking for streams | |
 | [The hottest host](the-hottest-host.md) | Where the time goes at 450,000 calls a second | |
 | [The cost of a byte](the-cost-of-a-byte.md) | The cipher, prefetching and batches | |
 | [Small pages, and no spare buffer](small-pages.md) | Why buffers use no huge pages | |

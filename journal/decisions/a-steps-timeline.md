@@ -15,7 +15,7 @@ Large, one run each, with probes (c2a85ab5). Medians, in microseconds. The proto
 |---|---|---|---|---|
 | From the spawn until the task starts | 42 | 35 | 43 | 43 |
 | the step is handed in | 73 | 64 | 56 | 56 |
-| its middle send has returned | 261 | 162 | 161 | 139 |
+| a little over half of its sends have returned | 261 | 162 | 161 | 139 |
 | **it has ended** | **823** | **598** | **467** | **449** |
 | One send by a caller | 9 | 12 | 10 | 9 |
 | One read by a server, with its handlers and sends | 47 | | 33 | 29 |
