@@ -128,3 +128,15 @@ fn a_caller_with_a_backlog_retries_no_call_whose_answer_lies_in_its_socket() {
     let after = caller.counters();
     assert_eq!((after.calls_ok, after.retries_sent), (before.calls_ok + WIDTH as u64, before.retries_sent));
 }
+
+#[test]
+fn a_server_that_keeps_being_late_does_not_slow_the_repair_of_anothers_loss() {
+    let mut network = settled();
+    (0..10).for_each(|_| _ = step_with_a_late_server(&mut network, 100, 90 * MS));
+    (0..40).for_each(|_| network.echo(0, 2, 100));
+    let mut is_first = true;
+    network.script = Box::new(move |_| if std::mem::take(&mut is_first) { vec![] } else { on_time() });
+    let began = network.now;
+    network.echo(0, 2, 100);
+    assert!(network.now < began + 5 * MS, "{:?}", network.now - began);
+}

@@ -704,6 +704,15 @@ fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {
     assert_no_owed_call_fails(["meshes:2011".into()]);
 }
 
+/// Rule R6. An uplink drops runs of each session's packets, and a port overflows behind a long path.
+#[test]
+fn neither_runs_of_losses_nor_distance_hide_an_overflow() {
+    for name in ["uplink-overloads:718", "port-overloads:707"] {
+        let card = Card::play(&name.parse().unwrap());
+        assert!(card.unknown < 1_000, "{name}: {card}");
+    }
+}
+
 fn assert_no_owed_call_fails(names: impl IntoIterator<Item = String>) {
     assert_none(Vec::from_par_iter(Vec::from_iter(names).into_par_iter().filter_map(|name| {
         let card = Card::play(&name.parse().unwrap());

@@ -9,6 +9,8 @@ use super::Sample;
 /// The share of packets that may be lost behind a queue, which is above any ordinary spell of loss, and with none.
 const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
+/// A long path leaves time for few repairs. So a greater share, times the round trip, may not pass so many seconds.
+const REPAIR_TIME: f32 = 0.012_5;
 /// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
 const OVERFLOW_SUM: f32 = 2.0;
 const SLOTS_PER_LOSS: f32 = 20.0;
@@ -31,7 +33,8 @@ pub(super) struct LossDetector {
 impl LossDetector {
     /// Takes an answer's counts.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, used: u32) -> Loss {
-        let tolerance = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
+        let most = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
+        let tolerance = (REPAIR_TIME / sample.rtt.as_secs_f32()).clamp(QUEUED_TOLERANCE, most);
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
         self.sum = (self.sum + lost - tolerance * f32::from(sample.packets)).max(0.0);

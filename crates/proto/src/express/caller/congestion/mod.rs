@@ -236,8 +236,8 @@ impl Controller {
         // A shared buffer drops the packets of many peers. One peer's run of losses is that peer's trouble.
         if sample.lost > 0 && std::mem::replace(&mut self.last_to_lose, peer) == peer {
             (sample.packets, sample.lost) = (0, 0);
-        } else if !self.shared.is_congested(now) {
-            sample.lost = sample.lost.min(1);
+        } else if sample.lost > 1 && !self.shared.is_congested(now) {
+            (sample.packets, sample.lost) = (sample.packets / sample.lost, 1);
         }
         self.shared.estimate.on_sample(sample);
         self.shared.on_signal(now, sample, demand, window::SHARED);

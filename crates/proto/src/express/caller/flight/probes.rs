@@ -33,7 +33,8 @@ impl Flight {
         }
         // This peer may lie behind a longer queue than most.
         let queued = session.rtt.min(2 * rto.timeout().min(MAX_RTO)) * 5 / 4;
-        let timeout = rto.timeout_for(session.response_time.get()).max(queued).min(self.ceiling);
+        let timeout = rto.timeout_for(session.response_time.get()).max(queued);
+        let timeout = timeout.max(rto.own_floor(self.session)).min(self.ceiling);
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
