@@ -42,3 +42,5 @@ The planted bug `probation-never-ends` became `no-peer-is-clear`, `one-window-fo
 | `heavy_loss_or_long_jitter_in_front_of_many_peers…` | Its first load must now pass, since [the mends of needless refusals](../decisions/needless-refusals.md) |
 | The rig of `congestion/tests.rs` | It gives the same demand as two values |
 | `long_messages_that_short_calls_shut_out_stall_no_longer…` | An ordinary test, with the same limits |
+| `each_round_of_needless_retries_doubles_the_floor…` | Its retries are to three sessions, since one session's raise only its own floor. `late_threads.rs` covers that |
+| `a_suspect_that_returns_behind_two_dead_paths…` | The pair that passes is asserted outside the expected failure, as an independent review asked |

@@ -59,7 +59,7 @@ With the fifth, 19 to 66 calls failed at 95% load, where none had.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/behind.rs`, in virtual time: `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up`. 83 requests are late.
+An expected failure in `crates/proto/src/tests/behind.rs`, in virtual time: `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up`. 15 requests are late.
 Beside it, `most_calls_that_a_slow_server_has_no_time_for_end_not_executed` fails with the first change.
 
     cargo test -p lanebreak-proto --lib behind::

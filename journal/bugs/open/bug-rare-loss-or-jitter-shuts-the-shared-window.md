@@ -9,7 +9,7 @@ Users see: A caller with more than six or so peers can have most of its calls sh
 ## How it showed
 
 `fitting:53` (17 hosts, 10% of loss, 1 ms of jitter) fails about 2,000 of 2,734 calls. `fitting:42` (120 ms of jitter from the start, then an outage of 0.2 s) fails 6,500 of 9,834. The first release fails none of either, though it fails other rare loads that now pass.
-Neither load has been run on TCP.
+Over TCP, `fitting:42` fails no call, though 486 take over 1.2 s. With 350 ms of jitter TCP fails 2,473. The machine fell a few milliseconds behind in both runs.
 
 ## Cause
 
@@ -22,7 +22,7 @@ A peer's window tolerates more loss while backing off is in vain. The same rule 
 
 ## Mended in part
 
-[Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. Of 60 other seeds, three rare ones fail 25 calls in all.
+[Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. Rare loads on other seeds still fail tens of thousands.
 
 ## Test
 

@@ -241,3 +241,35 @@ fn a_dead_peers_full_window_soon_holds_up_no_call_to_another() {
         assert!(network.finish(call).is_ok());
     }
 }
+
+/// Rule R6. A link that carries 2,000 packets a second, and buffers 25 ms of them, is offered twice that.
+#[test]
+fn a_few_held_packets_leave_few_calls_of_an_overload_unknown() {
+    let mut network = Network::new(2);
+    let clock = std::rc::Rc::new(std::cell::Cell::new(network.now));
+    let (now, mut chance, mut free_at) = (clock.clone(), fastrand::Rng::with_seed(6), network.now);
+    network.script = Box::new(move |packet| match free_at - now.get() {
+        _ if packet.to == address(0) => on_time(),
+        queue if queue > 25 * MS => vec![],
+        queue => {
+            free_at = now.get() + queue + 500 * US;
+            vec![queue + 500 * US + 300 * MS * u32::from(chance.f64() < 0.05)]
+        }
+    });
+    let mut calls = Vec::new();
+    for nth in 0..48_000 {
+        calls.extend((nth < 40_000).then(|| network.call(0, 1, ECHO, payload(1_000))));
+        network.run(250 * US);
+        clock.set(network.now);
+        network.sent.clear();
+    }
+    let unknown =
+        calls.into_iter().filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_)))).count();
+    lanebreak_test_support::expect_failure(
+        "bug-held-packets-leave-an-overload-unknown",
+        "ended unknown",
+        || {
+            assert!(unknown < 40, "{unknown} calls ended unknown");
+        },
+    );
+}

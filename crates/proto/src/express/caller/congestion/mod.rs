@@ -237,7 +237,7 @@ impl Controller {
         if sample.lost > 0 && std::mem::replace(&mut self.last_to_lose, peer) == peer {
             (sample.packets, sample.lost) = (0, 0);
         } else if sample.lost > 1 && !self.shared.is_congested(now) {
-            (sample.packets, sample.lost) = (sample.packets / sample.lost, 1);
+            (sample.packets, sample.lost) = (sample.packets.saturating_sub(sample.lost - 1), 1);
         }
         self.shared.estimate.on_sample(sample);
         self.shared.on_signal(now, sample, demand, window::SHARED);
