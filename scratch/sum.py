@@ -21,5 +21,5 @@ with ThreadPoolExecutor(int(os.environ.get('J',6))) as p:
         for f,cs in g.items():
             t=lambda k:sum(c[k] for c in cs); bad=[c for c in cs if c['errors']+c['bystanders']]
             gm=lambda k:math.exp(sum(math.log(c[k]+1) for c in cs)/len(cs))
-            out.append(f"{f} E{t('errors')+t('bystanders')}/{len(bad)} U{t('unknown')} S{sum(c['stall_ms']>=500 for c in cs)}/{gm('stall_ms'):.0f} P{gm('step_p99_us')/1e3:.1f}"+' BROKEN'*t('is_broken')+(f" D{t('shed')} d{t('drops')} "+' '.join(f"{c['name'].split(':')[1]}:{c['errors']+c['bystanders']}" for c in bad) if os.environ.get('V') else ''))
+            out.append(f"{f} E{t('errors')+t('bystanders')}/{len(bad)} U{t('unknown')} S{sum(c['stall_ms']>=500 for c in cs)}/{gm('stall_ms'):.0f} P{gm('step_p99_us')/1e3:.1f}"+' BROKEN'*t('is_broken')+(f" D{t('shed')} d{t('drops')} "+' '.join(f"{c['name'].split(':')[1]}:{c['errors']+c['bystanders']}" for c in bad)+' U '+' '.join(f"{c['name'].split(':')[1]}:{c['unknown']}" for c in cs if c['unknown']>400) if os.environ.get('V') else ''))
         print(v+':',' | '.join(out),flush=True)

@@ -68,3 +68,4 @@ mod timings;
 mod trickling;
 #[cfg(test)]
 mod wire;
+mod brk;

@@ -215,7 +215,7 @@ impl Controller {
                 if self.last_lossy[..crate::k!(WITNESS, 0) as usize].contains(&peer) { (sample.lost, sample.packets) = (0, 0); } else { self.last_lossy = [peer, self.last_lossy[0]]; }
             }
             let lost = sample.lost.min(if self.shared.has_been_cut(now) { crate::k!(SBURST2, crate::k!(SBURST, 100)) } else { crate::k!(SBURST, 100) } as u16);
-            if crate::k!(SPK, 0) > 0.0 { sample.packets = sample.packets.saturating_sub(sample.lost - lost); }
+            if crate::k!(SPK, 0) > 1.0 { if lost == 1 { sample.packets /= sample.lost; } } else if crate::k!(SPK, 0) > 0.0 { sample.packets = sample.packets.saturating_sub(sample.lost - lost); }
             sample.lost = lost;
             self.shared.estimate.on_sample(sample);
             self.shared.on_signal(now, sample, demand.shared_wait, window::SHARED);
@@ -225,6 +225,7 @@ impl Controller {
         state.window.estimate.on_sample(sample);
         // A peer may be busy with long requests, which need no slot. To hold back a few short calls would not cure their losses.
         let is_in_use = state.window.used as usize > BUSY_CALLS.max(crate::k!(MOSTLY, 0) as usize * demand.peer_calls / 6) || demand.peer_wait.is_some();
+        let sample = if crate::k!(LONGLOSS, 0) > 0.0 && demand.peer_wait.is_none() && 2 * (state.window.used as usize) < demand.peer_calls { Sample { lost: 0, packets: 0, ..sample } } else { sample };
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, sample, demand.peer_wait, window::OWN),
             false => state.window.on_progress(now, sample, demand.peer_wait),
