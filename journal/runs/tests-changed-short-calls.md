@@ -39,7 +39,7 @@ The planted bug `probation-never-ends` became `no-peer-is-clear`, `one-window-fo
 | `a_suspect_that_returns_behind_two_dead_paths…` | Its expected failure tries seven pairs of paths, since the one passes by chance |
 | `a_busy_path_that_narrows_and_gets_longer…` | An ordinary test for 20 and 40 ms. 80 ms is still an expected failure |
 | `a_shrunk_relapse_sheds_no_more…` | An ordinary test again. It is near its limit on one seed, and two constants were chosen with its seeds in view |
-| `heavy_loss_or_long_jitter_in_front_of_many_peers…` | Its first load must now pass, since [the mends of needless refusals](../decisions/needless-refusals.md) |
+| `heavy_loss_or_long_jitter_in_front_of_many_peers…` | An ordinary test, since [the mends of needless refusals](../decisions/needless-refusals.md) |
 | The rig of `congestion/tests.rs` | It gives the same demand as two values |
 | `long_messages_that_short_calls_shut_out_stall_no_longer…` | An ordinary test, with the same limits |
 | `each_round_of_needless_retries_doubles_the_floor…` | Its retries are to three sessions, since one session's raise only its own floor. `late_threads.rs` covers that |

@@ -22,7 +22,7 @@ A peer's window tolerates more loss while backing off is in vain. The same rule 
 
 ## Mended in part
 
-[Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. Rare loads on other seeds still fail tens of thousands.
+[Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. `fitting:42` passes only by chance: unrelated changes turn it on and off. Rare loads on other seeds still fail tens of thousands.
 
 ## Test
 

@@ -686,10 +686,7 @@ fn twelve_thousand_responses_at_one_instant_all_keep_moving() {
 /// Each of these has one rare condition, from the start or nearly: 10% of loss, or 120 ms of jitter each way.
 #[test]
 fn heavy_loss_or_long_jitter_in_front_of_many_peers_sheds_no_call() {
-    assert_no_owed_call_fails(["fitting:53".into()]);
-    expect_failure("bug-rare-loss-or-jitter-shuts-the-shared-window", " errors", || {
-        assert_no_owed_call_fails(["fitting:42".into()]);
-    });
+    assert_no_owed_call_fails(["fitting:53", "fitting:42"].map(String::from));
 }
 
 /// Rules R6 and R7. The audit's faults, at every host by itself.
@@ -709,7 +706,7 @@ fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {
 fn neither_runs_of_losses_nor_distance_hide_an_overflow() {
     for name in ["uplink-overloads:718", "port-overloads:707"] {
         let card = Card::play(&name.parse().unwrap());
-        assert!(card.unknown < 1_000, "{name}: {card}");
+        assert!(card.unknown < card.shed / 20, "{name}: {card}");
     }
 }
 
