@@ -96,6 +96,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A driver without a tick](a-driver-without-a-tick.md) | Leases, timers that the reader fires, and an expiry without a lock | |
 | [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
 | [What a short call costs](what-a-short-call-costs.md) | Cache misses, bounded slabs, and holds that did not pay | |
+| [A step's timeline](a-steps-timeline.md) | The bound on busy hosts, policies and prefetching that did not pay, and corking for streams | |
 | [The hottest host](the-hottest-host.md) | Where the time goes at 450,000 calls a second | |
 | [The cost of a byte](the-cost-of-a-byte.md) | The cipher, prefetching and batches | |
 | [Small pages, and no spare buffer](small-pages.md) | Why buffers use no huge pages | |
@@ -128,6 +129,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [Transfers resume by comparing bytes](transfers-resume-by-hash.md) | How much of a draft to believe | |
 | [Fencing pushes](fencing-pushes.md) | A stalled push must not replace a later one | |
 | [The cache's calls](cache-calls.md) | Tickets, several endpoints, and cold memory | |
+| [The layers use the public API](layers-on-the-public-api.md) | What they need of the core, and how each knows that a peer lives | |
 | [A cache agrees on epochs](a-cache-agrees-on-epochs.md) | A key that moves back must not find its old value | |
 | [Moving KV between vLLM's engines](kv-for-vllm.md) | The connector between prefill and decode engines | |
 
