@@ -273,3 +273,24 @@ fn a_few_held_packets_leave_few_calls_of_an_overload_unknown() {
         },
     );
 }
+
+/// Rule R7. Half of one peer's packets are held. It has large calls, whose priority could explain the reordering.
+#[test]
+fn a_peer_that_hardly_answers_gets_no_call_to_another_refused() {
+    let (mut network, mut calls) = (Network::new(3), Vec::new());
+    for round in 0..500 {
+        if round == 200 {
+            let mut chance = fastrand::Rng::with_seed(1);
+            network.script = Box::new(move |packet| {
+                match [packet.from, packet.to].map(host_at).contains(&1) && chance.bool() {
+                    true => vec![chance.u32(..3_000) * MS],
+                    false => on_time(),
+                }
+            });
+        }
+        let step = [1, 1, 1, 1, 1, 1, 1, 1, 2].map(|to| network.new_call(to, ECHO, payload(3_000)));
+        calls.push(network.start_step(0, step.into())[8]);
+        network.run(10 * MS);
+    }
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
+}

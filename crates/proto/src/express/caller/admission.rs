@@ -189,7 +189,14 @@ impl<T> Caller<T> {
             return true;
         };
         let is_exempt = match gate {
-            Gate::Peer(peer) => self.is_faulty(now, peer),
+            Gate::Peer(peer) => {
+                let mut calls = step.calls.iter().filter_map(|&call| self.calls.get(call));
+                // Only an overload is a reason to refuse the calls to other peers.
+                self.is_faulty(now, peer)
+                    || now > step.since + GONE_AFTER
+                        && self.congestion.is_impaired(now, gate)
+                        && calls.any(|call| call.peer != peer)
+            }
             Gate::Shared => step
                 .calls
                 .iter()

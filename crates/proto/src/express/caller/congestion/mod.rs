@@ -172,9 +172,14 @@ impl Controller {
         }
     }
 
+    /// Whether a window's answers are too few for an overload to explain its queue.
+    pub fn is_impaired(&self, now: Time, gate: Gate) -> bool {
+        self.window(gate).is_some_and(|it| !it.overload.is_on() && it.estimate.is_impaired(now))
+    }
+
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if let Some(window) =
-            self.window_mut(gate).filter(|it| it.overload.is_on() || !it.estimate.is_impaired(now))
+        if !self.is_impaired(now, gate)
+            && let Some(window) = self.window_mut(gate)
         {
             window.overload.on_shed(now, waited, timeout);
         }
