@@ -32,12 +32,39 @@ All figures are simulated. Commit edc8be16 has a switch for each change, and the
 | Overtakings at two peers reopen the shared window | The last three storms of 200 that failed: 92 errors to 0 |
 | A pause is no queue | Hard meshes: 1,598 errors to 79 |
 | The harmless queue | Hard meshes: 2,777 to 15. With 32 calls for 64, the shrunk relapse fails three times as many |
-| Forgiven loss, in place of three older rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
+| Forgiven loss, in place of two older rules | 60 seeds of `fitting`: 17,396 errors to 25. Dropping the old patience: unknown at ports -63% |
 | An overflow needs one more loss for 20 slots, for 10 | With 30, unknown at ports -42%. With 60, calls fail beside a TCP neighbour |
 | A timeout of 1.25 times the session's round trip | Without it, mesh errors +24% |
 | Long requests' losses do not cut a window that few calls use | `backlog`'s P99 32 to 5 ms |
 | The wait is the oldest step's | No effect was measured. A trace showed 53 ms where a step had waited 1.5 s |
 | A session keeps its marks while they are tested | `meshes:2013`: 47 unknown to 0 |
+
+## A review, a second audit and fresh seeds
+
+These found four more faults in db2720a0, which are mended:
+
+| Fault | Mend | Effect |
+|---|---|---|
+| The audit still had 140 needless refusals in `rust` and `paths`, for 499. By its record, healthy calls were shed with their steps while another peer's packets were held | A peer that answers at under half its usual rate holds up no other's calls | Its test: 61 refusals to 0 |
+| One throttled server raised the timeout's floor for all | It has a floor of its own, and its waits stay out of the estimate | Another peer's P99.5, amid 1% of loss: 64 ms or more to under 1 |
+| A run counted as one loss, but among all of its packets | The other lost packets are left out too | Two uplinks: 19,022 unknown to 1,630. Healthy P99 19 to 20 ms |
+| The bound on loss times round trip had been deleted as needless | It is back | Two rare ports: 70,832 unknown to 323 |
+
+Seeds 70 to 73 and 700 to 739, or the first half or quarter of them, had not been tuned on. These are their ordinary loads at 694d3396, and then at fb7f18be, **before those four mends**:
+
+| | Errors and bystanders | Unknown | Loads that stall |
+|---|---|---|---|
+| `fitting`, 31 | 41,247, **0** | 2,995, **0** | 3, **1** |
+| `outages`, 42 | **232**, 718 | 7,368, **768** | 4, **3** |
+| `meshes`, 44 | 418, **361** | **0**, 319 | **35**, 37 |
+| `late-callers`, 11 | 0, 0 | 0, 0 | 0, 0 |
+| `port-overloads`, 36 | 21,128, **190** | 50,879, **1,412** | **27**, 30 |
+| `uplink-overloads`, 12 | 4,850, **4,771** | **10,440**, 23,249 | 12, 12 |
+| `storms`, seeds 700 to 799 | not run, 0 | | |
+
+So some figures are still worse than the first release's. One or two seeds decide most sums: on seeds 3000 on, the first release failed 1,278 calls in meshes and 2,413 in outages.
+
+The scene `behind` fails no call now. On one seed of two, 2,965 of its requests [still waited over 500 ms](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md).
 
 ## On real processes
 
@@ -76,4 +103,4 @@ The shrunk relapse decided most of these. Its 120 callers need two slots each, a
 | 20 slots; 64 calls; 4 answers; 0.4 and 0.08 of loss a second; 1.25; half the usual rate | The trials above. Only the first two and 0.4 were tried against neighbours |
 | The rest of R6 and R7 | [The first entry](a-window-for-each-peer.md#the-constants), which also has a load for each older mechanism |
 
-R4 to R7 now have under 900 words, but 57 named constants, where the aim was 35.
+R4 to R7 now have under 900 words, but 58 named constants, where the aim was 35.

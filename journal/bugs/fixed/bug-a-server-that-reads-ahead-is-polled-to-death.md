@@ -17,7 +17,7 @@ Each call's retry was then answered with WORKING, and the call was polled until 
 
 ## Fix
 
-A reader does not read ahead while 32 peers or more take turns, since no few of them have then caused the backlog. The scene holds, with 2.4 datagrams a call.
+A reader does not read ahead while 32 peers or more take turns, since no few of them have then caused the backlog. The scene holds on that seed, with 2.4 datagrams a call. On seed 9417 no call fails, but 2,965 wait over 500 ms, which was not traced.
 
 ## Test
 
