@@ -58,7 +58,7 @@ impl QueueLimit {
         if ran_dry {
             self.bytes = MOST_BYTES.min(self.bytes + self.bytes / GROW_PARTS);
         } else if has_short_calls {
-            self.bytes = LEAST_BYTES.max(self.bytes - self.bytes / SHRINK_PARTS);
+            self.bytes = LEAST_BYTES.max(self.bytes - self.bytes / k!("SH", SHRINK_PARTS) as usize);
         }
     }
 }

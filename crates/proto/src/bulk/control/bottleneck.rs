@@ -191,6 +191,13 @@ impl Bottleneck {
         MIN_GAIN.max(MAX_GAIN - (MAX_GAIN - 1.0) * margins)
     }
 
+    pub fn within_known(&self, rate: Rate) -> Rate { self.known.map_or(rate, |k| k.min(rate)) }
+    pub fn on_early_sample(&mut self, rate: Rate) {
+        if let Phase::Startup { rate: Some(before), .. } = self.phase {
+            self.rate = self.rate.map(|known| known.max(rate.min(before.times(STARTUP_GAIN))));
+        }
+    }
+
     /// No message is left. What shared the link with the last ones says little of the next.
     pub fn pause(&mut self) {
         self.rate = self.known.or(self.rate);
@@ -219,7 +226,7 @@ impl Bottleneck {
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
         if sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
-            self.phase = Phase::startup(self.rate, sample.delay);
+            self.phase = Phase::startup(self.rate, if on!("RA") && self.is_full() { self.ambient } else { sample.delay });
         }
         self.ambient_age += 1;
         if self.ambient_age > AMBIENT_INTERVALS {

@@ -67,6 +67,10 @@ pub(super) struct Estimate {
     pub has_queue: bool,
     /// Whether this host is behind with a backlog (rule B5).
     pub is_pressed: bool,
+    /// How long this host's threads tend to be away.
+    pub lateness: Duration,
+    /// The part of the latest chunks that was lost.
+    pub loss: f64,
 }
 
 /// Chunks of a flow that have arrived or have been lost.
@@ -148,6 +152,8 @@ impl Controller {
             target: pacer.target(),
             has_queue: pacer.has_queue(),
             is_pressed: pacer.is_pressed,
+            lateness: pacer.lateness,
+            loss: self.window.loss(),
         }
     }
 
@@ -157,7 +163,7 @@ impl Controller {
 
     /// Books the link for a grant of so many `bytes`. Returns how long its sender is to wait.
     pub fn book(&mut self, now: Time, bytes: usize) -> Duration {
-        if self.fixed_cap_bytes.is_some() { Duration::ZERO } else { self.pacer.book(now, bytes) }
+        if self.fixed_cap_bytes.is_some() { Duration::ZERO } else { self.pacer.book(now, bytes, self.window.bytes()) }
     }
 
     /// Learns of a grant, after which its flow has so much credit, and all flows together so much.
@@ -196,6 +202,7 @@ impl Controller {
     pub fn on_read(&mut self, now: Time, reading: Reading) {
         let heeded_marks = self.pacer.heeds_marks();
         self.pacer.on_read(now, reading, &mut self.link);
+        if on!("TRACE") && std::mem::take(&mut self.pacer.traced) { eprintln!("   win {} flows {} {:?}", self.window.bytes().min(1<<40) / 1000, self.windows.len(), Vec::from_iter(self.windows.values().take(3).map(|w| w.bytes() / 1000))); }
         if heeded_marks && !self.pacer.heeds_marks() {
             // The cuts were for somebody else's queue.
             self.windows.clear();
@@ -210,10 +217,11 @@ impl Controller {
         // TCP's queue may lie just around the threshold for marks, which then hold a window at one chunk. So while time
         // is short, a mark counts only with more delay than the target.
         let heeds_marks =
-            marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || fate.queued > pacer.target());
+            marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || fate.queued > pacer.target()) && fate.queued.as_secs_f64() >= k!("MQ", 0) * 1e-6;
         let marked = if heeds_marks { marked } else { 0 };
-        self.window.on_arrival(now, fate.granted, marked, fate.granted.chunk_bytes);
-        window.on_arrival(now, fate.granted, marked, of_flow.least_bytes);
+        let keep = if on!("HM") { fate.base.div_duration_f64(fate.base + fate.queued.mul_f64(k!("HM", 0)) + Duration::from_nanos(1)) } else { 0.0 };
+        self.window.on_arrival(now, fate.granted, if on!("XEM") { 0 } else { marked }, fate.granted.chunk_bytes, keep);
+        window.on_arrival(now, fate.granted, if on!("XFM") { 0 } else { marked }, of_flow.least_bytes, keep);
         self.window.grow(fate.granted, of_all);
         // A sender that holds its grants for long has credit enough.
         if held < MAX_CUSHION + fate.base || pacer.is_laxity_low || window.bytes() < INITIAL_BYTES {
@@ -227,9 +235,10 @@ impl Controller {
         self.windows.entry(flow).and_modify(|window| window.on_late(chunks));
     }
 
-    pub fn on_loss(&mut self, now: Time, fate: Fate) {
+    pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
+        if on!("LG") && fate.queued <= self.pacer.target() || k!("LG", 0) == 2.0 && !self.pacer.bottleneck.is_full() { fate.granted.chunks = packets; }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
-        self.window.on_loss(now, fate.granted, tolerated, of_all);
+        self.window.on_loss(now, fate.granted, tolerated.max(k!("ET", 0)), of_all);
         self.windows
             .entry(fate.flow)
             .and_modify(|window| window.on_loss(now, fate.granted, tolerated, of_flow));
@@ -239,7 +248,7 @@ impl Controller {
         if self.pacer.is_laxity_low && !self.pacer.bottleneck.is_full() {
             HURRIED_LOSS
         } else if fate.queued > self.pacer.bottleneck.least_queue() {
-            QUEUED_LOSS
+            k!("QL", QUEUED_LOSS)
         } else {
             RANDOM_LOSS
         }
@@ -255,10 +264,12 @@ impl Controller {
             increase_bytes: granted.chunk_bytes,
             decrease: DECREASE,
             least_bytes: least_bytes(ambient.max(queued)),
-            cut_lasts: 2 * FAIRNESS_AFTER / haste,
+            cut_lasts: FAIRNESS_AFTER.mul_f64(if haste == 2 { k!("CLH", 1) } else { k!("CL", 2) }),
         };
-        let increase_bytes = granted.chunk_bytes * self.windows.len().clamp(1, ACTIVE_FLOWS);
-        let decrease = 1.0 - (1.0 - DECREASE) / f64::from(haste);
+        let increase_bytes = granted.chunk_bytes * self.windows.len().clamp(1, if haste == 2 { ACTIVE_FLOWS } else { k!("EI", 8) as usize });
+        let decrease = 1.0 - (1.0 - k!("ED", DECREASE)) / f64::from(haste);
+        let keep = (base + ambient.mul_f64(k!("HA", 0))).div_duration_f64(base + queued + Duration::from_nanos(1)).min(k!("HL", 0));
+        let (decrease, of_flow) = (decrease.max(keep), Policy { decrease: k!("FD", DECREASE).max(keep), ..of_flow });
         [Policy { increase_bytes, decrease, least_bytes: least_bytes(ambient), ..of_flow }, of_flow]
     }
 }

@@ -49,7 +49,7 @@ pub(super) struct Pacer {
     /// The latest two network delays. The lesser counts.
     delays: [Duration; 2],
     /// The mean of each interval's longest absence. Unlike the time that chunks wait in hosts, credit does not add to it.
-    lateness: Duration,
+    pub lateness: Duration,
     /// The best rate at which this host has lately read. Chunks arrive faster while its sockets fill.
     read_rate: Rate,
     marked_intervals: u32,
@@ -58,6 +58,7 @@ pub(super) struct Pacer {
     /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
     pub is_pressed: bool,
     timetable: Shaper,
+ pub traced: bool, jitter: Duration,
 }
 
 /// From a grant to the reading of its first chunk.
@@ -112,6 +113,7 @@ impl Pacer {
             marked_intervals: 0,
             is_laxity_low: false,
             is_pressed: false,
+traced: false, jitter: Duration::ZERO,
             timetable: Shaper::default(),
         }
     }
@@ -139,11 +141,12 @@ impl Pacer {
     /// The most that may be granted and not have arrived: what the path and its hosts hold at the target, with room to
     /// grow. What hosts hold goes by the rate of reading, so that a host that is behind does not fill its own sockets.
     pub fn cap_bytes(&self) -> usize {
-        let Some((rate, unqueued)) = self.estimate().zip(self.unqueued) else { return HEADROOM_BYTES };
+        let head = if self.is_pressed && !self.has_queue() { HEADROOM_BYTES.max(k!("PF", 0) as usize * 1024) } else { HEADROOM_BYTES };
+        let Some((rate, unqueued)) = self.estimate().zip(self.unqueued) else { return head };
         let in_network = rate.bytes_in(self.base + self.ambient());
         let read_rate = rate.min(self.read_rate.times(STARTUP_GAIN));
         let waiting = read_rate.bytes_in(unqueued.saturating_sub(self.base) + self.bottleneck.margin());
-        HEADROOM_BYTES + (self.bottleneck.most_gain() * (in_network + waiting) as f64) as usize
+        head + (self.bottleneck.most_gain() * (in_network as f64 + waiting as f64 * k!("CW", 1))) as usize
     }
 
     /// What the network holds at the target.
@@ -173,7 +176,7 @@ impl Pacer {
 
     /// When the next grant is due. The link is booked ahead for as long as this host's threads tend to be away.
     pub fn due(&self) -> Time {
-        self.timetable.empty_at() - self.lateness.min(3 * MAX_IN_HOSTS)
+        self.timetable.empty_at() - self.lateness.mul_f64(k!("BA", 1)).min(3 * MAX_IN_HOSTS)
     }
 
     /// A thread that is awake anyway grants a little early, which spares it a timer.
@@ -182,10 +185,12 @@ impl Pacer {
     }
 
     /// Books a slot for `bytes`, and returns how long their sender is to wait for it.
-    pub fn book(&mut self, now: Time, bytes: usize) -> Duration {
+    pub fn book(&mut self, now: Time, bytes: usize, window_bytes: usize) -> Duration {
         let Some(pace) = self.bottleneck.pace(self.delay()) else { return Duration::ZERO };
+        let pace = if on!("WP") && window_bytes < 1 << 40 && !self.base.is_zero() { pace.min(Rate::of(window_bytes, self.base).times(k!("WP", 0))) } else { pace };
+        let pace = if self.is_pressed && !self.has_queue() && on!("PP") { self.bottleneck.within_known(pace.times(k!("PP", 0))) } else { pace };
         let [least, most] = BURST_BYTES.map(|bytes| pace.time_for(bytes));
-        let wait = self.timetable.empty_at() - (now + QUANTUM);
+        let wait = self.timetable.empty_at() - (now + if on!("EQ") { QUANTUM.min(pace.time_for(k!("EQ", 0) as usize * 1024)) } else { QUANTUM });
         self.timetable.charge(now, pace.time_for(bytes), BURST.clamp(least, most));
         wait
     }
@@ -199,7 +204,7 @@ impl Pacer {
     /// as in a queue whose server takes vacations. That is too little for brief absences, which get up to half a grant.
     fn cushion(&self) -> Duration {
         let mean_wait = self.lateness.mul_f64(self.lateness.div_duration_f64(INTERVAL) / 2.0);
-        mean_wait.clamp(self.lateness.min(QUANTUM) / 2, MAX_CUSHION)
+        mean_wait.clamp(self.lateness.min(QUANTUM) / 2, MAX_CUSHION.mul_f64(k!("CU", 1)))
     }
 
     fn delay(&self) -> Duration {
@@ -212,6 +217,7 @@ impl Pacer {
     }
 
     pub fn on_round_trip(&mut self, latest: RoundTrip) {
+        self.jitter = (self.jitter * 63 + self.delays[1].abs_diff(latest.queued)) / 64;
         self.delays = [self.delays[1], latest.queued];
         let queued = self.delay();
         if let Some(Interval { round_trips: (sum, count), .. }) = &mut self.interval {
@@ -234,6 +240,9 @@ impl Pacer {
         interval.bytes += reading.bytes;
         interval.marked_bytes += if reading.has_unmarked { 0 } else { reading.bytes };
         let (length, (sum, count)) = (reading.at - interval.began, interval.round_trips);
+        if on!("FS") && self.base + self.bottleneck.ambient().mul_f64(k!("FS", 0) - 1.0) >= INTERVAL / 2 && count >= 2 && length >= sum.whole / count / 4 {
+            self.bottleneck.on_early_sample(Rate::of(interval.bytes, length));
+        }
         let has_enough = match self.bottleneck.is_starting() || self.unqueued.is_none() {
             true => count > 0 && interval.bytes >= INTERVAL_GRANTS as usize * self.packet_bytes,
             false => count >= INTERVAL_GRANTS,
@@ -255,10 +264,10 @@ impl Pacer {
         let faded = self.read_rate.times(1.0 - 1.0 / f64::from(MEMORY_INTERVALS));
         self.read_rate = faded.max(Rate::of(bytes, length.max(now - interval.read_from)));
         (self.base, self.unqueued) =
-            (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
+            (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS + self.lateness.mul_f64(k!("IH", 0)))));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        let cushion = (self.cushion() / (1 + others.endpoints as u32)).max(base / 4);
+        let cushion = (self.cushion() / (1 + others.endpoints as u32)).max(base / k!("BP", 4) as u32).max(self.jitter.mul_f64(k!("JI", 0)).min(base.mul_f64(k!("JB", 4))));
         let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
         self.bottleneck.on_sample(Sample {
             rate,
@@ -269,6 +278,7 @@ impl Pacer {
             delay,
             was_idle,
         });
+        if on!("TRACE") { self.traced = true; eprint!("{:x} {:.1} got {:.2} rate {:.2} delay {} amb {} tgt {} unq {} late {} cap {} mk {}% {}{}{}{}", (self as *const Self as usize >> 4) & 0xfff, now.0 as f64 / 1e6 % 1e4, rate.gbps(), self.estimate().unwrap().gbps(), delay.as_micros(), self.ambient().as_micros(), self.target().as_micros(), self.unqueued.unwrap().as_micros(), self.lateness.as_micros(), self.cap_bytes() / 1000, marked_bytes * 100 / bytes, if was_idle {"I"} else {""}, if is_laxity_low {"L"} else {""}, if is_pressed {"P"} else {""}, if self.bottleneck.is_starting() {"S"} else {""}); }
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             // Marks that hold the window at one chunk make intervals long, so a long one counts for more.

@@ -29,7 +29,7 @@ pub(super) struct Policy {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Window {
-    bytes: f64,
+    bytes: f64, is_flows: bool, undo: Option<(f64, Option<Time>, f64)>,
     /// The credit that was outstanding after the latest grant.
     used_bytes: usize,
     /// DCTCP's `alpha`: the smoothed part of the chunks that were marked.
@@ -53,11 +53,16 @@ pub(in crate::bulk) struct Granted {
 impl Window {
     pub fn new(bytes: usize) -> Self {
         let (used_bytes, round, cut_at, recent) = Default::default();
-        Self { bytes: bytes as f64, used_bytes, marking: 1.0, round, cut_at, recent }
+        Self { bytes: bytes as f64, is_flows: bytes < usize::MAX, undo: None, used_bytes, marking: 1.0, round, cut_at, recent }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes as usize
+    }
+
+    /// The part of the latest chunks that was lost.
+    pub fn loss(&self) -> f64 {
+        self.recent.0 as f64 / self.recent.1.max(RECENT_CHUNKS.start) as f64
     }
 
     pub fn on_grant(&mut self, credit_bytes: usize) {
@@ -65,7 +70,7 @@ impl Window {
     }
 
     /// Takes chunks that have arrived, of which so many were `marked`. Marks leave at least so many bytes.
-    pub fn on_arrival(&mut self, now: Time, granted: Granted, marked: usize, least_bytes: usize) {
+    pub fn on_arrival(&mut self, now: Time, granted: Granted, marked: usize, least_bytes: usize, keep: f64) {
         self.count(granted.chunks, 0);
         let (began, all, all_marked) = self.round;
         self.round = (began, all + granted.chunks, all_marked + marked);
@@ -74,7 +79,7 @@ impl Window {
             self.round = (now, 0, 0);
         }
         if marked > 0 {
-            self.cut(now, granted.issued, 1.0 - self.marking / 2.0, least_bytes);
+            self.cut(now, granted.issued, (1.0 - self.marking / 2.0).max(keep), least_bytes);
         }
     }
 
@@ -83,7 +88,7 @@ impl Window {
         if Some(issued) >= self.cut_at && self.bytes() < 2 * self.used_bytes.max(HEADROOM_BYTES) {
             let growth = match self.cut_at.is_none_or(|at| issued > at + policy.cut_lasts) {
                 true => 1.0,
-                false => (policy.increase_bytes as f64 / self.bytes).clamp(LEAST_GROWTH, 1.0),
+                false => (policy.increase_bytes as f64 / self.bytes).clamp(k!("GR", LEAST_GROWTH), 1.0),
             };
             self.bytes += growth * (chunks * chunk_bytes) as f64;
         }
@@ -92,7 +97,8 @@ impl Window {
     /// Takes chunks that are lost. They cut the window if the loss rate is then over what is `tolerated`.
     pub fn on_loss(&mut self, now: Time, granted: Granted, tolerated: f64, policy: Policy) {
         self.count(granted.chunks, granted.chunks);
-        if self.recent.0 as f64 > tolerated * self.recent.1.max(RECENT_CHUNKS.start) as f64 {
+        if self.recent.0 as f64 > tolerated * self.recent.1.max(RECENT_CHUNKS.start).max((k!("RW", 0) * self.used_bytes as f64 / 2800.0) as usize) as f64 {
+            if Some(granted.issued) >= self.cut_at { self.undo = Some((self.bytes, self.cut_at, tolerated)); }
             self.cut(now, granted.issued, policy.decrease, policy.least_bytes);
         }
     }
@@ -100,17 +106,18 @@ impl Window {
     /// Takes `chunks` that had been taken for lost.
     pub fn on_late(&mut self, chunks: usize) {
         self.recent.0 = self.recent.0.saturating_sub(chunks);
+ if on!("UN") && let Some((bytes, cut_at, _)) = self.undo.filter(|u| self.loss() <= u.2 / 2.0) { (self.bytes, self.cut_at, self.undo) = (self.bytes.max(bytes), cut_at, None); }
     }
 
     fn count(&mut self, chunks: usize, lost: usize) {
-        let parts = if self.recent.1 >= RECENT_CHUNKS.end { 2 } else { 1 };
+        let parts = if self.recent.1 >= RECENT_CHUNKS.end.max((k!("RW", 0) * self.used_bytes as f64 / 1400.0) as usize) { 2 } else { 1 };
         self.recent = (self.recent.0 / parts + lost, self.recent.1 / parts + chunks);
     }
 
     /// Cuts from what was in use, so that the cut is felt.
     fn cut(&mut self, now: Time, issued: Time, factor: f64, least_bytes: usize) {
         if Some(issued) >= self.cut_at {
-            let used = self.bytes.min(self.used_bytes as f64);
+            let used = self.bytes.min(self.used_bytes as f64).max(if self.is_flows { self.bytes * k!("FU", 0) } else { 0.0 });
             (self.bytes, self.cut_at) = ((used * factor).max(self.bytes.min(least_bytes as f64)), Some(now));
         }
     }
