@@ -127,6 +127,11 @@ impl Egress {
         }
     }
 
+    /// How many messages all partitions are sending.
+    pub(super) fn messages(&self) -> usize {
+        self.messages.load(Relaxed)
+    }
+
     pub(super) fn on_message_ended(&self) {
         self.messages.fetch_sub(1, Relaxed);
     }
@@ -152,7 +157,7 @@ impl Egress {
         let bytes = run.wire_bytes() / run.packets();
         let gap = match is_overdue {
             true => shortest_gap(link, bytes),
-            false => fairness_gap(link, bytes, self.messages.load(Relaxed)),
+            false => fairness_gap(link, bytes, self.messages()),
         };
         self.fairness_at.fetch_max((now - FAIRNESS_BURST).0, Relaxed);
         self.fairness_at.fetch_add(gap.as_nanos() as u64 * run.packets() as u64, Relaxed);

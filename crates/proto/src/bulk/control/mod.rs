@@ -67,6 +67,10 @@ pub(super) struct Estimate {
     pub has_queue: bool,
     /// Whether this host is behind with a backlog (rule B5).
     pub is_pressed: bool,
+    /// How long this host's threads tend to be away.
+    pub lateness: Duration,
+    /// The part of the latest chunks that was lost.
+    pub loss: f64,
 }
 
 /// Chunks of a flow that have arrived or have been lost.
@@ -148,6 +152,8 @@ impl Controller {
             target: pacer.target(),
             has_queue: pacer.has_queue(),
             is_pressed: pacer.is_pressed,
+            lateness: pacer.lateness,
+            loss: self.window.loss(),
         }
     }
 
@@ -212,8 +218,11 @@ impl Controller {
         let heeds_marks =
             marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || fate.queued > pacer.target());
         let marked = if heeds_marks { marked } else { 0 };
-        self.window.on_arrival(now, fate.granted, marked, fate.granted.chunk_bytes);
-        window.on_arrival(now, fate.granted, marked, of_flow.least_bytes);
+        // A cut by the queue's part of the round trip empties the queue, as in H-TCP. A deeper one idles a long path.
+        let unqueued = fate.base.div_duration_f64(fate.base + fate.queued);
+        self.window.on_marks(now, fate.granted, marked, unqueued);
+        self.window.on_arrival(fate.granted.chunks);
+        window.on_arrival(fate.granted.chunks);
         self.window.grow(fate.granted, of_all);
         // A sender that holds its grants for long has credit enough.
         if held < MAX_CUSHION + fate.base || pacer.is_laxity_low || window.bytes() < INITIAL_BYTES {
@@ -227,7 +236,11 @@ impl Controller {
         self.windows.entry(flow).and_modify(|window| window.on_late(chunks));
     }
 
-    pub fn on_loss(&mut self, now: Time, fate: Fate) {
+    /// Takes lost chunks, which so many lost `packets` may explain. Without a long queue only those count.
+    pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
+        if fate.queued <= self.pacer.target() {
+            fate.granted.chunks = packets;
+        }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
         self.window.on_loss(now, fate.granted, tolerated, of_all);
         self.windows

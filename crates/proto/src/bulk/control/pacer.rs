@@ -21,6 +21,8 @@ const MOST_GRANTS: u32 = 1_024;
 /// Means over intervals go back about so many, as TCP's smoothed round trip does. So long, too, marks are heeded
 /// although every chunk has one.
 const MEMORY_INTERVALS: u32 = 8;
+/// Jitter is a mean over about so many grants, formed as in RFC 3550.
+const JITTER_GRANTS: u32 = 64;
 /// The link's time that one run of grants asks for on a quiet path: a full batch at 10 Gbit/s. A sender may be this
 /// early for its slot, which spares it a timer.
 const QUANTUM: Duration = Duration::from_micros(55);
@@ -48,8 +50,10 @@ pub(super) struct Pacer {
     base: Duration,
     /// The latest two network delays. The lesser counts.
     delays: [Duration; 2],
+    /// Their mean difference. A standing queue adds nothing to it.
+    jitter: Duration,
     /// The mean of each interval's longest absence. Unlike the time that chunks wait in hosts, credit does not add to it.
-    lateness: Duration,
+    pub lateness: Duration,
     /// The best rate at which this host has lately read. Chunks arrive faster while its sockets fill.
     read_rate: Rate,
     marked_intervals: u32,
@@ -107,6 +111,7 @@ impl Pacer {
             unqueued: None,
             base: Duration::ZERO,
             delays: Default::default(),
+            jitter: Duration::ZERO,
             lateness: Duration::ZERO,
             read_rate: Rate::from_gbps(0.0),
             marked_intervals: 0,
@@ -212,6 +217,8 @@ impl Pacer {
     }
 
     pub fn on_round_trip(&mut self, latest: RoundTrip) {
+        self.jitter =
+            (self.jitter * (JITTER_GRANTS - 1) + self.delays[1].abs_diff(latest.queued)) / JITTER_GRANTS;
         self.delays = [self.delays[1], latest.queued];
         let queued = self.delay();
         if let Some(Interval { round_trips: (sum, count), .. }) = &mut self.interval {
@@ -258,7 +265,9 @@ impl Pacer {
             (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        let cushion = (self.cushion() / (1 + others.endpoints as u32)).max(base / 4);
+        let for_threads = self.cushion() / (1 + others.endpoints as u32);
+        // A margin within the noise would swing the pace between its limits. On a short path the noise is our own bursts.
+        let cushion = for_threads.max((2 * self.jitter).clamp(base / 4, 4 * base));
         let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
         self.bottleneck.on_sample(Sample {
             rate,

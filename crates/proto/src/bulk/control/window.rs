@@ -1,4 +1,5 @@
-//! A congestion window that answers to loss and to ECN marks (rule B1). The endpoint has one, and so has each flow.
+//! A congestion window that answers to loss and to ECN marks (rule B1). The endpoint has one, and each flow has
+//! one for loss alone.
 //!
 //! It has slow start and AIMD, with CUBIC's decrease for loss (RFC 9438) and DCTCP's for marks (RFC 8257). As in BBRv2,
 //! loss counts only above a tolerated rate. A window is cut at most once a round trip.
@@ -12,8 +13,8 @@ use crate::units::Time;
 const RECENT_CHUNKS: std::ops::Range<usize> = 512..2_048;
 /// DCTCP's `g`.
 const MARKING_GAIN: f64 = 1.0 / 16.0;
-/// A large window grows by this part in a round trip, as in Scalable TCP.
-const LEAST_GROWTH: f64 = 0.01;
+/// A large window grows by this part in a round trip, as in Scalable TCP. Its 1% left a fifth of a long path idle.
+const LEAST_GROWTH: f64 = 0.03;
 
 /// How a window competes for a bottleneck.
 #[derive(Clone, Copy, Debug)]
@@ -60,13 +61,21 @@ impl Window {
         self.bytes as usize
     }
 
+    /// The part of the latest chunks that was lost.
+    pub fn loss(&self) -> f64 {
+        self.recent.0 as f64 / self.recent.1.max(RECENT_CHUNKS.start) as f64
+    }
+
     pub fn on_grant(&mut self, credit_bytes: usize) {
         self.used_bytes = credit_bytes;
     }
 
-    /// Takes chunks that have arrived, of which so many were `marked`. Marks leave at least so many bytes.
-    pub fn on_arrival(&mut self, now: Time, granted: Granted, marked: usize, least_bytes: usize) {
-        self.count(granted.chunks, 0);
+    pub fn on_arrival(&mut self, chunks: usize) {
+        self.count(chunks, 0);
+    }
+
+    /// Takes chunks that have arrived, of which so many were `marked`. A cut leaves at least the `least_part`, and a chunk.
+    pub fn on_marks(&mut self, now: Time, granted: Granted, marked: usize, least_part: f64) {
         let (began, all, all_marked) = self.round;
         self.round = (began, all + granted.chunks, all_marked + marked);
         if granted.issued > began {
@@ -74,7 +83,7 @@ impl Window {
             self.round = (now, 0, 0);
         }
         if marked > 0 {
-            self.cut(now, granted.issued, 1.0 - self.marking / 2.0, least_bytes);
+            self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), granted.chunk_bytes);
         }
     }
 
@@ -92,7 +101,7 @@ impl Window {
     /// Takes chunks that are lost. They cut the window if the loss rate is then over what is `tolerated`.
     pub fn on_loss(&mut self, now: Time, granted: Granted, tolerated: f64, policy: Policy) {
         self.count(granted.chunks, granted.chunks);
-        if self.recent.0 as f64 > tolerated * self.recent.1.max(RECENT_CHUNKS.start) as f64 {
+        if self.loss() > tolerated {
             self.cut(now, granted.issued, policy.decrease, policy.least_bytes);
         }
     }
