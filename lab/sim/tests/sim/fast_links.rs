@@ -1,7 +1,6 @@
 //! An incast fills links of 100 and 400 Gbit/s.
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Host, MS, Row, Topology, US, Workload};
 
 /// Fifty shards of 32 MB, pulled at once through a port of 2 MB, take at least this `share` of the link.
@@ -30,7 +29,5 @@ fn an_incast_from_nearby_fills_a_fast_link() {
 /// The handshake, the call and its first grants take three round trips of the 70 that it needs.
 #[test]
 fn an_incast_from_afar_fills_a_fast_link() {
-    expect_failure("bug-a-distant-incast-leaves-a-fast-link-idle", "it took only", || {
-        assert_an_incast_takes(0.8, 100.0, 2 * MS);
-    });
+    assert_an_incast_takes(0.8, 100.0, 2 * MS);
 }

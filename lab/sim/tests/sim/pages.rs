@@ -255,20 +255,13 @@ fn a_pressed_hosts_turns_leave_time_for_a_long_round_trip() {
     }
 }
 
-/// Rule G6. About every other seed passes.
+/// Rule G6.
 #[test]
 fn thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter() {
-    expect_failure("bug-a-pressed-host-amid-jitter-stalls-or-fails-calls", "a stall of", || {
-        for seed in [28, 26, 6, 5, 270, 0, 1, 2, 3, 4] {
-            Burst::pulls_across_jitter(
-                Burst::topology(2, 3.0, 1, 100_000),
-                5,
-                (9_000, 17_000, 100 * MS),
-                seed,
-            )
+    for seed in [28, 26, 6, 5, 270, 0, 1, 2, 3, 4] {
+        Burst::pulls_across_jitter(Burst::topology(2, 3.0, 1, 100_000), 5, (9_000, 17_000, 100 * MS), seed)
             .assert_keeps_moving();
-        }
-    });
+    }
 }
 
 /// Rules G6 and B1. A round trip is as long as the time between turns, and a few losses leave the windows too small.

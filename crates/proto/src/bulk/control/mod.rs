@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use self::host_link::HostLink;
 pub use self::host_link::{HostLinks, LINK_SLOTS, LinkCounts, LinkId};
 use self::pacer::{HEADROOM_BYTES, MAX_CUSHION, Pacer};
-pub(super) use self::pacer::{MAX_IN_HOSTS, Reading, RoundTrip};
+pub(super) use self::pacer::{Reading, RoundTrip};
 pub(super) use self::window::Granted;
 use self::window::{Policy, Window};
 use super::fairness::FAIRNESS_AFTER;

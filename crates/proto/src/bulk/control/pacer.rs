@@ -31,7 +31,7 @@ pub(super) const MAX_CUSHION: Duration = Duration::from_micros(500);
 /// A host that is later than that cushion makes up for, with more messages than this, only falls further behind.
 const CROWD_MESSAGES: usize = 500;
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
-pub(in crate::bulk) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
+const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for this much of the pace, within these bytes. The most is a quarter of a
 /// usual port. A run of several batches lasts no longer either.
 const BURST: Duration = Duration::from_micros(200);

@@ -24,7 +24,7 @@ fn the_losses_of_one_round_trip_cut_once() {
 #[test]
 fn loss_cuts_only_above_the_tolerated_rate_and_chunks_that_turn_up_do_not_count() {
     let mut window = full_window(100_000);
-    window.on_arrival(Time(1), chunks(950, 0), 0, 0, 0.0);
+    window.on_arrival(950);
     window.on_loss(Time(2), chunks(50, 0), 0.05, POLICY);
     window.on_late(50);
     window.on_loss(Time(3), chunks(52, 0), 0.05, POLICY);
@@ -46,8 +46,8 @@ fn rare_marks_cut_far_less_than_constant_ones() {
     let after = |clean_rounds: u64| {
         let mut window = full_window(100_000);
         (1..=clean_rounds)
-            .for_each(|round| window.on_marks(Time(2 * round + 1), chunks(1, 2 * round), 0, 0, 0.0));
-        window.on_marks(Time(1_001), chunks(1, 1_000), 1, 0, 0.0);
+            .for_each(|round| window.on_marks(Time(2 * round + 1), chunks(1, 2 * round), 0, 0.0));
+        window.on_marks(Time(1_001), chunks(1, 1_000), 1, 0.0);
         window.bytes()
     };
     assert!(after(0) == 50_000 && after(100) > 95_000);
