@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use lanebreak_sim::{Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{History, Host, Row, Topology, US, Workload, scenarios};
+use lanebreak_workload::{Action, Fault, History, Host, Row, Topology, US, Workload, scenarios};
 use rayon::prelude::*;
 
 /// What is promised, where the 100 ms are only an aim.
@@ -90,10 +90,7 @@ fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn long_messages_that_short_calls_shut_out_stall_no_longer_than_they_once_did() {
-    let stalls_ms = SHUT_OUT_STALLS.0;
-    expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
-        assert_stalls_up_to([193.7, 353.3], stalls_ms)
-    });
+    assert_stalls_up_to([193.7, 353.3], SHUT_OUT_STALLS.0);
 }
 
 /// Rules G5 and R5.
@@ -204,17 +201,26 @@ fn sixty_receivers_behind_one_slow_uplink_stall_no_longer_than_they_once_did() {
     });
 }
 
-/// Rule G6. The backlog lasts over a second, and a packet for each message every 50 ms would take under a fifth of the link.
+/// It lasts over a second, and a packet for each message every 50 ms would take under a fifth of the link.
+fn backlog(messages: u32) -> Workload {
+    let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+    let pull = |nth| Row::new(0, Host(0), Host(1 + nth % 5), 100, 160_000_000 / messages);
+    workload.trace.extend((0..messages).map(pull));
+    workload
+}
+
+/// Rule G6.
 #[test]
 fn a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms() {
-    let backlog = |messages: u32| {
-        let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
-        let pull = |nth| Row::new(0, Host(0), Host(1 + nth % 5), 100, 160_000_000 / messages);
-        workload.trace.extend((0..messages).map(pull));
-        workload
-    };
     run_without_stalls(&backlog(30), 1);
+    run_without_stalls(&backlog(750), 1);
+}
+
+#[test]
+fn a_message_behind_a_lasting_backlog_at_a_busy_host_gets_a_packet_about_every_50_ms() {
+    let mut workload = backlog(750);
+    workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 2_000 * MS) });
     expect_failure("bug-turns-are-rare-behind-a-lasting-backlog", "ms with seed", || {
-        run_without_stalls(&backlog(750), 1);
+        run_without_stalls(&workload, 1);
     });
 }

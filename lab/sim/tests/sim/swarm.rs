@@ -88,13 +88,7 @@ fn a_request_under_way_finds_new_terms_in_time_on_most_draws() {
 fn a_long_request_after_a_late_welcome_does_not_expire_early_on_any_draw() {
     let breach =
         |draw| swarm::try_again(963_530, draw).breaches.first().map(|it| format!("draw {draw}: {it}"));
-    lanebreak_test_support::expect_failure(
-        "bug-a-late-welcome-expires-a-long-request",
-        "not_executed",
-        || {
-            assert_none(Vec::from_par_iter((0..30_u64).into_par_iter().filter_map(breach)));
-        },
-    );
+    assert_none(Vec::from_par_iter((0..30_u64).into_par_iter().filter_map(breach)));
 }
 
 /// Rules K4 and G9.

@@ -144,7 +144,7 @@ impl Bottleneck {
     }
 
     /// Whether the last interval's delay was over the target, whatever startup puts up with for the moment.
-    fn is_over_target(&self) -> bool {
+    pub fn is_over_target(&self) -> bool {
         self.last.is_some_and(|last| self.gain(last.delay) < 1.0)
     }
 

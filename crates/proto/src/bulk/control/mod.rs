@@ -124,6 +124,11 @@ impl Controller {
         self.windows.get(&flow).map_or_else(first, Window::bytes).min(room_bytes)
     }
 
+    /// The most credit that the flows of one of so many `threads` may hold.
+    pub fn thread_bytes(&self, threads: usize) -> usize {
+        self.room_bytes(self.socket_bytes[1] / threads)
+    }
+
     /// The credit that sockets of so many `bytes` can take, beside twice what is on its way to them.
     fn room_bytes(&self, bytes: usize) -> usize {
         bytes.saturating_add(2 * self.pacer.path_bytes())
@@ -236,9 +241,9 @@ impl Controller {
         self.windows.entry(flow).and_modify(|window| window.on_late(chunks));
     }
 
-    /// Takes lost chunks, which so many lost `packets` may explain. Without a long queue only those count.
+    /// Takes lost chunks, which so many lost `packets` may explain. Without a queue only those count.
     pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
-        if fate.queued <= self.pacer.target() {
+        if fate.queued <= self.pacer.noise() {
             fate.granted.chunks = packets;
         }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
@@ -251,7 +256,7 @@ impl Controller {
     fn tolerated_loss(&self, fate: Fate) -> f64 {
         if self.pacer.is_laxity_low && !self.pacer.bottleneck.is_full() {
             HURRIED_LOSS
-        } else if fate.queued > self.pacer.bottleneck.least_queue() {
+        } else if fate.queued > self.pacer.bottleneck.least_queue() && !self.pacer.gets_clumps() {
             QUEUED_LOSS
         } else {
             RANDOM_LOSS

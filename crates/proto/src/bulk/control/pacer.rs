@@ -170,6 +170,16 @@ impl Pacer {
         self.delay() > self.ambient() + self.bottleneck.margin() / 2
     }
 
+    /// The delay that shows no standing queue.
+    pub fn noise(&self) -> Duration {
+        self.bottleneck.least_queue() + 3 * self.jitter
+    }
+
+    /// Whether late threads make chunks come in clumps, although the link has room on average.
+    pub fn gets_clumps(&self) -> bool {
+        self.lateness > MAX_CUSHION && self.ambient() < MAX_CUSHION && !self.bottleneck.is_over_target()
+    }
+
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
     /// the queue is then of traffic that heeds none. RFC 9000 gives up ECN on the same sign.
     pub fn heeds_marks(&self) -> bool {
@@ -265,9 +275,12 @@ impl Pacer {
             (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        let for_threads = self.cushion() / (1 + others.endpoints as u32);
-        // A margin within the noise would swing the pace between its limits. On a short path the noise is our own bursts.
-        let cushion = for_threads.max((2 * self.jitter).clamp(base / 4, 4 * base));
+        // A margin within the jitter would swing the pace between its limits. Between near and prompt hosts the jitter
+        // is only our own bursts.
+        let slowness = base.max(self.lateness);
+        let for_jitter =
+            if slowness > MAX_CUSHION { (2 * self.jitter).min(4 * slowness) } else { Duration::ZERO };
+        let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
         self.bottleneck.on_sample(Sample {
             rate,
