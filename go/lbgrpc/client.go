@@ -39,8 +39,8 @@ const (
 	prefixBytes = 5
 	// This is gRPC's own default.
 	maxReceiveBytes = 4 << 20
-	// A call that waits for its server to be ready tries again after this long.
-	retryAfter = 100 * time.Millisecond
+	// A call that was not executed waits at most this long before it tries again.
+	maxBackoff = 256 * time.Millisecond
 )
 
 // shared is the endpoint of every connection that NewClient makes. It lasts as long as the process.
@@ -71,7 +71,8 @@ func NewClient(target string, options ...grpc.DialOption) (*grpc.ClientConn, err
 }
 
 // Over sends a connection's unary calls to peer from your endpoint. It must come after every option that adds a unary
-// interceptor, since it is one that calls no other.
+// interceptor, since it is one that calls no other. A peer with a backup suits only handlers that take under half a second,
+// and under half of their deadline.
 func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 	return grpc.WithChainUnaryInterceptor(func(
 		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, options ...grpc.CallOption,
@@ -121,10 +122,10 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 	binary.BigEndian.PutUint32(call.Request[1:], uint32(message.CopyTo(call.Request[prefixBytes:])))
 
 	body, err := c.attempt(ctx, call)
-	for c.waitsForReady && status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed") {
+	for backoff := time.Millisecond; c.triesAgain(err, backoff); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-ctx.Done():
-		case <-time.After(retryAfter):
+		case <-time.After(backoff):
 		}
 		body, err = c.attempt(ctx, call)
 	}
@@ -140,6 +141,12 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 		return status.Errorf(codes.Internal, "lbgrpc: cannot unmarshal the response: %v", err)
 	}
 	return nil
+}
+
+func (c *unaryCall) triesAgain(err error, backoff time.Duration) bool {
+	// A service avoids a member that has said that it is stopping, and any server may soon have a successor.
+	isPassing := c.trailers[stoppingKey] != nil && backoff < maxBackoff
+	return status.Code(err) == codes.Unavailable && slices.Contains(c.trailers[OutcomeKey], "not-executed") && (c.waitsForReady || isPassing)
 }
 
 func (c *unaryCall) configure(ctx context.Context, method string, options []grpc.CallOption) error {
@@ -185,24 +192,57 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	if call.Metadata, err = requestHeaders(ctx, c.contentType, c.metadata); err != nil {
 		return nil, err
 	}
-	lines, body, err := c.endpoint.CallGRPC(ctx, call)
-	if err != nil {
-		outcome := "unknown"
-		if errors.Is(err, lanebreak.ErrNotExecuted) {
-			outcome = "not-executed"
+	result := c.endpoint.Step(ctx, call)[0]
+	peer := call.Peer
+	if result.Member != "" {
+		call.Peer = lanebreak.At(result.Member)
+	}
+	for hasBegun := false; ; hasBegun = true {
+		if result.Err != nil {
+			return nil, c.fail(ctx, result.Err, hasBegun)
 		}
-		c.trailers = metadata.Pairs(OutcomeKey, outcome)
-		return nil, status.FromContextError(err).Err()
+		if body, c.headers, c.trailers, err = decodeResponse(result.Response); err != nil {
+			return nil, status.Errorf(codes.Internal, "lbgrpc: the response is malformed: %v", err)
+		}
+		if c.trailers[stoppingKey] != nil {
+			c.endpoint.ReportDraining(peer, result.Member)
+		}
+		ticket := c.trailers[ticketKey]
+		if ticket == nil || c.trailers["grpc-status"] != nil {
+			return body, takeStatus(c.trailers).Err()
+		}
+		call.Request, call.Metadata = []byte(ticket[0]), nil
+		result = c.endpoint.Step(ctx, call)[0]
 	}
-	headers, rest := parseLines(string(lines))
-	trailers, _ := parseLines(rest)
-	if len(trailers) == 0 {
-		// gRPC calls this "trailers only".
-		headers, trailers = trailers, headers
+}
+
+// fail gives the status for a failure of the transport. Clients retry Unavailable, so that is only for a handler that has not run.
+func (c *unaryCall) fail(ctx context.Context, err error, hasBegun bool) error {
+	code, outcome, message := codes.Unavailable, "not-executed", err.Error()
+	switch {
+	case hasBegun:
+		code, outcome, message = codes.Unknown, "unknown", "lbgrpc: the handler began, but asking for its response failed: "+message
+	case errors.Is(err, lanebreak.ErrOutcomeUnknown):
+		code, outcome = codes.Unknown, "unknown"
+	case errors.Is(err, lanebreak.ErrExecuted):
+		code, outcome = codes.Internal, "executed"
+	case errors.Is(err, lanebreak.ErrUnknownMethod):
+		code = codes.Unimplemented
+	case errors.Is(err, lanebreak.ErrForbidden):
+		code = codes.PermissionDenied
+	case errors.Is(err, lanebreak.ErrRequestTooLarge):
+		code = codes.ResourceExhausted
+	case errors.Is(err, lanebreak.ErrInvalidArgument):
+		code = codes.Internal
+	case errors.Is(err, lanebreak.ErrClosed):
+		code = codes.Canceled
 	}
-	if err := errors.Join(decodeBinary(headers), decodeBinary(trailers)); err != nil {
-		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's binary metadata is malformed: %v", err)
+	// The library ends a call a moment before its time is up.
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < time.Second/10 && errors.Is(err, context.DeadlineExceeded) {
+		code = codes.DeadlineExceeded
+	} else if errors.Is(err, context.Canceled) {
+		code = codes.Canceled
 	}
-	c.headers, c.trailers = headers, trailers
-	return body, takeStatus(trailers).Err()
+	c.headers, c.trailers = nil, metadata.Pairs(OutcomeKey, outcome)
+	return status.Error(code, message)
 }
