@@ -25,7 +25,7 @@ All figures are simulated unless said. Commit a3e53c55 has a switch for each can
 | A needless retry doubles the timeout's floor | Late callers' P99 -2%. Without it, unknown at uplinks +26%. A late server draws no retry after six rounds. Not measured on real processes |
 | A path is kept only if something was lost | `late_threads.rs` |
 | A late admitted step has the room of retries | `an_overload_sheds_whole_steps...` |
-| One retry for 32 open calls of a silent peer, for 16 | Chosen because swarm seed 963530 then passes, which is luck: [its cause](../bugs/open/bug-a-late-welcome-expires-a-long-request.md) is another |
+| One retry for 32 open calls of a silent peer, for 16 | Chosen because swarm seed 963530 then passes, which is luck: [its cause](../bugs/fixed/bug-a-late-welcome-expires-a-long-request.md) is another |
 
 ## What was not
 

@@ -43,6 +43,6 @@ The prototype's bare encrypted UDP, with no recovery or congestion control, reac
 - **`lanebreak figures fifo --quick --scale 2.5`**, a port of 25 on ten cores: 7.9 Gbit/s, and 62,241 of 341,956 calls failed. `tcp-careful` had 16.8 and no failure, and `tcp-dscp` failed 169,067.
   At 40 it was 10.6 Gbit/s for 19.2, and 38 calls failed. The scale multiplies the steps too, and every run warned that the machine was short of cores. In another run at 25, the first release had 7.1 Gbit/s for 10.8.
 - **`lanebreak figures pages-10 --quick`**, on the same ten cores: 122,005 of 151,252 calls failed, and none over TCP. The first release fails as badly there: 136,844 for 137,795 in another run. Neither failed a call of `pages-3`.
-- **A simulated incast** takes 92% of 100 Gbit/s and 86% of 400 at a round trip of 10 us. At 2 ms it takes [11% and 3%](../bugs/open/bug-a-distant-incast-leaves-a-fast-link-idle.md).
+- **A simulated incast** takes 92% of 100 Gbit/s and 86% of 400 at a round trip of 10 us. At 2 ms it takes [11% and 3%](../bugs/fixed/bug-a-distant-incast-leaves-a-fast-link-idle.md).
 
 Python, the cache, streams and NIXL were not measured.

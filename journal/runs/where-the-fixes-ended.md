@@ -49,7 +49,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [An overloaded port now and then still sheds a few calls to other hosts](../bugs/fixed/bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | Mended in part. The last fix had to be narrowed |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](../bugs/fixed/bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | Six rules were built, and each harmed another load or cured too little |
 | [On a long path, calls are still shed seconds after an overload](../bugs/fixed/bug-a-long-path-sheds-calls-after-an-overload.md) | Mended up to 80 ms of path, and nearly at 150. A cure for the case of jitter harmed another load |
-| [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](../bugs/open/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
+| [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](../bugs/fixed/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](../bugs/fixed/bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
 | [A neighbour's marks starve a sender with jitter](../bugs/fixed/bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
 | [Jitter beside a neighbour's queue sheds a host's short calls](../bugs/open/bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |

@@ -17,7 +17,7 @@ And if it had learned too little, every flow seemed queued, and was held to an e
 A pressed host keeps its ambient delay, and holds no flow back for delay (rules B2 and B4). Its round is shorter by two round trips (G6).
 Letting it repeat startup also cured the first two, but lost more packets on real processes. A fixed round of 300 ms would cost turns on short paths too.
 
-[Some such loads still fail](../open/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md).
+[Some such loads still fail](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md).
 
 ## Test
 
@@ -32,4 +32,4 @@ More turns on a long path. In seven runs each of pages on the kernel's rack, the
 
 ## Review
 
-An independent review ran 280 harsher loads, and traced six. It found none that this fix starves, but [three more causes](../open/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) of stalls and errors on the same paths.
+An independent review ran 280 harsher loads, and traced six. It found none that this fix starves, but [three more causes](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) of stalls and errors on the same paths.

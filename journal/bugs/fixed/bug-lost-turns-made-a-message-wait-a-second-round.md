@@ -39,4 +39,4 @@ With the ten repeats it ran 40 loads, with 3 to 10% of loss and those four among
 
 A second review added `the_turns_of_a_dead_sender_are_not_repeated`, in `crates/proto/src/tests/long_messages.rs`, which fails without that condition. With larger backlogs it found [a bug of its own](bug-a-dead-senders-turns-held-up-the-living.md).
 
-A later review added busy cores. Several loads with 5% of loss that had waited 504 to 1,173 ms now wait under 450. [With heavy jitter some still wait longer](../open/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md).
+A later review added busy cores. Several loads with 5% of loss that had waited 504 to 1,173 ms now wait under 450. [With heavy jitter some still wait longer](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md).

@@ -4,7 +4,7 @@ Found as: reading the code
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: On links that short calls or many receivers fill, long messages stall for longer than their tests aim at, though under 500 ms.
+Users see: On a link that many receivers fill, long messages stall for longer than their tests aim at, though under 500 ms.
 
 ## How it showed
 
@@ -48,7 +48,7 @@ Since [turns share sends](bug-a-backlog-of-pages-feeds-itself.md) the first pass
 ## Test
 
 `lab/sim/tests/sim/stalls.rs`: `long_messages_that_short_calls_shut_out_do_not_clog_the_port` and `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing`, beside those that end in `on_any_seed`.
-The two that end in `than_they_once_did` demand the stalls of 416700f, and are expected failures.
+The two that end in `than_they_once_did` demand the stalls of 416700f, and that of the sixty receivers is an expected failure. The other passes since [the simpler turns](../../decisions/long-paths-and-late-hosts.md).
 
     cargo test -p lanebreak-sim --test sim stalls
 

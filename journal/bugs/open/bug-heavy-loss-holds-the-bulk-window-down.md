@@ -13,11 +13,12 @@ Users see: On a link that keeps losing 7% of its packets each way or more, long 
 ## Cause
 
 A lost grant counts as the loss of all its chunks, so 7% each way is nearly the 15% that rule B1 tolerates while time is short. The endpoint's window is then cut again and again, and its floor is that of one flow, where eight flows once had one each.
-The stall and some of the failures came with the express lane's new controller, and were not traced.
+The stall is the express lane's: the second wave's requests wait 1.3 s for its shared window, while the bulk lane is idle.
 
 ## What was tried
 
 Tolerating 25% leaves 20 failed calls. A rival controller (26e99fbd) takes the rate of single losses as the measure of random loss, which was not tried here.
+A lost grant now counts as one chunk. With no cuts for loss at all, five draws of eight still fail calls, because of that wait.
 
 ## Test
 

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: Behind a lasting backlog of hundreds of long messages, one that waits its turn gets a packet every 150 to 360 ms, and not the promised 50.
+Users see: At a host whose threads run late, one of hundreds of waiting long messages gets a packet every 100 to 330 ms, and not the promised 50.
 
 ## How it showed
 
@@ -28,7 +28,8 @@ A turn that costs less than a chunk would need a new kind of grant, and would st
 
 ## Test
 
-`a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms` in `lab/sim/tests/sim/stalls.rs` is an expected failure. It allows 100 ms, as the other tests there do.
+Since [the simpler turns](../../decisions/long-paths-and-late-hosts.md), a host that is not late keeps the promise.
+`a_message_behind_a_lasting_backlog_at_a_busy_host_gets_a_packet_about_every_50_ms` in `lab/sim/tests/sim/stalls.rs` is an expected failure. It allows 100 ms, as the other tests there do.
 
     cargo test -p lanebreak-sim --test sim behind_a_lasting_backlog
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use lanebreak_sim::{Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{Action, Fault, History, Host, Row, Topology, US, Workload, scenarios};
+use lanebreak_workload::{Action, Fault, History, Host, Row, SECOND, Topology, US, Workload, scenarios};
 use rayon::prelude::*;
 
 /// What is promised, where the 100 ms are only an aim.
@@ -219,7 +219,7 @@ fn a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms() {
 #[test]
 fn a_message_behind_a_lasting_backlog_at_a_busy_host_gets_a_packet_about_every_50_ms() {
     let mut workload = backlog(750);
-    workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 2_000 * MS) });
+    workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 2 * SECOND) });
     expect_failure("bug-turns-are-rare-behind-a-lasting-backlog", "ms with seed", || {
         run_without_stalls(&workload, 1);
     });

@@ -38,13 +38,18 @@ In the worst, the caller's requests left at only about 150 a second, and the bul
 
 ## What was tried
 
-[Three causes are mended](../fixed/bug-jitter-starved-a-pressed-host.md). Shortening the round by four round trips, and not two, was no better. Plans as frequent as before helped in simulation, but failed calls in four real runs of four, on a busy machine.
+[Three causes are mended](bug-jitter-starved-a-pressed-host.md). Shortening the round by four round trips, and not two, was no better. Plans as frequent as before helped in simulation, but failed calls in four real runs of four, on a busy machine.
 
 Spacing all turns by the round trip, and not only repeats, was no better.
 
+## The fix
+
+With [the simpler turns](../../decisions/long-paths-and-late-hosts.md), every unanswered turn is repeated ahead of the line, and loss shortens the round.
+What is left is a host with too few cores for its load, which is [another bug](../open/bug-a-backlog-of-pages-feeds-itself.md).
+
 ## Test
 
-`thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter` in `lab/sim/tests/sim/pages.rs` is an expected failure.
+`thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter` in `lab/sim/tests/sim/pages.rs` passes on its ten seeds.
 `thousands_of_messages_at_one_instant_keep_moving_at_a_busy_host_amid_jitter` passes, and fails without those changes.
 
     cargo test -p lanebreak-sim --test sim thousands_of_messages_at_once

@@ -16,14 +16,19 @@ The caller states its deadline by the clock in the welcome, which is 870 ms old 
 
 ## What was tried
 
-A server now tells its clock at once while a request's `start_by` leaves it under half of its time. The seed's own draw passes again, but 21 of 60 still fail. Those were not traced.
+A server now tells its clock at once while a request's `start_by` leaves it under half of its time. The seed's own draw passes again, but 21 of 60 still fail. A caller states the better time only with its next poll, and a request may be whole before that.
+
+## The fix
+
+The server does not record a long request whose `start_by` leaves it under half of its time, and asks for it again. None of 30 draws fails, for 24.
+With a true round trip that long, the request could not have had its grants in time either.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`.
+In `lab/sim/tests/sim/swarm.rs`.
 
     cargo test -p lanebreak-sim --test sim after_a_late_welcome
 
 ## Cost
 
-One more small frame in each answer to such a request.
+One more small frame in each answer to such a request, and one round trip for a long one.

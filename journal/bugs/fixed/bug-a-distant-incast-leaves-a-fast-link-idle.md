@@ -20,15 +20,15 @@ In the simulator, one host pulls 32 MB from each of fifty, through a port of 2 M
 
 ## Cause
 
-Marks: 7% of the chunks have one, and none is dropped. The guess is that a window's grants leave together at the link's pace, so their chunks queue
-although the link is idle for most of the round trip. That was not traced.
+A trace shows a queue of 40 us, on a round trip of 2 ms. Its marks halved the endpoint's window and each flow's. A flow that had little credit just then was left with 0.5 MB, which grew by 1% a round trip, and its message was the last by far.
 
-## What was tried
+## The fix
 
-Nothing yet. The pace could be held to the window for each round trip.
+Marks cut only the endpoint's window, and by no more than the queue's part of the round trip. A window grows by 3%. The test's load then takes over 80% of 100 Gbit/s.
+A link of 400 is still not filled, since its port overflows. [The decision](../../decisions/long-paths-and-late-hosts.md) has each part alone.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fast_links.rs`.
+In `lab/sim/tests/sim/fast_links.rs`.
 
     cargo test -p lanebreak-sim --test sim an_incast_from_afar
