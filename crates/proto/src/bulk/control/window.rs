@@ -13,8 +13,6 @@ use crate::units::Time;
 const RECENT_CHUNKS: std::ops::Range<usize> = 512..2_048;
 /// DCTCP's `g`.
 const MARKING_GAIN: f64 = 1.0 / 16.0;
-/// Any cut stops growth for a round trip, so a queue that is under a hundredth of that causes none.
-const SLIGHTEST_CUT: f64 = 0.99;
 /// A large window grows by this part in a round trip, as in Scalable TCP. Its 1% left a fifth of a long path idle.
 const LEAST_GROWTH: f64 = 0.03;
 
@@ -84,7 +82,8 @@ impl Window {
             self.marking += MARKING_GAIN * (self.round.2 as f64 / self.round.1 as f64 - self.marking);
             self.round = (now, 0, 0);
         }
-        if marked > 0 && least_part < SLIGHTEST_CUT {
+        // Any cut forfeits a round trip's growth, so a queue that is smaller than that causes none.
+        if marked > 0 && least_part < 1.0 - LEAST_GROWTH {
             self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), granted.chunk_bytes);
         }
     }
