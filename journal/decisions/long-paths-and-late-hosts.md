@@ -35,7 +35,7 @@ One limit for all threads was not built. It is the next thing to try, since six 
 | Change, alone | Goodput | Drops | Notes | Kept |
 |---|---|---|---|---|
 | A mark cuts by the queue's part of the round trip at most | +0.2 | -1 | 100 Gbit/s at 2 ms: 32, for 9 | yes |
-| Marks cut no flow's window | +0.1 | 0 | With the last: 63 | yes |
+| Marks cut no flow's window | +0.1 | 0 | With the last: 63. But eight paths then carry 10.5 Gbit/s, for 11.2 | only if the queue is shorter than the path |
 | A window grows by 3%, for 1% | +1.4 | +3 | `an_incast_from_afar_…`: over 0.8, for 0.72 | yes |
 | The margin is twice the jitter | +1.6 | +2 | The busy VMs: 0.86 to 0.90 Gbit/s | narrowed |
 | A grant that brings nothing counts as one loss | +1.5 | +2 | Crowds +4 | narrowed |

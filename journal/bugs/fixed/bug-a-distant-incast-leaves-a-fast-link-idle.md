@@ -24,7 +24,7 @@ A trace shows a queue of 40 us, on a round trip of 2 ms. Its marks halved the en
 
 ## The fix
 
-Marks cut only the endpoint's window, and by no more than the queue's part of the round trip. A window grows by 3%. The test's load then takes over 80% of 100 Gbit/s.
+Marks cut by no more than the queue's part of the round trip, and spare a flow's window if that is under half. A window grows by 3%. The test's load then takes over 80% of 100 Gbit/s.
 A link of 400 is still not filled, since its port overflows. [The decision](../../decisions/long-paths-and-late-hosts.md) has each part alone.
 
 ## Test
@@ -32,3 +32,7 @@ A link of 400 is still not filled, since its port overflows. [The decision](../.
 In `lab/sim/tests/sim/fast_links.rs`.
 
     cargo test -p lanebreak-sim --test sim an_incast_from_afar
+
+## Cost
+
+On a long path, a flow whose own route is marked no longer slows by itself.

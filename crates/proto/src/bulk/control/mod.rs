@@ -230,9 +230,10 @@ impl Controller {
         let marked = if heeds_marks { marked } else { 0 };
         // A cut by the queue's part of the round trip empties the queue, as in H-TCP. A deeper one idles a long path.
         let unqueued = fate.base.div_duration_f64(fate.base + fate.queued);
-        self.window.on_marks(now, fate.granted, marked, unqueued);
-        self.window.on_arrival(fate.granted.chunks);
-        window.on_arrival(fate.granted.chunks);
+        self.window.on_arrival(now, fate.granted, marked, unqueued, fate.granted.chunk_bytes);
+        // A flow is cut from what it has in use, which may be little. On a long path it would take too long to recover.
+        let marked = if fate.queued > fate.base { marked } else { 0 };
+        window.on_arrival(now, fate.granted, marked, unqueued, of_flow.least_bytes);
         self.window.grow(fate.granted, of_all);
         // A sender that holds its grants for long has credit enough.
         if held < MAX_CUSHION + fate.base || pacer.is_laxity_low || window.bytes() < INITIAL_BYTES {

@@ -1,5 +1,4 @@
-//! A congestion window that answers to loss and to ECN marks (rule B1). The endpoint has one, and each flow has
-//! one for loss alone.
+//! A congestion window that answers to loss and to ECN marks (rule B1). The endpoint has one, and so has each flow.
 //!
 //! It has slow start and AIMD, with CUBIC's decrease for loss (RFC 9438) and DCTCP's for marks (RFC 8257). As in BBRv2,
 //! loss counts only above a tolerated rate. A window is cut at most once a round trip.
@@ -70,12 +69,16 @@ impl Window {
         self.used_bytes = credit_bytes;
     }
 
-    pub fn on_arrival(&mut self, chunks: usize) {
-        self.count(chunks, 0);
-    }
-
-    /// Takes chunks that have arrived, of which so many were `marked`. A cut leaves at least the `least_part`, and a chunk.
-    pub fn on_marks(&mut self, now: Time, granted: Granted, marked: usize, least_part: f64) {
+    /// Takes chunks that have arrived, of which so many were `marked`. A cut leaves the `least_part` and the `least_bytes`.
+    pub fn on_arrival(
+        &mut self,
+        now: Time,
+        granted: Granted,
+        marked: usize,
+        least_part: f64,
+        least_bytes: usize,
+    ) {
+        self.count(granted.chunks, 0);
         let (began, all, all_marked) = self.round;
         self.round = (began, all + granted.chunks, all_marked + marked);
         if granted.issued > began {
@@ -84,7 +87,7 @@ impl Window {
         }
         // Any cut forfeits a round trip's growth, so a queue that is smaller than that causes none.
         if marked > 0 && least_part < 1.0 - LEAST_GROWTH {
-            self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), granted.chunk_bytes);
+            self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), least_bytes);
         }
     }
 

@@ -24,7 +24,7 @@ fn the_losses_of_one_round_trip_cut_once() {
 #[test]
 fn loss_cuts_only_above_the_tolerated_rate_and_chunks_that_turn_up_do_not_count() {
     let mut window = full_window(100_000);
-    window.on_arrival(950);
+    window.on_arrival(Time(1), chunks(950, 0), 0, 0.0, 0);
     window.on_loss(Time(2), chunks(50, 0), 0.05, POLICY);
     window.on_late(50);
     window.on_loss(Time(3), chunks(52, 0), 0.05, POLICY);
@@ -46,8 +46,8 @@ fn rare_marks_cut_far_less_than_constant_ones() {
     let after = |clean_rounds: u64| {
         let mut window = full_window(100_000);
         (1..=clean_rounds)
-            .for_each(|round| window.on_marks(Time(2 * round + 1), chunks(1, 2 * round), 0, 0.0));
-        window.on_marks(Time(1_001), chunks(1, 1_000), 1, 0.0);
+            .for_each(|round| window.on_arrival(Time(2 * round + 1), chunks(1, 2 * round), 0, 0.0, 0));
+        window.on_arrival(Time(1_001), chunks(1, 1_000), 1, 0.0, 0);
         window.bytes()
     };
     assert!(after(0) == 50_000 && after(100) > 95_000);
@@ -56,7 +56,7 @@ fn rare_marks_cut_far_less_than_constant_ones() {
 #[test]
 fn a_mark_cuts_no_more_than_the_queues_part_of_the_round_trip() {
     let mut window = full_window(100_000);
-    window.on_marks(Time(1), chunks(1, 0), 1, 0.875);
+    window.on_arrival(Time(1), chunks(1, 0), 1, 0.875, 0);
     assert_eq!(window.bytes(), 87_500);
 }
 
@@ -70,6 +70,14 @@ fn it_doubles_until_a_cut_and_then_grows_by_a_chunk_a_round_trip_for_as_long_as_
     assert_eq!(window.bytes(), 29_000);
     window.grow(chunks(29, 2_000), POLICY);
     assert_eq!(window.bytes(), 58_000);
+}
+
+#[test]
+fn a_large_window_grows_by_three_percent_a_round_trip() {
+    let mut window = full_window(1_000_000);
+    window.on_loss(Time(1), chunks(1, 0), 0.0, POLICY);
+    window.grow(chunks(700, 2), POLICY);
+    assert_eq!(window.bytes(), 721_000);
 }
 
 #[test]
