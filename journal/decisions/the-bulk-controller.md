@@ -117,7 +117,7 @@ With shards of 16 MB those are 92%, 83%, 69% and 25%. The old controller, with t
 ## What is worse, or open
 
 - Beside TCP the endpoint's window yields more than the flows' windows alone did: goodput is 14% lower on drawn loads, and TCP's 13% higher.
-- [Heavy loss holds that window down](../bugs/open/bug-heavy-loss-holds-the-bulk-window-down.md). One held-out load in rare conditions fails 1,693 calls, for none. It was not looked at, so that the seeds stay unseen.
+- [Heavy loss holds that window down](../bugs/fixed/bug-heavy-loss-holds-the-bulk-window-down.md). One held-out load in rare conditions fails 1,693 calls, for none. It was not looked at, so that the seeds stay unseen.
 - An overloaded receiver drops 4.6 times as many packets.
 - An endpoint whose only sender has jitter gets about a third of its share while its host's other endpoints fill the link.
 - On a long, fast path, flows keep losing chunks with no queue. Their sockets probably overflow, but that was not shown.

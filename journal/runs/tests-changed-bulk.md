@@ -27,5 +27,5 @@ These changed with [that decision](../decisions/long-paths-and-late-hosts.md).
 |---|---|---|
 | `window_tests.rs`: `it_doubles_until_a_cut_…` | Its window begins at 20 KB, for 50 | It tests growth by a chunk, and 3% of the old window is now more than one. It is as exact |
 | `window_tests.rs`: two others | They follow the new signatures | They assert the same |
-| `an_incast_from_afar_…`, `thousands_of_messages_at_once_…`, `a_long_request_after_a_late_welcome_…`, `long_messages_that_short_calls_shut_out_stall_…`, `a_message_behind_a_lasting_backlog_gets_…` | No longer expected to fail | Their assertions are unchanged. The last one's bug stays open for busy hosts, with a new expected failure |
+| `a_crowd_amid_heavy_loss_…`, `an_incast_from_afar_…`, `thousands_of_messages_at_once_…`, `a_long_request_after_a_late_welcome_…`, `long_messages_that_short_calls_shut_out_stall_…`, `a_message_behind_a_lasting_backlog_gets_…` | No longer expected to fail | Their assertions are unchanged. The last one's bug stays open for busy hosts, with a new expected failure |
 | The scenarios' snapshot | Renewed | Its figures moved |

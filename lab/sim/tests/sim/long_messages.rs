@@ -415,15 +415,8 @@ fn a_sender_that_dies_when_its_backlog_is_overdue_holds_up_nobody() {
 #[test]
 fn a_crowd_amid_heavy_loss_and_jitter_fails_no_call() {
     let load = "crowds:242".parse::<lanebreak_sim::scoreboard::Name>().unwrap().load();
-    lanebreak_test_support::expect_failure(
-        "bug-heavy-loss-holds-the-bulk-window-down",
-        "calls failed",
-        || {
-            judge(&Vec::from_iter(242..250), |&seed| {
-                let failed =
-                    errors(&simulate(&load.workload, Options { seed, ..load.options }, |_| ()).unwrap());
-                (failed > 0).then(|| format!("{failed} calls failed"))
-            });
-        },
-    );
+    judge(&Vec::from_iter(242..250), |&seed| {
+        let failed = errors(&simulate(&load.workload, Options { seed, ..load.options }, |_| ()).unwrap());
+        (failed > 0).then(|| format!("{failed} calls failed"))
+    });
 }

@@ -20,12 +20,16 @@ The stall is the express lane's: the second wave's requests wait 1.3 s for its s
 Tolerating 25% leaves 20 failed calls. A rival controller (26e99fbd) takes the rate of single losses as the measure of random loss, which was not tried here.
 A lost grant now counts as one chunk. With no cuts for loss at all, five draws of eight still fail calls, because of that wait.
 
+## The fix
+
+With that count, and with [the express lane's mends](../../decisions/needless-refusals.md), none of eight draws fails a call. Neither is enough alone.
+
 ## Test
 
-An expected failure in `lab/sim/tests/sim/long_messages.rs`.
+In `lab/sim/tests/sim/long_messages.rs`.
 
     cargo test -p lanebreak-sim --test sim a_crowd_amid_heavy_loss
 
 ## Cost
 
-None yet.
+About 2% more drops over the simulated loads.
