@@ -25,7 +25,7 @@ Each socket had the whole limit, and a thread with stripes has a socket for each
 | And the limit shrinks by a twelfth, for a thirty-sixth | 2.5, 2.9, 2.8 |
 | `tcp-careful` | 3.9, 3.9 |
 
-The outliers went with the express lane's changes, probably, but that was not isolated. The quicker shrinking was not kept: behind an uplink of 20 Mbit/s it fails calls in 11 simulated runs of 16, for none of 8.
+The outliers were not traced, and a later run still had 17. The quicker shrinking was not kept: behind an uplink of 20 Mbit/s it fails calls in 11 simulated runs of 16, for none of 8.
 One limit for all threads was not built. It is the next thing to try, since six threads each keep 16 KiB and a burst.
 
 ## The controller
@@ -68,6 +68,23 @@ With 2 ms of round trip, the incast of `fast_links.rs` now takes 85% of 100 Gbit
 | That, with no giving way, no single chunks after a silence, a margin for all jitter, and 10% of loss tolerated | 7.6, 7.7 |
 
 Three of those last four were kept, for late or pressed hosts only, with 5% of loss. Threads still give way.
+
+## The result
+
+585 bulk loads on fresh seeds (7000 and up), beside db2720a0: 4.4% more goodput, and the same step P99. Errors fell from 1,100 to 829, and unknown outcomes from 23 to 5.
+**But drops rose by 40%**, seven loads fail calls for six, and `tcp-neighbours:7070` now stalls. Step P99 rose by 17% at shared ports, and by 21% in overloads.
+
+| `lanebreak figures NAME --quick`, 32 idle cores | Each run |
+|---|---|
+| `push`; `default`; `busy`; `fifo`: flood P99, ms | **17, 2.9**; 1.8, 1.7; 33, 17; 2.2 |
+| `pullers-2`; `-10`; `-10-known`; `-25`: % dropped | 0; 0.12; 0.15, 0.34; 0.12 |
+| `pullers-2-apart`: % dropped; P99 (TCP earlier: 3.9; 23) | 3.4, 3.4; **74, 38** |
+| `neighbour`; `neighbour-fifo`: Gbit/s | 5.2; 5.3 |
+| `busy-shards`: Gbit/s (TCP: 7.2) | 6.2, 6.7, 6.4 |
+| `pages-10`: failed; median page, ms | 0; 10 |
+| `starve-tuned`: failed | **0, 1,221** |
+
+`starve-tuned` overflows a socket. A bound on each thread's credit was added for that, and **did not help**. Credit of silent messages counts against no bound, which is the next suspect.
 
 ## Too few cores: not mended
 

@@ -31,6 +31,8 @@ at its busiest still failed thousands, and the process rack often fails a long c
 See also [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md), and the review below.
 Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
+[A later trace](../../decisions/long-paths-and-late-hosts.md#too-few-cores-not-mended) shows that it needs backpressure at the caller.
+
 ## Test
 
 Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_backlog_of_pages`

@@ -19,8 +19,8 @@ behind already, so that it fell further behind.
 What is left shows where threads lose their cores. In [one trace](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room), they caught up in clumps, which the port marked, and the marks kept the ceiling too low for the next absence.
 That need not be all of it: ignoring the marks showed no clear gain on real cores.
 
-With tuned hosts on 32 cores, over 1% of all chunks overflowed a socket, and 6 to 11% in the runs that failed. Credit was bounded by all sockets together, and probably gathered at one thread.
-It is now bounded for each thread too (rule B4).
+With tuned hosts on 32 cores, over 1% of all chunks overflowed a socket, and 6 to 11% in the runs that failed.
+A bound on each thread's credit (rule B4) did not end that. The credit of silent messages, which counts against no bound, is the next suspect.
 
 ## What was tried
 
