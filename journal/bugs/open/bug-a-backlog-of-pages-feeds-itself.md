@@ -31,6 +31,8 @@ at its busiest still failed thousands, and the process rack often fails a long c
 See also [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md), and the review below.
 Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
+[A later trace](../../decisions/long-paths-and-late-hosts.md#too-few-cores-not-mended) shows that it needs backpressure at the caller.
+
 ## Test
 
 Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_backlog_of_pages`
@@ -99,3 +101,8 @@ In three runs of `lab incast` on eight cores Fast was kept, with a flood P99 of 
 
 It added `a_bulk_thread_stops_giving_way_only_while_its_message_is_short_of_time`, which fails if the threads always give way, and `a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane`, which shows that the rare polls still notice a restart within 100 ms.
 The first is sure to reach only the sender's condition, and not a pressed receiver's.
+
+## On few cores
+
+`taskset -c 0-9 unshare -Ur lanebreak figures pages-10 --quick` fails 84,557 of its calls on ten idle cores, at 1.9 Gbit/s, and none on 32. TCP failed none on ten in an earlier run.
+[Fewer probes](../../decisions/a-page-alone.md#a-flood) hardly changed that.

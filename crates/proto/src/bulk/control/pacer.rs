@@ -21,6 +21,8 @@ const MOST_GRANTS: u32 = 1_024;
 /// Means over intervals go back about so many, as TCP's smoothed round trip does. So long, too, marks are heeded
 /// although every chunk has one.
 const MEMORY_INTERVALS: u32 = 8;
+/// Jitter is a mean over about so many grants, formed as in RFC 3550.
+const JITTER_GRANTS: u32 = 64;
 /// The link's time that one run of grants asks for on a quiet path: a full batch at 10 Gbit/s. A sender may be this
 /// early for its slot, which spares it a timer.
 const QUANTUM: Duration = Duration::from_micros(55);
@@ -29,7 +31,7 @@ pub(super) const MAX_CUSHION: Duration = Duration::from_micros(500);
 /// A host that is later than that cushion makes up for, with more messages than this, only falls further behind.
 const CROWD_MESSAGES: usize = 500;
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
-pub(in crate::bulk) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
+const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for this much of the pace, within these bytes. The most is a quarter of a
 /// usual port. A run of several batches lasts no longer either.
 const BURST: Duration = Duration::from_micros(200);
@@ -48,8 +50,10 @@ pub(super) struct Pacer {
     base: Duration,
     /// The latest two network delays. The lesser counts.
     delays: [Duration; 2],
+    /// Their mean difference. A standing queue adds nothing to it.
+    jitter: Duration,
     /// The mean of each interval's longest absence. Unlike the time that chunks wait in hosts, credit does not add to it.
-    lateness: Duration,
+    pub lateness: Duration,
     /// The best rate at which this host has lately read. Chunks arrive faster while its sockets fill.
     read_rate: Rate,
     marked_intervals: u32,
@@ -107,6 +111,7 @@ impl Pacer {
             unqueued: None,
             base: Duration::ZERO,
             delays: Default::default(),
+            jitter: Duration::ZERO,
             lateness: Duration::ZERO,
             read_rate: Rate::from_gbps(0.0),
             marked_intervals: 0,
@@ -170,6 +175,16 @@ impl Pacer {
         self.delay() > self.ambient() + self.bottleneck.margin() / 2
     }
 
+    /// The delay that shows no standing queue.
+    pub fn noise(&self) -> Duration {
+        self.bottleneck.least_queue() + 3 * self.jitter
+    }
+
+    /// Whether late threads make chunks come in clumps, although the link has room on average.
+    pub fn gets_clumps(&self) -> bool {
+        self.lateness > MAX_CUSHION && self.ambient() < MAX_CUSHION && !self.bottleneck.is_over_target()
+    }
+
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
     /// the queue is then of traffic that heeds none. RFC 9000 gives up ECN on the same sign.
     pub fn heeds_marks(&self) -> bool {
@@ -217,6 +232,8 @@ impl Pacer {
     }
 
     pub fn on_round_trip(&mut self, latest: RoundTrip) {
+        self.jitter =
+            (self.jitter * (JITTER_GRANTS - 1) + self.delays[1].abs_diff(latest.queued)) / JITTER_GRANTS;
         self.delays = [self.delays[1], latest.queued];
         let queued = self.delay();
         if let Some(Interval { round_trips: (sum, count), .. }) = &mut self.interval {
@@ -263,7 +280,12 @@ impl Pacer {
             (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        let cushion = (self.cushion() / (1 + others.endpoints as u32)).max(base / 4);
+        // A margin within the jitter would swing the pace between its limits. Between near and prompt hosts the jitter
+        // is only our own bursts.
+        let slowness = base.max(self.lateness);
+        let for_jitter =
+            if slowness > MAX_CUSHION { (2 * self.jitter).min(4 * slowness) } else { Duration::ZERO };
+        let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
         self.bottleneck.on_sample(Sample {
             rate,
