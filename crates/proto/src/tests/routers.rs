@@ -158,13 +158,7 @@ fn a_router_that_takes_a_new_address_stalls_no_call_beside_a_slow_one() {
     };
     assert!(longest_wait(false) < 500 * MS, "CONTROL: calls stall with no slow one too");
     let wait = longest_wait(true);
-    lanebreak_test_support::expect_failure(
-        "bug-a-slow-call-hides-a-routers-new-address",
-        "a call took",
-        || {
-            assert!(wait < 500 * MS, "a call took {wait:?}");
-        },
-    );
+    assert!(wait < 500 * MS, "a call took {wait:?}");
 }
 
 #[test]

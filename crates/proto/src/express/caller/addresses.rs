@@ -14,6 +14,8 @@ use crate::wire::{Dropped, Sealed};
 
 /// So many calls are asked after as soon as their server can answer again. The rest have their timeouts.
 pub(super) const MAX_PROMPT_PROBES: usize = 64;
+/// Bounds the search for a call that waits in vain, which each challenge causes.
+const MAX_PARKED_PASSED: usize = 1_024;
 
 impl<T> Caller<T> {
     /// Takes a challenge that has arrived at our address `to`.
@@ -55,7 +57,11 @@ impl<T> Caller<T> {
         arrived_at: SocketAddr,
     ) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
-        let oldest = session.calls().next().map(|handle| &self.calls[handle]);
+        // A parked call's silence shows nothing until its next poll.
+        let calls = || session.calls().take(MAX_PARKED_PASSED).map(|handle| &self.calls[handle]);
+        let oldest = calls()
+            .find(|call| matches!(&call.stage, Stage::Sent(flight) if flight.has_missed_answer()))
+            .or_else(|| calls().next());
         let (next_number, channel) = (session.channel.next_number(), &mut session.channel);
         let Addressing::Caller(tokens) = &mut channel.addressing else { return false };
         let has_waited = match oldest.map(|call| (&call.stage, call.deadline)) {

@@ -17,8 +17,12 @@ A caller believes a new address once a call has waited in vain (rule V3). `calle
 
 With a 200 KB call in place of the slow one, two of the twelve moments that were tried also gave 1.9 s. That case has not been traced.
 
+## Fix
+
+The caller asks it of the oldest call that has missed an answer, among the first 1,024. The scene has not been played since, nor the case of 200 KB.
+
 ## Test
 
-An expected failure in `crates/proto/src/tests/routers.rs`:
+In `crates/proto/src/tests/routers.rs`:
 
     cargo test -p lanebreak-proto --lib takes_a_new_address
