@@ -2,6 +2,7 @@
 
 ## The third version
 
+- [The first whole audit of the new core](the-first-whole-audit.md)
 - [An audit of the new core](an-audit-of-the-new-core.md)
 - [A review of services](a-review-of-services.md)
 - [The new core beside the first release](the-new-core-beside-the-first-release.md)
