@@ -4,13 +4,13 @@ An independent review ran [the audit](../../lab/audit/README.md) once at db2720a
 
     taskset -c 0-21 lab/audit/run --seed 9417
 
-Its 61 scenes took 13.4 minutes. They had 3.2 million calls, 159 kills, 117 pauses, 109 cuts and 75 drains. Simulations shared its cores for part of the time, and builds ran on the machine's other ten.
+Its 61 scenes took 13.4 minutes. They had 3.2 million calls, 159 kills, 117 pauses, 109 cuts and 75 drains. Other work shared some of its cores at the start, and builds ran on the machine's other ten.
 In the floods the relay carried as little as a third of its usual rate, so some misses of time below may be the machine's. They stand as broken all the same.
 
 | | Verdict |
 |---|---|
 | Whole, Once | Held. No data was lost, no answer was wrong, and no process crashed |
-| Ends | **Broken** for 135 calls in C, Go and Python, on saturated cores. No call hung, and none in Rust was late |
+| Ends | **Broken** for 135 calls in C, Go and Python, on saturated cores. No call hung, and none in Rust was later than its host |
 | Fast | Held where judged: P99 was 4.5 times the unloaded median for calls from the flooded host. For calls to it, 6.6 times, but the control was just too noisy for a verdict |
 | Moves | **Broken** |
 
