@@ -72,7 +72,7 @@ Three of those last four were kept, for late or pressed hosts only, with 5% of l
 ## The result
 
 585 bulk loads on fresh seeds (7000 and up), beside db2720a0: 4.4% more goodput, and the same step P99. Errors fell from 1,100 to 829, and unknown outcomes from 23 to 5.
-**But drops rose by 40%**, seven loads fail calls for six, and `tcp-neighbours:7070` now stalls. Step P99 rose by 17% at shared ports, and by 21% in overloads.
+**But drops rose by 40%**, seven loads fail calls for six, and `tcp-neighbours:7070` now stalls. Its calls wait at their caller, and on twelve other draws it stalled at abdb293a too. Step P99 rose by 17% at shared ports, and by 21% in overloads.
 
 | `lanebreak figures NAME --quick`, 32 idle cores | Each run |
 |---|---|
