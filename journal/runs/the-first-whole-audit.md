@@ -44,3 +44,19 @@ In the floods the relay carried as little as a third of its usual rate, so some 
 | P221 | `heirs` | A call after a silence took 2.52 packets, and the limit is 2.5. Earlier commits took 2.2 to 2.3 |
 
 [The scenes that were new](../decisions/one-audit.md#what-the-new-scenes-found) had found other faults before this run. Those of folders and the wrong outcome of grpc-go did not come back, and no host ran away with threads.
+
+## After the bulk controller's last changes
+
+Fifteen scenes with long messages ran at c034acdd, with seed 9418. Whole, Once and Ends held. The machine was too noisy to judge Fast.
+
+| Promises | Scene | What happened |
+|---|---|---|
+| P23 | `relayed/overload`, `stated-overload` | 16 of 20 floods finished under 85% of what fitted, where 17 did above |
+| P5, P22, P31 | `tuned-rolling` | One long call was refused. One short call ended unknown after a close, which was not traced |
+| P65, P67 | `transfers` | A pull outlasted a cut of 4.5 s, and succeeded. Its own host was paused for 2.8 s of that, so it met only 1.7 s of silence. The rule seems to be at fault, and has not been changed |
+
+No later commit has had a whole audit.
+
+## The planted bugs
+
+All 62 of `lab/planted` apply, three of them after renewal, and a test catches each. Seven were tried at a slightly earlier commit than the others. The audit catches all 13 of its own.
