@@ -64,6 +64,8 @@ Seeds 70 to 73 and 700 to 739, or the first half or quarter of them, had not bee
 
 So some figures are still worse than the first release's. One or two seeds decide most sums: on seeds 3000 on, the first release failed 1,278 calls in meshes and 2,413 in outages.
 
+That audit also had 577 refusals in `tuned`, where the caller's own packets were held. **Those are not mended, and have no test.** By reading, large calls switch off the test for overtaking, and `storms` has none.
+
 The scene `behind` fails no call now. On one seed of two, 2,965 of its requests [still waited over 500 ms](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md).
 
 ## On real processes
