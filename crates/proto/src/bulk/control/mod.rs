@@ -119,7 +119,7 @@ impl Controller {
 
     /// The longest message that may be granted all at once if it is the only one. Its grants' slots still pace it, batch by batch.
     pub fn lone_bytes(&self) -> usize {
-        usize::from(self.pacer.bears_batches()) * self.cap_bytes().min(self.room_bytes(self.socket_bytes[0]))
+        usize::from(self.pacer.bears_batches()) * self.cap_bytes().min(self.socket_bytes[0])
     }
 
     /// The most credit that a flow may hold, whose chunks arrive in so many `sockets`.
@@ -286,3 +286,6 @@ impl Controller {
         [Policy { increase_bytes, decrease, least_bytes: least_bytes(ambient), ..of_flow }, of_flow]
     }
 }
+
+#[cfg(test)]
+mod tests;
