@@ -62,6 +62,8 @@ Seeds 70 to 73 and 700 to 739, or the first half or quarter of them, had not bee
 | `uplink-overloads`, 12 | 4,850, **4,771** | **10,440**, 23,249 | 12, 12 |
 | `storms`, seeds 700 to 799 | not run, 0 | | |
 
+With the mends, two of which were traced on these seeds, meshes have 57 errors, 46 unknown and 35 stalls; ports 190, 1,167 and 29; and uplinks 3,802, 6,358 and 12. Outages and `fitting` hardly change.
+
 So some figures are still worse than the first release's. One or two seeds decide most sums: on seeds 3000 on, the first release failed 1,278 calls in meshes and 2,413 in outages.
 
 That audit also had 577 refusals in `tuned`, where the caller's own packets were held. **Those are not mended, and have no test.** By reading, large calls switch off the test for overtaking, and `storms` has none.
