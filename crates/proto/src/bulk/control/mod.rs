@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use self::host_link::HostLink;
 pub use self::host_link::{HostLinks, LINK_SLOTS, LinkCounts, LinkId};
 use self::pacer::{HEADROOM_BYTES, MAX_CUSHION, Pacer};
-pub(super) use self::pacer::{MAX_IN_HOSTS, Reading, RoundTrip};
+pub(super) use self::pacer::{Reading, RoundTrip};
 pub(super) use self::window::Granted;
 use self::window::{Policy, Window};
 use super::fairness::FAIRNESS_AFTER;
@@ -67,6 +67,10 @@ pub(super) struct Estimate {
     pub has_queue: bool,
     /// Whether this host is behind with a backlog (rule B5).
     pub is_pressed: bool,
+    /// How long this host's threads tend to be away.
+    pub lateness: Duration,
+    /// The part of the latest chunks that was lost.
+    pub loss: f64,
 }
 
 /// Chunks of a flow that have arrived or have been lost.
@@ -115,7 +119,7 @@ impl Controller {
 
     /// The longest message that may be granted all at once if it is the only one. Its grants' slots still pace it, batch by batch.
     pub fn lone_bytes(&self) -> usize {
-        usize::from(self.pacer.bears_batches()) * self.cap_bytes().min(self.room_bytes(self.socket_bytes[0]))
+        usize::from(self.pacer.bears_batches()) * self.cap_bytes().min(self.socket_bytes[0])
     }
 
     /// The most credit that a flow may hold, whose chunks arrive in so many `sockets`.
@@ -123,6 +127,11 @@ impl Controller {
         let first = || INITIAL_BYTES.max(self.cap_bytes() / ACTIVE_FLOWS);
         let room_bytes = self.room_bytes(sockets.saturating_mul(self.socket_bytes[0]));
         self.windows.get(&flow).map_or_else(first, Window::bytes).min(room_bytes)
+    }
+
+    /// The most credit that the flows of one of so many `threads` may hold.
+    pub fn thread_bytes(&self, threads: usize) -> usize {
+        self.room_bytes(self.socket_bytes[1] / threads)
     }
 
     /// The credit that sockets of so many `bytes` can take, beside twice what is on its way to them.
@@ -153,6 +162,8 @@ impl Controller {
             target: pacer.target(),
             has_queue: pacer.has_queue(),
             is_pressed: pacer.is_pressed,
+            lateness: pacer.lateness,
+            loss: self.window.loss(),
         }
     }
 
@@ -217,8 +228,12 @@ impl Controller {
         let heeds_marks =
             marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || fate.queued > pacer.target());
         let marked = if heeds_marks { marked } else { 0 };
-        self.window.on_arrival(now, fate.granted, marked, fate.granted.chunk_bytes);
-        window.on_arrival(now, fate.granted, marked, of_flow.least_bytes);
+        // A cut by the queue's part of the round trip empties the queue, as in H-TCP. A deeper one idles a long path.
+        let unqueued = fate.base.div_duration_f64(fate.base + fate.queued);
+        self.window.on_arrival(now, fate.granted, marked, unqueued, fate.granted.chunk_bytes);
+        // A flow is cut from what it has in use, which may be little. On a long path it would take too long to recover.
+        let marked = if fate.queued > fate.base { marked } else { 0 };
+        window.on_arrival(now, fate.granted, marked, unqueued, of_flow.least_bytes);
         self.window.grow(fate.granted, of_all);
         // A sender that holds its grants for long has credit enough.
         if held < MAX_CUSHION + fate.base || pacer.is_laxity_low || window.bytes() < INITIAL_BYTES {
@@ -232,7 +247,11 @@ impl Controller {
         self.windows.entry(flow).and_modify(|window| window.on_late(chunks));
     }
 
-    pub fn on_loss(&mut self, now: Time, fate: Fate) {
+    /// Takes lost chunks, which so many lost `packets` may explain. Without a queue only those count.
+    pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
+        if fate.queued <= self.pacer.noise() {
+            fate.granted.chunks = packets;
+        }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
         self.window.on_loss(now, fate.granted, tolerated, of_all);
         self.windows
@@ -243,7 +262,7 @@ impl Controller {
     fn tolerated_loss(&self, fate: Fate) -> f64 {
         if self.pacer.is_laxity_low && !self.pacer.bottleneck.is_full() {
             HURRIED_LOSS
-        } else if fate.queued > self.pacer.bottleneck.least_queue() {
+        } else if fate.queued > self.pacer.bottleneck.least_queue() && !self.pacer.gets_clumps() {
             QUEUED_LOSS
         } else {
             RANDOM_LOSS
@@ -267,3 +286,6 @@ impl Controller {
         [Policy { increase_bytes, decrease, least_bytes: least_bytes(ambient), ..of_flow }, of_flow]
     }
 }
+
+#[cfg(test)]
+mod tests;

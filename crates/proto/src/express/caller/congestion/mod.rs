@@ -172,9 +172,14 @@ impl Controller {
         }
     }
 
+    /// Whether a window's answers are too few for an overload to explain its queue.
+    pub fn is_impaired(&self, now: Time, gate: Gate) -> bool {
+        self.window(gate).is_some_and(|it| !it.overload.is_on() && it.estimate.is_impaired(now))
+    }
+
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if let Some(window) =
-            self.window_mut(gate).filter(|it| it.overload.is_on() || !it.estimate.is_impaired(now))
+        if !self.is_impaired(now, gate)
+            && let Some(window) = self.window_mut(gate)
         {
             window.overload.on_shed(now, waited, timeout);
         }
@@ -236,8 +241,8 @@ impl Controller {
         // A shared buffer drops the packets of many peers. One peer's run of losses is that peer's trouble.
         if sample.lost > 0 && std::mem::replace(&mut self.last_to_lose, peer) == peer {
             (sample.packets, sample.lost) = (0, 0);
-        } else if !self.shared.is_congested(now) {
-            sample.lost = sample.lost.min(1);
+        } else if sample.lost > 1 && !self.shared.is_congested(now) {
+            (sample.packets, sample.lost) = (sample.packets.saturating_sub(sample.lost - 1), 1);
         }
         self.shared.estimate.on_sample(sample);
         self.shared.on_signal(now, sample, demand, window::SHARED);
