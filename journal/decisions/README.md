@@ -4,6 +4,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## The third version
 
+- [Go's gRPC calls are plain calls](grpc-in-go.md)
+- [One completion queue under Python, C and Go](one-completion-queue.md)
 - [A window for each peer, and one for the rest](a-window-for-each-peer.md)
 - [Needless retries, and the second contest for short calls](needless-retries.md)
 - [Needless refusals of short calls](needless-refusals.md)

@@ -2,6 +2,10 @@
 
 ## The third version
 
+- [C and Go beside Rust](c-and-go-beside-rust.md)
+- [Tests that changed with the completion queue](tests-changed-completion.md)
+- [The mended core beside the first release](the-mended-core-beside-the-first-release.md)
+- [The third version on separate machines](the-third-version-on-separate-machines.md)
 - [The first whole audit of the new core](the-first-whole-audit.md)
 - [An audit of the new core](an-audit-of-the-new-core.md)
 - [A review of services](a-review-of-services.md)
