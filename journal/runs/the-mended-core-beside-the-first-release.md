@@ -24,6 +24,10 @@ This follows [the first such comparison](the-new-core-beside-the-first-release.m
   We take their failures for calls that were written while the kernel was still closing the dead server's 19,200 sockets, but did not trace them.
 - `mesh busy`, `hot` and `crowded` ran while the hypervisor took a seventh of all cores' time. Both transports collapsed in `hot`. `busy` had 1.54 of TCP's P50 and 1.11 of its processor time, and `crowded` 1.65 and 1.39.
 
+## Responses without grants
+
+When loss and jitter begin behind a simulated port of 10 KB, 3 to 18 of 200 lone calls fail. [Invited responses](../decisions/a-page-alone.md) cause that.
+
 ## Parts of the audit, again
 
 One run each, with seed 9417. At 0efd78c4 `calls` and `tuned` held, `rust` had 23 needless errors for 27, and `paths` **495 for 113**. At aaf40943 `nat` and `streams` held.

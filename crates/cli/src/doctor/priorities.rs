@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use lanebreak::diagnosis::Inspection;
-use lanebreak::{Bytes, Call, Method};
+use lanebreak::{Bytes, Method};
 
 use super::Finding::{self, Good, Poor, Unclear};
 use super::Patient;
@@ -15,6 +15,9 @@ const LOAD_FOR: Duration = Duration::from_millis(500);
 /// The load is of messages that need no grants, since the peer would pace long ones so that no queue formed.
 const LOAD_MESSAGES: usize = 64;
 const LOAD_MESSAGE_BYTES: usize = 8_000;
+/// On a slow link there are fewer, to keep the queue under this. Behind 40 ms they would be sent again at the top priority
+/// (rule M3), ahead of the call that is timed.
+const LOAD_QUEUE: Duration = Duration::from_millis(32);
 /// Smaller differences come and go with how the hosts' threads are scheduled.
 const TELLING: Duration = Duration::from_micros(200);
 
@@ -75,14 +78,19 @@ fn median_under_load(patient: &Patient<'_>, mut table: [u8; 8]) -> anyhow::Resul
     let (endpoint, peer) = (patient.endpoint(|builder| builder.dscp(table))?, patient.peer);
     endpoint.connect(peer).wait()?;
     let message = Bytes::from(vec![0; LOAD_MESSAGE_BYTES]);
-    let send = || endpoint.send(peer, Method::PING, message.clone());
-    let mut load: [Call<()>; LOAD_MESSAGES] = std::array::from_fn(|_| send());
+    let send = || (Instant::now(), endpoint.send(peer, Method::PING, message.clone()));
+    let mut load = vec![send(), send()];
     let (began, mut times) = (Instant::now(), Vec::new());
     while times.is_empty() || began.elapsed() < LOAD_FOR {
         let (asked, mut ping) = (Instant::now(), endpoint.ping(peer, ""));
         // One that fails has waited for longer than any that did not.
         while ping.try_result().is_none() && asked.elapsed() < LOAD_FOR {
-            load.iter_mut().for_each(|call| call.try_result().into_iter().for_each(|_| *call = send()));
+            let mut wanted = load.len();
+            for (sent_at, _) in load.extract_if(.., |(_, call)| call.try_result().is_some()) {
+                let took = sent_at.elapsed();
+                wanted = wanted + usize::from(took < LOAD_QUEUE / 2) - usize::from(took > LOAD_QUEUE);
+            }
+            load.resize_with(wanted.clamp(2, LOAD_MESSAGES), send);
             std::thread::yield_now();
         }
         times.push(asked.elapsed());
