@@ -4,7 +4,7 @@
 
 use std::os::fd::AsFd;
 
-use rustix::fs::{fcntl_get_seals, fstat, fstatfs, major};
+use rustix::fs::{AtFlags, StatxFlags, fcntl_get_seals, fstat, fstatfs, major, statx};
 
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
 
@@ -17,6 +17,17 @@ pub(crate) fn is_on_a_local_disk(file: impl AsFd) -> bool {
 /// For a regular file. Only those in this kernel's shared memory have seals.
 pub(crate) fn is_local(file: impl AsFd) -> bool {
     is_on_a_local_disk(&file) || fcntl_get_seals(&file).is_ok()
+}
+
+/// Whether a free lock on a file shows that no user of this mount has it open. The table of mounts names 9P truly.
+pub(crate) fn has_only_local_locks(file: impl AsFd) -> bool {
+    let is_of_one_kernel = || {
+        let id = format!("{} ", statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id);
+        let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
+        let (_, kind) = mounts.lines().find(|line| line.starts_with(&id))?.split_once(" - ")?;
+        Some(matches!(kind.split_once(' ')?.0, "overlay" | "btrfs" | "zfs"))
+    };
+    is_local(&file) || is_of_one_kernel() == Some(true)
 }
 
 /// 9P can pass for tmpfs here, so this may decide only what costs time.
