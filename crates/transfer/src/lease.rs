@@ -46,8 +46,32 @@ struct Leases {
     /// The thread that takes the signals. It ends when there are no leases.
     watcher: Option<libc::pid_t>,
     all: Vec<Weak<Lease>>,
-    /// Leases that outlast their sources, each with when it was last used, the oldest first.
-    kept: Vec<(Arc<Lease>, Instant)>,
+    /// Leases that outlast their sources, each with when it was last used and by which keeper, the oldest first.
+    kept: Vec<(Arc<Lease>, Instant, Weak<Keeper>)>,
+}
+
+/// Keeps leases on files in memory from one request to the next, but not beyond its own life. On a disk, a file's times show
+/// a writer in between.
+#[derive(Default)]
+pub struct Keeper;
+
+impl Keeper {
+    pub(crate) fn keep(self: &Arc<Self>, lease: Option<&Arc<Lease>>) {
+        if let Some(lease) = lease.filter(|lease| lease.ticket.is_some()) {
+            let kept = &mut lock(LEASES.get()).kept;
+            kept.retain(|(other, _, keeper)| {
+                !Arc::ptr_eq(other, lease) || keeper.as_ptr() != Arc::as_ptr(self)
+            });
+            kept.push((lease.clone(), Instant::now(), Arc::downgrade(self)));
+            kept.drain(..kept.len().saturating_sub(MAX_KEPT));
+        }
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        lock(LEASES.get()).kept.retain(|(.., keeper)| keeper.strong_count() > 0);
+    }
 }
 
 /// An open file and its lease, which is never taken again once it has been given back.
@@ -100,16 +124,6 @@ impl Lease {
         unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_GETLEASE) == libc::F_RDLCK }
     }
 
-    /// Keeps the lease on a file in memory for the next request of a pull. On a disk, the file's times show a writer in between.
-    pub fn keep(self: &Arc<Self>) {
-        if self.ticket.is_some() {
-            let kept = &mut lock(LEASES.get()).kept;
-            kept.retain(|(lease, _)| !Arc::ptr_eq(lease, self));
-            kept.push((self.clone(), Instant::now()));
-            kept.drain(..kept.len().saturating_sub(MAX_KEPT));
-        }
-    }
-
     fn set(&self, kind: libc::c_int) -> io::Result<()> {
         // SAFETY: the descriptor is open, and the command takes an integer.
         checked(unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_SETLEASE, kind) })
@@ -155,8 +169,9 @@ impl Leases {
     /// Gives back the leases that a writer waits for, and those kept in vain. Returns whether any are left.
     fn sweep(&mut self) -> bool {
         let has_a_name = |lease: &Lease| lease.file.metadata().is_ok_and(|facts| facts.nlink() > 0);
-        self.kept
-            .retain(|(lease, used_at)| used_at.elapsed() < KEEP_FOR && lease.stands() && has_a_name(lease));
+        self.kept.retain(|(lease, used_at, _)| {
+            used_at.elapsed() < KEEP_FOR && lease.stands() && has_a_name(lease)
+        });
         for broken in self.all.extract_if(.., |lease| !lease.upgrade().is_some_and(|lease| lease.stands())) {
             let _ = broken.upgrade().map(|lease| lease.set(libc::F_UNLCK));
         }

@@ -17,6 +17,7 @@ use super::survey::{Survey, Tree};
 use super::wire::{Introductions, List, Listing};
 use crate::error::ServerError;
 use crate::folder::checked;
+use crate::lease::Keeper;
 use crate::lock;
 use crate::root::Root;
 
@@ -28,6 +29,7 @@ const HOLD: Duration = Duration::from_millis(500);
 
 pub struct Catalog {
     root: Arc<Root>,
+    leases: Arc<Keeper>,
     shelf: Mutex<Shelf>,
     surveyed: Condvar,
 }
@@ -76,7 +78,7 @@ impl Listed {
 
 impl Catalog {
     pub fn new(root: Arc<Root>) -> Self {
-        Self { root, shelf: Mutex::default(), surveyed: Condvar::new() }
+        Self { root, leases: Arc::default(), shelf: Mutex::default(), surveyed: Condvar::new() }
     }
 
     pub fn find(&self, id: ManifestId) -> Option<Arc<Offered>> {
@@ -148,7 +150,7 @@ impl Catalog {
         earlier: Option<Arc<Offered>>,
         stop: super::parallel::Stop<'_>,
     ) -> io::Result<Arc<Offered>> {
-        let tree = Tree { root: self.root.folder()?.try_clone()?, path };
+        let tree = Tree { root: self.root.folder()?.try_clone()?, path, leases: self.leases.clone() };
         if let Some(earlier) = earlier.clone().filter(|it| tree.is_still(&lock(&it.survey), stop)) {
             return Ok(earlier);
         }

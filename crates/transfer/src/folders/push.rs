@@ -43,7 +43,7 @@ fn open(path: &Path) -> io::Result<Tree> {
         path.ancestors().find(|it| it.ends_with("snapshots") && it.with_file_name("blobs").is_dir());
     let root = snapshots.and_then(Path::parent).unwrap_or(&path);
     let path = Path::new(".").join(path.strip_prefix(root).expect("the root is an ancestor"));
-    Ok(Tree { root: Dir::open_ambient_dir(root, cap_std::ambient_authority())?, path })
+    Ok(Tree { path, ..Tree::of(Dir::open_ambient_dir(root, cap_std::ambient_authority())?) })
 }
 
 fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), AttemptError> {

@@ -14,6 +14,7 @@ use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_l
 use super::parallel::{self, Stop};
 use crate::descriptors::patiently;
 use crate::drafts::DRAFT_PREFIX;
+use crate::lease::Keeper;
 use crate::message::Ticket;
 use crate::{Source, lock};
 
@@ -26,6 +27,7 @@ const BLOCKS_A_TASK: usize = 32;
 pub struct Tree {
     pub root: Dir,
     pub path: PathBuf,
+    pub leases: Arc<Keeper>,
 }
 
 pub struct Survey {
@@ -36,7 +38,7 @@ pub struct Survey {
 
 impl Tree {
     pub fn of(folder: Dir) -> Self {
-        Self { root: folder, path: ".".into() }
+        Self { root: folder, path: ".".into(), leases: Arc::default() }
     }
 
     pub fn open(&self, path: &str) -> io::Result<File> {
@@ -149,7 +151,7 @@ impl Tree {
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
             let (Entry { path, .. }, blocks) = tasks[task];
             let source = self.open(path).and_then(Source::of).map_err(naming(path))?;
-            source.keep_lease();
+            self.leases.keep(source.lease());
             lock(&versions)[task] = source.ticket();
             let Some(hashes) = hashes else { return Ok(()) };
             for &(number, block) in blocks {

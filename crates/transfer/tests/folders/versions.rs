@@ -187,3 +187,29 @@ fn a_change_in_shared_memory_that_moves_no_time_is_a_new_version() {
     finish(client.pull(&server, "model", "new")).unwrap();
     assert!(client.has("new", &contents(&server.path("model"))));
 }
+
+#[test]
+fn no_file_in_shared_memory_stays_open_after_its_push_has_ended_or_its_server_has_closed() {
+    let [client, server] =
+        [(); 2].map(|()| Host { root: TempDir::new_in("/dev/shm").unwrap(), ..Host::client() });
+    let open_files = |host: &Host| {
+        let targets =
+            fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.unwrap().path()).ok());
+        targets.filter(|target| target.starts_with(host.path("model"))).count()
+    };
+    // They would be closed anyway after 12 s.
+    let are_soon_closed = |host: &Host| {
+        let began = Instant::now();
+        eventually("the files are closed", || open_files(host) == 0);
+        began.elapsed() < Duration::from_secs(6)
+    };
+    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    (0..20).for_each(|shard| write(client.path(&format!("model/{shard}")), 100));
+    finish(client.push(&server, "model", "model")).unwrap();
+    assert!(are_soon_closed(&client));
+    finish(client.pull(&server, "model", "copy")).unwrap();
+    finish(client.endpoint.pull(server.endpoint.address(), "model/0")).unwrap();
+    assert!(open_files(&server) >= 20);
+    server.endpoint.close();
+    assert!(are_soon_closed(&server));
+}
