@@ -8,6 +8,7 @@ mod documents;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;
+mod format_1;
 #[path = "../../../../crates/lanebreak/tests/common/hosts.rs"]
 mod hosts;
 mod metrics_port;
