@@ -24,7 +24,7 @@ type Call struct {
 type Result struct {
 	Response []byte
 	Err      error
-	// Member is the address that responded to a lone call to a service, if that had no Into and no backup.
+	// Member is the address that last had a lone call to a service, if that had no Into and no backup.
 	Member string
 }
 
@@ -65,7 +65,7 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		case s.err != nil:
 			results[i].Err = s.err
 		case raw.error != nil:
-			results[i].Err = callError(ctx, raw.error)
+			results[i] = Result{Err: callError(ctx, raw.error), Member: C.GoString(raw.peer)}
 		case calls[i].Into != nil:
 			results[i].Response = calls[i].Into[:raw.response.length]
 		default:

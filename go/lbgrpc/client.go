@@ -9,6 +9,7 @@ package lbgrpc
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ const (
 	maxReceiveBytes = 4 << 20
 	// A call that was not executed waits at most this long before it tries again.
 	maxBackoff = 256 * time.Millisecond
+	// A call that may have begun stops asking once its server has been silent for so long.
+	maxSilence = 8 * time.Second
 )
 
 // shared is the endpoint of every connection that NewClient makes. It lasts as long as the process.
@@ -55,7 +58,7 @@ func NewClient(target string, options ...grpc.DialOption) (*grpc.ClientConn, err
 	address := strings.TrimPrefix(strings.TrimPrefix(target, "dns:///"), "passthrough:///")
 	parsed, err := url.Parse("//" + address)
 	if err != nil || parsed.Host != address || parsed.Port() == "" {
-		return nil, fmt.Errorf("lbgrpc: the target %q is not HOST:PORT; for a service, use lbgrpc.Over", target)
+		return nil, fmt.Errorf("lbgrpc: the target %q is not HOST:PORT; use lbgrpc.Over for a service, and grpc.NewClient for bufconn or a Unix socket", target)
 	}
 	if parsed.Hostname() == "" {
 		address = "localhost" + address
@@ -123,10 +126,7 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 
 	body, err := c.attempt(ctx, call)
 	for backoff := time.Millisecond; c.triesAgain(err, backoff); backoff = min(2*backoff, maxBackoff) {
-		select {
-		case <-ctx.Done():
-		case <-time.After(backoff):
-		}
+		sleep(ctx, backoff)
 		body, err = c.attempt(ctx, call)
 	}
 	switch length := len(body) - prefixBytes; {
@@ -189,39 +189,71 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	if c.conn.GetState() == connectivity.Shutdown {
 		return nil, status.Error(codes.Canceled, "lbgrpc: the client connection is closed")
 	}
-	if call.Metadata, err = requestHeaders(ctx, c.contentType, c.metadata); err != nil {
+	ticket := rand.Text()
+	if call.Metadata, err = requestHeaders(ctx, ticket, c.contentType, c.metadata); err != nil {
 		return nil, err
 	}
 	result := c.endpoint.Step(ctx, call)[0]
-	peer := call.Peer
+	later := lanebreak.Call{Peer: call.Peer, Method: call.Method}
 	if result.Member != "" {
-		call.Peer = lanebreak.At(result.Member)
+		later.Peer = lanebreak.At(result.Member)
 	}
-	for hasBegun := false; ; hasBegun = true {
-		if result.Err != nil {
-			return nil, c.fail(ctx, result.Err, hasBegun)
+	follow := func(ctx context.Context, verb string) lanebreak.Result {
+		later.Metadata = []byte(ticket + "\n" + verb)
+		return c.endpoint.Step(ctx, later)[0]
+	}
+	hasAsked := false
+	defer func() {
+		if hasAsked || errors.Is(result.Err, lanebreak.ErrOutcomeUnknown) {
+			go follow(context.Background(), releaseVerb)
 		}
+	}()
+	for heard := time.Now(); ; result, hasAsked = follow(ctx, askVerb), true {
+		if result.Err != nil {
+			if !isSilence(result.Err, hasAsked) || hasEnded(ctx) || time.Since(heard) > maxSilence {
+				return nil, c.fail(ctx, result.Err, hasAsked)
+			}
+			sleep(ctx, maxBackoff)
+			continue
+		}
+		heard = time.Now()
 		if body, c.headers, c.trailers, err = decodeResponse(result.Response); err != nil {
 			return nil, status.Errorf(codes.Internal, "lbgrpc: the response is malformed: %v", err)
 		}
 		if c.trailers[stoppingKey] != nil {
-			c.endpoint.ReportDraining(peer, result.Member)
+			c.endpoint.ReportDraining(call.Peer, result.Member)
 		}
-		ticket := c.trailers[ticketKey]
-		if ticket == nil || c.trailers["grpc-status"] != nil {
+		if c.trailers[pendingKey] == nil {
 			return body, takeStatus(c.trailers).Err()
 		}
-		call.Request, call.Metadata = []byte(ticket[0]), nil
-		result = c.endpoint.Step(ctx, call)[0]
+	}
+}
+
+// isSilence reports whether the server may have the call, and may yet answer.
+func isSilence(err error, hasAsked bool) bool {
+	return errors.Is(err, lanebreak.ErrTimedOut) || errors.Is(err, lanebreak.ErrInterrupted) ||
+		hasAsked && (errors.Is(err, lanebreak.ErrExpired) || errors.Is(err, lanebreak.ErrUnreachable) || errors.Is(err, lanebreak.ErrOverloaded))
+}
+
+// hasEnded allows for the library's ending a call a moment before its time is up.
+func hasEnded(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && time.Until(deadline) < time.Second/10
+}
+
+func sleep(ctx context.Context, length time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(length):
 	}
 }
 
 // fail gives the status for a failure of the transport. Clients retry Unavailable, so that is only for a handler that has not run.
-func (c *unaryCall) fail(ctx context.Context, err error, hasBegun bool) error {
+func (c *unaryCall) fail(ctx context.Context, err error, hasAsked bool) error {
 	code, outcome, message := codes.Unavailable, "not-executed", err.Error()
 	switch {
-	case hasBegun:
-		code, outcome, message = codes.Unknown, "unknown", "lbgrpc: the handler began, but asking for its response failed: "+message
+	case hasAsked:
+		code, outcome, message = codes.Unknown, "unknown", "lbgrpc: the handler may have run, but asking for its response failed: "+message
 	case errors.Is(err, lanebreak.ErrResponseTooLarge):
 		code, outcome = codes.ResourceExhausted, "executed"
 	case !errors.Is(err, lanebreak.ErrNotExecuted):
@@ -238,8 +270,7 @@ func (c *unaryCall) fail(ctx context.Context, err error, hasBegun bool) error {
 	case errors.Is(err, lanebreak.ErrClosed):
 		code = codes.Canceled
 	}
-	// The library ends a call a moment before its time is up.
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < time.Second/10 && errors.Is(err, context.DeadlineExceeded) {
+	if hasEnded(ctx) && errors.Is(err, context.DeadlineExceeded) {
 		code = codes.DeadlineExceeded
 	} else if errors.Is(err, context.Canceled) {
 		code = codes.Canceled

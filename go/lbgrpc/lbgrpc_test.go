@@ -19,7 +19,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	pb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"lanebreak"
 	"lanebreak/lbgrpc"
@@ -300,4 +302,29 @@ func TestAHandlerCannotPassOnTheOutcomeOfAnotherCall(t *testing.T) {
 		return status.Error(codes.Unavailable, "as my own call was")
 	})
 	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unavailable, "", grpc.WaitForReady(true))
+}
+
+func TestAnInterceptorSeesItsCallerAsATCPAddress(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(grpc.UnaryInterceptor(
+		func(ctx context.Context, _ any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+			caller, _ := peer.FromContext(ctx)
+			if from, ok := caller.Addr.(*net.TCPAddr); !ok || !from.IP.IsLoopback() || from.Port == 0 {
+				return nil, fmt.Errorf("%#v", caller.Addr)
+			}
+			return &pb.Empty{}, nil
+		})), address, nil)
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.OK, "")
+}
+
+func TestAListenerWithNoPortIsServedByHTTP2(t *testing.T) {
+	listener, server := bufconn.Listen(1<<16), lbgrpc.NewServer()
+	pb.RegisterTestServiceServer(server, service{empty: context.Context.Err})
+	go server.Serve(listener)
+	defer server.Stop()
+	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+	expect(t.Context(), t, connect(t, grpc.NewClient, "passthrough:///bufnet", dialer), codes.OK, "")
+	if _, err := lbgrpc.NewClient("passthrough:///bufnet", dialer, plaintext); !strings.Contains(fmt.Sprint(err), "bufconn") {
+		t.Error(err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -33,11 +34,15 @@ type Server struct {
 
 // NewServer is [grpc.NewServer], with unary methods on Lanebreak too.
 func NewServer(options ...grpc.ServerOption) *Server {
-	return &Server{Server: grpc.NewServer(options...)}
+	return &Server{Server: grpc.NewServer(append([]grpc.ServerOption{grpc.StatsHandler(peerTyper{})}, options...)...)}
 }
 
-// Serve serves HTTP/2 on the listener, and Lanebreak on the UDP port of the same number and the next.
+// Serve serves HTTP/2 on the listener, and Lanebreak on the UDP port of the same number and the next. A listener that has no
+// port, such as bufconn's or a Unix socket, gets only HTTP/2.
 func (s *Server) Serve(listener net.Listener) error {
+	if listener.Addr().Network() != "tcp" {
+		return s.Server.Serve(listener)
+	}
 	endpoint, err := s.open(listener.Addr().String())
 	if err != nil {
 		listener.Close()
@@ -47,31 +52,35 @@ func (s *Server) Serve(listener net.Listener) error {
 	return s.Server.Serve(listener)
 }
 
-// Stop cancels every call, and frees the ports.
+// Stop cancels every call, tells its client, and frees the ports.
 func (s *Server) Stop() {
-	for _, endpoint := range s.stop() {
-		endpoint.Close()
-	}
+	s.jobs.refuseNew()
+	s.jobs.cancelAll()
+	// The wait ends as soon as the clients have acknowledged the news.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second/10)
+	defer cancel()
+	s.closeEndpoints(ctx)
 	s.Server.Stop()
 }
 
 // GracefulStop refuses new calls as not executed, and waits for those that have begun: first on Lanebreak, and then on HTTP/2.
 func (s *Server) GracefulStop() {
-	s.jobs.drain()
-	for _, endpoint := range s.stop() {
-		// It fails only if the endpoint has been closed already.
-		_ = endpoint.Drain(context.Background())
-		endpoint.Close()
-	}
+	s.jobs.refuseNew()
+	s.jobs.unfinished.Wait()
+	s.closeEndpoints(context.Background())
 	// This comes last, since it would cut off the calls that came by ServeHTTP.
 	s.Server.GracefulStop()
 }
 
-func (s *Server) stop() []*lanebreak.Endpoint {
+// closeEndpoints drains each first, until ctx ends.
+func (s *Server) closeEndpoints(ctx context.Context) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.stopped = true
-	return s.endpoints
+	s.mutex.Unlock()
+	for _, endpoint := range s.endpoints {
+		_ = endpoint.Drain(ctx)
+		endpoint.Close()
+	}
 }
 
 func (s *Server) open(address string) (*lanebreak.Endpoint, error) {

@@ -18,15 +18,17 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A gRPC call is a Lanebreak call to its full method name. Its metadata is the headers, each a line "name:value".
+// A gRPC call is a Lanebreak call to its full method name. The client names it by a random ticket. A header is a line "name:value".
 //
+//	metadata = ticket "\n" headers
 //	request  = message, with gRPC's prefix
 //	response = message headers "\n" trailers "\n" length:u32, where the big-endian length is the message's, with its prefix
 //
-// If the handler is slow, the response has only the trailer ticketKey. The client then calls the method again, with that ticket
-// for its request and no metadata, until it gets a status.
+// If the handler is slow, the response has only the trailer pendingKey. Then, or after a timeout, the client calls the method
+// again with no request and with askVerb in place of the headers, until it gets a status. Its last call has releaseVerb.
 const (
-	ticketKey = "lanebreak-ticket"
+	askVerb, releaseVerb = "ask", "release"
+	pendingKey           = "lanebreak-pending"
 	// This trailer says that the server refused the call because it is stopping.
 	stoppingKey = "lanebreak-stopping"
 )
@@ -57,9 +59,9 @@ var reserved = map[string]bool{
 	"grpc-accept-encoding": true, "grpc-message-type": true, "grpc-message": true, "grpc-status": true,
 }
 
-// requestHeaders writes a line "name:value" for each header.
-func requestHeaders(ctx context.Context, contentType string, md metadata.MD) ([]byte, error) {
-	lines := fmt.Appendf(nil, "content-type:%s\nte:trailers\n", contentType)
+// requestHeaders writes a first call's metadata.
+func requestHeaders(ctx context.Context, ticket, contentType string, md metadata.MD) ([]byte, error) {
+	lines := fmt.Appendf(nil, "%s\ncontent-type:%s\nte:trailers\n", ticket, contentType)
 	if deadline, ok := ctx.Deadline(); ok {
 		lines = fmt.Appendf(lines, "grpc-timeout:%s\n", encodeTimeout(time.Until(deadline)))
 	}

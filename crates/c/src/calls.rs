@@ -49,7 +49,7 @@ pub struct lb_result {
     pub error: Option<Box<lb_error>>,
     /// It lies in the call's `into`, if that was given.
     pub response: lb_bytes,
-    /// For a lone call to a service, with no `into` and no backup: the address of the member that responded. Otherwise NULL.
+    /// For a lone call to a service, with no `into` and no backup: the address of the member that had it last. Otherwise NULL.
     pub peer: *const c_char,
     pub memory: Option<Box<lb_memory>>,
 }
@@ -257,7 +257,10 @@ unsafe fn start(
                 0 => responses.next().map(|it| it.map(|response| lb_result::of(response, peer))),
                 _ => lengths.next().map(|it| it.map(filled)),
             };
-            let failed = |error| lb_result::empty(Some(lb_error::of_call(&error, method)));
+            let failed = |error| lb_result {
+                error: Some(lb_error::of_call(&error, method)),
+                ..lb_result::of(Bytes::new(), peer)
+            };
             results.push(result.expect("each call was started").unwrap_or_else(failed));
         }
         Event::Done
