@@ -17,6 +17,7 @@ static void *serve(void *server) {
     size_t count;
     lb_error *closed;
     while (!(closed = lb_poll(server, &completion, 1, -1, &count))) {
+        if (count == 0) continue;
         lb_bytes body = completion.request->body;
         unsigned char loud[100];
         if (body.length > sizeof loud) {

@@ -154,7 +154,7 @@ typedef struct {
   lb_error *error;
   // It lies in the call's `into`, if that was given.
   lb_bytes response;
-  // For a lone call to a service, with no `into` and no backup: the address of the member that responded. Otherwise NULL.
+  // For a lone call to a service, with no `into` and no backup: the address of the member that had it last. Otherwise NULL.
   const char *peer;
   lb_memory *memory;
 } lb_result;
@@ -236,7 +236,8 @@ const char *lb_address(const lb_endpoint *endpoint);
 int lb_descriptor(const lb_endpoint *endpoint);
 
 // Reads packets, writes up to `capacity` completions, and sets `count`. If there is none it waits for `timeout_ms`, or with
-// -1 for ever. Several threads may poll at once. It fails with LB_KIND_CLOSED after lb_close and the last completion.
+// -1 for ever. A signal ends that wait early, with a count of 0. Several threads may poll at once. It fails with
+// LB_KIND_CLOSED after lb_close and the last completion.
 lb_error *lb_poll(const lb_endpoint *endpoint,
                   lb_completion *completions,
                   size_t capacity,

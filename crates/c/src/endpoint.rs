@@ -1,7 +1,7 @@
 //! An endpoint with its one completion queue, from its opening until it is freed.
 
 use std::ffi::{CString, c_char, c_int, c_void};
-use std::mem::MaybeUninit;
+use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
 use std::sync::{Arc, Once};
@@ -15,6 +15,7 @@ use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
 use crate::requests::{Incoming, lb_job, lb_request};
 use crate::settings::{self, Settings, lb_setting};
+use crate::threads::{block_signals, open_aside};
 
 /// cbindgen:ignore
 pub type Queue = lanebreak_completion::Queue<Event>;
@@ -61,7 +62,7 @@ impl lb_endpoint {
             let enqueue = move |job| _ = queue.upgrade().map(|queue| queue.post(position, Event::Call(job)));
             builder = builder.handle(method.as_str(), Handler::queued(enqueue));
         }
-        let endpoint = builder.bind(address).map_err(setup)?;
+        let endpoint = builder.on_thread_start(|_| block_signals()).bind(address).map_err(setup)?;
         if !methods.is_empty() {
             Reader::of_requests(&endpoint).and_then(|reader| queue.read_with(reader)).map_err(setup)?;
         }
@@ -122,7 +123,7 @@ impl Owner {
     }
 
     pub fn free<T>(self, value: T) {
-        if self.check().is_ok() { error::free(value) } else { std::mem::forget(value) }
+        if self.check().is_ok() { error::free(value) } else { mem::forget(value) }
     }
 }
 
@@ -157,7 +158,7 @@ pub unsafe extern "C" fn lb_open(
             (text(address, "address")?, pairs.collect::<Result<Vec<_>>>()?)
         };
         settings::start_log()?;
-        *place = Some(Box::new(lb_endpoint::open(address, Settings::parse(&pairs)?)?));
+        *place = Some(open_aside(|| lb_endpoint::open(address, Settings::parse(&pairs)?))?);
         Ok(())
     })
 }
@@ -176,7 +177,8 @@ pub extern "C" fn lb_descriptor(endpoint: Option<&lb_endpoint>) -> c_int {
 }
 
 /// Reads packets, writes up to `capacity` completions, and sets `count`. If there is none it waits for `timeout_ms`, or with
-/// -1 for ever. Several threads may poll at once. It fails with LB_KIND_CLOSED after lb_close and the last completion.
+/// -1 for ever. A signal ends that wait early, with a count of 0. Several threads may poll at once. It fails with
+/// LB_KIND_CLOSED after lb_close and the last completion.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_poll(
     endpoint: Option<&lb_endpoint>,

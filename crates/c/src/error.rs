@@ -87,6 +87,9 @@ impl lb_error {
     }
 }
 
+// SAFETY: it owns its texts.
+unsafe impl Send for lb_error {}
+
 impl Drop for lb_error {
     fn drop(&mut self) {
         for text in [self.message, self.status_message] {

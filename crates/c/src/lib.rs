@@ -12,6 +12,7 @@ mod error;
 mod requests;
 mod service;
 mod settings;
+mod threads;
 
 #[cfg(test)]
 #[path = "lib_tests.rs"]

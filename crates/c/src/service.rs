@@ -8,6 +8,7 @@ use lanebreak::{CallError, Failure, Refusal, Service};
 use crate::arguments::{array, required, text};
 use crate::endpoint::{Owner, lb_endpoint};
 use crate::error::{guard, invalid, lb_error, setup};
+use crate::threads::open_aside;
 
 /// A set of servers that are called as one.
 pub struct lb_service {
@@ -25,8 +26,8 @@ pub unsafe extern "C" fn lb_service_open(
     guard(|| {
         let place = required(service, "service")?.write(None);
         // SAFETY: the caller's pointer is null or valid.
-        let service = unsafe { text(members, "members") }?.parse().map_err(setup)?;
-        *place = Some(Box::new(lb_service { service, owner: Owner::this_process() }));
+        let (members, owner) = (unsafe { text(members, "members") }?, Owner::this_process());
+        *place = Some(open_aside(|| Ok(lb_service { service: members.parse().map_err(setup)?, owner }))?);
         Ok(())
     })
 }

@@ -3,6 +3,7 @@
 #include <assert.h>
 #include <lanebreak.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -63,7 +64,7 @@ static void *serve(void *endpoint) {
     size_t count;
     lb_error *error;
     while (!(error = lb_poll(endpoint, &completion, 1, -1, &count))) {
-        if (!completion.request) continue;
+        if (count == 0 || !completion.request) continue;
         lb_bytes address = {lb_address(endpoint), strlen(lb_address(endpoint))};
         OK(lb_respond_lent(completion.request, completion.request->body.length ? completion.request->body : address, 0));
     }
@@ -320,6 +321,77 @@ static void a_child_of_fork_is_refused_and_harms_nothing(void) {
     lb_results_free(&result, 1);
 }
 
+static void ping(const char *address) {
+    lb_result result;
+    OK(lb_step(client, &(lb_call){.peer = address, .method = "lanebreak.ping"}, &result, 1, 0));
+    assert(!result.error);
+    lb_results_free(&result, 1);
+}
+
+// If a thread of the library took the signal, that would end the process.
+static void a_signal_that_is_blocked_after_opening_waits_for_the_program(void) {
+    lb_service *service;
+    OK(lb_service_open(call.peer, &service));
+    char name[32];
+    snprintf(name, sizeof name, "localhost%s", strchr(call.peer, ':'));
+    ping(name);
+    sigset_t stop, before;
+    sigemptyset(&stop);
+    sigaddset(&stop, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &stop, &before);
+    assert(!sigismember(&before, SIGTERM));
+    kill(getpid(), SIGTERM);
+    usleep(100000);
+    assert(sigwaitinfo(&stop, NULL) == SIGTERM);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    lb_service_free(service);
+}
+
+static void ignore(int signal) { (void)signal; }
+
+static void a_signal_ends_a_poll(void) {
+    signal(SIGALRM, ignore);
+    ualarm(50000, 50000);
+    lb_completion completion;
+    size_t count;
+    OK(lb_poll(server, &completion, 1, -1, &count));
+    ualarm(0, 0);
+    assert(count == 0);
+}
+
+static void *open_call_and_serve(void *unused) {
+    lb_free(client);
+    client = open_endpoint();
+    a_handler_sees_its_whole_request_and_its_error_reaches_the_caller();
+    a_step_mixes_buffers_and_failures_and_keeps_its_order();
+    return unused;
+}
+
+static void a_stack_of_64_kb_is_enough(void) {
+    pthread_attr_t small;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, 64 << 10);
+    pthread_t thread;
+    pthread_create(&thread, &small, open_call_and_serve, NULL);
+    pthread_join(thread, NULL);
+}
+
+static void submit_ping(void *result) {
+    OK(lb_submit(client, &(lb_call){.peer = lb_address(client), .method = "lanebreak.ping"}, result, 1, 0, 1));
+}
+
+// The second time, at the exit, the thread's own variables have been destroyed.
+static void calls_are_made_together(void) {
+    lb_result result;
+    client = open_endpoint();
+    OK(lb_together(submit_ping, &result));
+    completes(client, 1);
+    assert(!result.error);
+    lb_results_free(&result, 1);
+    ping(lb_address(client));
+    lb_free(client);
+}
+
 int main(void) {
     void (*tests[])(void) = {
         a_handler_sees_its_whole_request_and_its_error_reaches_the_caller,
@@ -333,6 +405,9 @@ int main(void) {
         a_bad_call_stops_its_step_before_any_has_left,
         every_function_refuses_what_it_cannot_use,
         a_child_of_fork_is_refused_and_harms_nothing,
+        a_signal_that_is_blocked_after_opening_waits_for_the_program,
+        a_signal_ends_a_poll,
+        a_stack_of_64_kb_is_enough,
     };
     for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
         server = open_endpoint();
@@ -342,4 +417,6 @@ int main(void) {
         lb_free(server);
         lb_free(client);
     }
+    calls_are_made_together();
+    atexit(calls_are_made_together);
 }

@@ -128,7 +128,7 @@ impl<T: Send + 'static> Queue<T> {
     }
 
     /// Reads packets, and takes up to `most` completions. If there is none it waits, for at most `timeout`, unless the queue
-    /// [has ended](Self::has_ended). Any number of threads may do so at once, and a completion wakes one.
+    /// [has ended](Self::has_ended) or a signal comes. Any number of threads may do so at once, and a completion wakes one.
     pub fn drain(&self, most: usize, timeout: Duration) -> Vec<Completion<T>> {
         let (began, mut left) = (Instant::now(), timeout);
         let mut seat = None;
@@ -137,10 +137,11 @@ impl<T: Send + 'static> Queue<T> {
             seat =
                 seat.or_else(|| self.spinning.try_lock().ok()).filter(|_| readers.iter().any(|it| it.spin()));
             drop(readers);
+            let Ok(has_more) = self.read(if seat.is_some() { Duration::ZERO } else { left }) else {
+                return Vec::new();
+            };
             // An event loop polls for as long as its descriptor stays readable.
-            let has_more = self.read(if seat.is_some() { Duration::ZERO } else { left })
-                || seat.is_some() && timeout.is_zero();
-            let completions = self.take(most, has_more);
+            let completions = self.take(most, has_more || seat.is_some() && timeout.is_zero());
             left = timeout.saturating_sub(began.elapsed());
             if !completions.is_empty() || left.is_zero() || self.has_ended() {
                 return completions;
@@ -168,13 +169,11 @@ impl<T: Send + 'static> Queue<T> {
         lock(&self.state).has_ended()
     }
 
-    /// Sleeps until a descriptor is ready, and reads for those that are. Returns whether more may be.
-    fn read(&self, timeout: Duration) -> bool {
+    /// Sleeps until a descriptor is ready, and reads for those that are. Returns whether more may be. Only a signal makes it fail.
+    fn read(&self, timeout: Duration) -> io::Result<bool> {
         let sleep = Timespec::try_from(timeout.min(LONGEST_SLEEP));
         let mut events = [MaybeUninit::uninit(); MAX_EVENTS];
-        // Only a signal makes it fail.
-        let events =
-            epoll::wait(&self.epoll, &mut events, sleep.ok().as_ref()).map_or(&[][..], |(events, _)| events);
+        let (events, _) = epoll::wait(&self.epoll, &mut events, sleep.ok().as_ref())?;
         let mut state = lock(&self.state);
         state.is_expected = true;
         let readers = state.readers.clone();
@@ -189,7 +188,7 @@ impl<T: Send + 'static> Queue<T> {
                 state.readers = state.readers.iter().filter(|it| !Arc::ptr_eq(it, reader)).cloned().collect();
             }
         }
-        events.len() == MAX_EVENTS
+        Ok(events.len() == MAX_EVENTS)
     }
 
     /// A thread that leaves something for the others, be it only the news of the end, wakes the next.

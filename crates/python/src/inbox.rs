@@ -103,8 +103,10 @@ impl Inbox {
     /// Blocks until there is a request whose caller has not given up. `None` once the endpoint has closed.
     fn take(&self, py: Python<'_>) -> PyResult<Option<Started>> {
         let queue = self.0.get()?;
-        while let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop()) {
-            if let Some((request, duty)) = waiting.start(py).transpose()? {
+        while !queue.has_ended() {
+            if let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop())
+                && let Some((request, duty)) = waiting.start(py).transpose()?
+            {
                 return Ok(Some((number, request, duty)));
             }
         }

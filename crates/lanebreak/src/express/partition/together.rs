@@ -16,12 +16,17 @@ pub fn together<T>(work: impl FnOnce() -> T) -> T {
 
     impl Drop for Uncork {
         fn drop(&mut self) {
-            CORKED.replace(self.0.take()).iter().flatten().for_each(Partition::flush);
+            swap(self.0.take()).iter().flatten().for_each(Partition::flush);
         }
     }
 
-    let _uncork = Uncork(CORKED.replace(Some(Vec::new())));
+    let _uncork = Uncork(swap(Some(Vec::new())));
     work()
+}
+
+/// A thread that is exiting has lost its variable, and so sends at once.
+fn swap(corked: Option<Vec<Partition>>) -> Option<Vec<Partition>> {
+    CORKED.try_with(|current| current.replace(corked)).ok()?
 }
 
 impl Partition {
