@@ -11,4 +11,4 @@ names and figures are those of their day. [The guides](../docs/README.md) say wh
 | [`bugs/fixed/`](bugs/fixed) | Each mended bug, with its fix and its test |
 
 *The first version* and *the second* are the two lanes before and after their first rebuilding. The second ended with 694d3396, the first release, and *the third* is what followed.
-A name such as `known-3` is the one that an independent review of 416700f gave a bug, and one such as W5 is from [the list of promises](../docs/promise-list.md#weakenings).
+A name such as `known-3` is the one that an independent review of 416700f gave a bug, and one such as W5 is from [what the first docs excused](runs/what-the-first-docs-excused.md).

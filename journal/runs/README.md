@@ -2,6 +2,7 @@
 
 ## The third version
 
+- [What the first docs excused](what-the-first-docs-excused.md)
 - [C and Go beside Rust](c-and-go-beside-rust.md)
 - [Tests that changed with the completion queue](tests-changed-completion.md)
 - [The mended core beside the first release](the-mended-core-beside-the-first-release.md)

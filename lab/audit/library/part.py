@@ -3,17 +3,16 @@
 import fnmatch
 import os
 import random
-import re
 from collections import Counter
 from pathlib import Path
 
 import cluster
 import scenes
+from promises import TABLE
 from record import BLOCKS, MS, OUTCOMES, Record
 from rules import RULES, SLACK, lateness, timer
 
 SCENES = {name: function.__doc__ for name, (function, _) in scenes.SCENES.items()}
-PROMISE_LIST = Path(__file__).resolve().parents[3] / "docs/promise-list.md"
 
 
 def play(name, seed, seconds, out):
@@ -25,13 +24,10 @@ def play(name, seed, seconds, out):
 
 
 def promises(rule, scene):
-    """By the column *Judged by* of the list of promises."""
-    return [
-        number
-        for number, cell in re.findall(r"^\| (P\d+) \|.* \| (.*)\|$", PROMISE_LIST.read_text(), re.M)
-        if any(fnmatch.fnmatch(rule, it) for it in re.findall(r"`([a-z]+\.[a-z0-9*-]+)`", cell))
-        and scene in (re.findall(r"in the scene `(\w+)`", cell) or [scene])
-    ]
+    def matches(name, patterns):
+        return any(fnmatch.fnmatch(name, it) for it in patterns.split())
+
+    return [number for number, rules, where in TABLE if matches(rule, rules) and matches(scene, where)]
 
 
 def can_fail(record, name, passed):
