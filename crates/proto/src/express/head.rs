@@ -162,6 +162,10 @@ impl Incoming {
         self.head_bytes
     }
 
+    pub fn is_long(&self) -> bool {
+        self.head_bytes < self.length
+    }
+
     pub fn gap(&self) -> Gap {
         let from = self.have.first().filter(|range| range.start == 0).map_or(0, |range| range.end as usize);
         let tail = self.have.last().filter(|range| range.end == self.head_bytes as u64);
