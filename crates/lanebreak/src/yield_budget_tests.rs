@@ -1,6 +1,6 @@
 use super::*;
 
-/// The part of ten seconds that a thread gives away, if each turn takes 50 us and each yield `takes` so long.
+/// The part of ten seconds that a thread gives away, if each pass takes 50 us and each yield `takes` so long.
 fn part_given_away(takes: Duration) -> f64 {
     let (yield_budget, mut now, mut given) = (YieldBudget::<32>::default(), Time(0), Duration::ZERO);
     while now < Time(0) + Duration::from_secs(10) {

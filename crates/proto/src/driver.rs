@@ -1,4 +1,4 @@
-//! Policy for whoever drives the lanes: how much a turn takes on, which thread takes it, and how late it may be.
+//! Policy for whoever drives the lanes: how much a pass takes on, which thread takes it, and how late it may be.
 //!
 //! The library and the simulator both read it from here, so a change to it shows in both.
 
@@ -18,10 +18,10 @@ pub const SHARE_ABOVE: Duration = Duration::from_micros(150);
 /// The same where the helpers are awake already.
 const SHARE_ABOVE_IF_POLLING: Duration = Duration::from_micros(10);
 
-/// A bulk turn reads and sends at most this many batches, so that neither direction waits long for the other.
-pub const BULK_BATCHES_PER_TURN: usize = 2;
+/// A bulk pass reads and sends at most this many batches, so that neither direction waits long for the other.
+pub const BULK_BATCHES_PER_PASS: usize = 2;
 /// It makes at most this many grants, and leaves the rest for the next.
-pub const GRANTS_PER_TURN: usize = 32;
+pub const GRANTS_PER_PASS: usize = 32;
 
 /// Eight of each kind carry about 300,000 calls a second each way (`journal/decisions/the-hottest-host.md`).
 pub const MAX_EXPRESS_PARTITIONS: usize = 8;
@@ -44,7 +44,7 @@ pub fn thread_of(partition: usize, each: usize, threads: usize) -> usize {
     partition % each % threads
 }
 
-/// Whether other threads should help with a turn's `sends`, which take `per_send` each.
+/// Whether other threads should help with a pass's `sends`, which take `per_send` each.
 pub fn shares_sends(sends: usize, per_send: Duration, helpers_poll: bool) -> bool {
     per_send * sends.saturating_sub(1) as u32
         > if helpers_poll { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE }

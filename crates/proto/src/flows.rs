@@ -169,7 +169,7 @@ impl Flows {
         self.by_path().iter().filter_map(|flow| flow.heard_at).max()
     }
 
-    /// Whether nothing at all has come for a message that `began` then. Load never does that, since every message gets its turns.
+    /// Whether nothing at all has come for a message that `began` then. Load never does that, since every message gets its fairness grants.
     pub fn is_blocked(&self, now: Time, began: Time) -> bool {
         now >= began + CHUNKS_WITHIN && self.heard_at() < Some(began)
     }

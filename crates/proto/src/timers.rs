@@ -7,8 +7,8 @@ use std::collections::BinaryHeap;
 
 use crate::units::Time;
 
-/// Bounds the work in one turn of a lane. What is left stays due.
-pub(crate) const TIMERS_PER_TURN: usize = 32;
+/// Bounds the work in one pass of a lane. What is left stays due.
+pub(crate) const TIMERS_PER_PASS: usize = 32;
 /// A heap gives back the memory that a burst has left, but for room for so many.
 const KEPT_ENTRIES: usize = 1_024;
 

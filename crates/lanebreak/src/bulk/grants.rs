@@ -5,7 +5,7 @@
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanebreak_proto::driver::GRANTS_PER_TURN;
+use lanebreak_proto::driver::GRANTS_PER_PASS;
 use lanebreak_proto::{GRANTS_BYTES, Partition, Scheduler, Transmit};
 use lanebreak_udp::Socket;
 
@@ -29,11 +29,11 @@ impl Grants {
         partition.take_feedback().for_each(|feedback| scheduler.handle_feedback(now, feedback));
         scheduler.handle_timeout(now);
         let grants = std::iter::from_fn(|| Some((scheduler.poll_transmit(now, &mut packet)?, packet)));
-        self.0.extend(grants.take(GRANTS_PER_TURN));
-        let due = if self.0.len() == GRANTS_PER_TURN { Some(now) } else { scheduler.poll_timeout() };
+        self.0.extend(grants.take(GRANTS_PER_PASS));
+        let due = if self.0.len() == GRANTS_PER_PASS { Some(now) } else { scheduler.poll_timeout() };
         shared.timer.due.store(due.map_or(u64::MAX, |due| due.0), Relaxed);
         shared.timer.keeper.store(thread, Relaxed);
-        shared.timer.is_pressed.store(scheduler.is_pressed(), Relaxed);
+        shared.timer.is_cpu_limited.store(scheduler.is_cpu_limited(), Relaxed);
         shared.timer.messages.store(scheduler.messages(), Relaxed);
         let refusals = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_refusal()));
         shared.publish(&scheduler);

@@ -12,14 +12,14 @@ use lanebreak_udp::{Doorbell, Socket};
 
 use crate::closable::Closable;
 
-/// More mail than this is a flood, and further packets are dropped as by a full socket.
+/// More commands than this are a flood, and further packets are dropped as by a full socket.
 const MAX_FORWARDED: usize = 4_096;
 /// A sleep of at most this long is a *nap*. A thread that has lately had a message only naps, since it has plans to make.
 const NAP: Duration = Duration::from_millis(10);
 
-pub(super) enum Mail {
+pub(super) enum Command {
     Order(ToBulk),
-    /// Packets are about to come, so the thread should keep a [vigil](super::vigil).
+    /// Packets are about to come, so the thread should [spin](super::spin).
     Alert,
     /// The kernel joined it to a packet of another partition's.
     Packet {
@@ -32,7 +32,7 @@ pub(super) enum Mail {
 
 /// Any thread posts, and the one that has the partition takes, in order.
 pub(super) struct Mailbox {
-    queue: SegQueue<Mail>,
+    queue: SegQueue<Command>,
     asleep: AtomicBool,
     only_naps: AtomicBool,
     closed: AtomicBool,
@@ -50,13 +50,13 @@ impl Mailbox {
         })
     }
 
-    /// If the mailbox is closed, the mail is dropped.
-    pub fn post(&self, mail: Mail) {
-        if matches!(mail, Mail::Packet { .. }) && self.queue.len() >= MAX_FORWARDED {
+    /// If the mailbox is closed, the command is dropped.
+    pub fn post(&self, command: Command) {
+        if matches!(command, Command::Packet { .. }) && self.queue.len() >= MAX_FORWARDED {
             return;
         }
-        let can_wait = matches!(&mail, Mail::Order(order) if order.can_wait());
-        self.leave(mail);
+        let can_wait = matches!(&command, Command::Order(order) if order.can_wait());
+        self.leave(command);
         if self.asleep.load(Acquire)
             && !(can_wait && self.only_naps.load(Relaxed))
             && self.asleep.swap(false, Relaxed)
@@ -66,21 +66,21 @@ impl Mailbox {
     }
 
     /// Like [`Self::post`], for a caller that will [ring](Self::ring) later.
-    pub fn leave(&self, mail: Mail) {
-        self.queue.push(mail);
-        // Pairs with the fences in `sleep` and `close`: either they see the mail, or this thread sees their flag.
+    pub fn leave(&self, command: Command) {
+        self.queue.push(command);
+        // Pairs with the fences in `sleep` and `close`: either they see the command, or this thread sees their flag.
         fence(SeqCst);
         if self.is_closed() {
             self.discard();
         }
     }
 
-    /// The mail that is there now.
-    pub fn take(&self) -> impl Iterator<Item = Mail> {
+    /// The commands that are there now.
+    pub fn take(&self) -> impl Iterator<Item = Command> {
         (0..self.queue.len()).map_while(|_| self.queue.pop())
     }
 
-    /// Sleeps until there is mail, the mailbox closes, one of `sockets` has packets, a `full` one has room or `timeout`
+    /// Sleeps until there is a command, the mailbox closes, one of `sockets` has packets, a `full` one has room or `timeout`
     /// passes.
     pub fn sleep<'a>(
         &self,
@@ -104,7 +104,7 @@ impl Mailbox {
         self.queue.is_empty()
     }
 
-    /// Ends the thread's sleep, or its next one, though there is no mail.
+    /// Ends the thread's sleep, or its next one, though there is no command.
     pub fn ring(&self) {
         self.doorbell.get().inspect(|doorbell| doorbell.ring());
     }

@@ -9,8 +9,8 @@ mod mailbox;
 mod moderation;
 mod outlets;
 mod parking;
+mod spin;
 mod thread;
-mod vigil;
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,11 +28,11 @@ use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::grants::Grants;
 use self::links::Links;
-use self::mailbox::{Mail, Mailbox};
+use self::mailbox::{Command, Mailbox};
 use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
+use self::spin::Seat;
 use self::thread::Thread;
-use self::vigil::Seat;
 use crate::callbacks::{self, Deferral};
 use crate::clock::Clock;
 use crate::closable::Closable;
@@ -96,7 +96,7 @@ struct Timer {
     due: AtomicU64,
     keeper: AtomicUsize,
     /// Whether it found the host behind with a backlog.
-    is_pressed: AtomicBool,
+    is_cpu_limited: AtomicBool,
     /// How many messages are arriving. A first brief one is counted as soon as it is posted.
     messages: AtomicUsize,
 }
@@ -202,7 +202,7 @@ impl BulkLane {
             timer: Timer {
                 due: u64::MAX.into(),
                 keeper: 0.into(),
-                is_pressed: false.into(),
+                is_cpu_limited: false.into(),
                 messages: 0.into(),
             }
             .into(),
@@ -247,14 +247,14 @@ impl BulkLane {
         let polls = order.is_worth_polling_for() && settings.cores > 2;
         if order.receives_a_brief_message() && timer.messages.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
         {
-            shard.mailbox.leave(Mail::Order(order));
+            shard.mailbox.leave(Command::Order(order));
             let shared = self.shared.clone();
             return callbacks::run(move || shared.grant_for(index, polls));
         }
         let alerts = polls && order.sends_a_lone_message();
-        shard.mailbox.post(Mail::Order(order));
+        shard.mailbox.post(Command::Order(order));
         if alerts {
-            shard.mailbox.post(Mail::Alert);
+            shard.mailbox.post(Command::Alert);
         } else if is_awaited {
             shard.carry_out_orders(*clock, |_| ()).then(|| shard.mailbox.ring());
         }
@@ -335,15 +335,15 @@ impl Drop for BulkLane {
 }
 
 impl Shard {
-    /// Does so in the thread's stead, and `then` more, unless the thread is at work and will do so in its next turn.
+    /// Does so in the thread's stead, and `then` more, unless the thread is at work and will do so in its next pass.
     /// Returns whether it did. The thread must then be rung, since what the orders have set going is left to it.
     ///
     /// Callbacks are deferred, so no more than a head may be written to a lent buffer: see `memory/lent.rs`.
     fn carry_out_orders(&self, clock: Clock, then: impl FnOnce(&mut Partition)) -> bool {
         let carry_out = |partition: &mut Partition| {
-            for mail in self.mailbox.take() {
-                match mail {
-                    Mail::Order(order) => partition.handle_handoff(clock.now(), order),
+            for command in self.mailbox.take() {
+                match command {
+                    Command::Order(order) => partition.handle_handoff(clock.now(), order),
                     // Opening one is the thread's work, and any packet may come late.
                     other => self.mailbox.post(other),
                 }
@@ -371,11 +371,11 @@ impl Shared {
             }
         });
         self.control.upgrade().inspect(|control| grants.send(self, control));
-        if polls { shard.mailbox.post(Mail::Alert) } else { shard.mailbox.ring() }
+        if polls { shard.mailbox.post(Command::Alert) } else { shard.mailbox.ring() }
     }
 
     fn post(&self, order: ToBulk) {
-        self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
+        self.shards[order.partition(self.shards.len())].mailbox.post(Command::Order(order));
     }
 
     fn publish(&self, scheduler: &Scheduler) {

@@ -9,13 +9,13 @@ fn after_chunks(gap: Duration) -> (Moderation, Time) {
 
 #[test]
 fn a_trickle_of_chunks_wakes_the_thread_for_each() {
-    let (moderation, now) = after_chunks(2 * LOOK_EVERY);
-    assert_eq!(moderation.look_at(now), None);
+    let (moderation, now) = after_chunks(2 * POLL_EVERY);
+    assert_eq!(moderation.poll_at(now), None);
 }
 
 #[test]
 fn a_stream_of_chunks_is_looked_for_until_it_has_stopped() {
-    let (moderation, now) = after_chunks(LOOK_EVERY / 4);
-    assert_eq!(moderation.look_at(now), Some(now + LOOK_EVERY));
-    assert_eq!(moderation.look_at(now + PERIOD), None);
+    let (moderation, now) = after_chunks(POLL_EVERY / 4);
+    assert_eq!(moderation.poll_at(now), Some(now + POLL_EVERY));
+    assert_eq!(moderation.poll_at(now + PERIOD), None);
 }

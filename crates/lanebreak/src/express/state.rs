@@ -163,7 +163,7 @@ impl State {
         let failed_legs = Vec::new();
         let mut events =
             Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted, failed_legs };
-        let more = express.finish_turn(now, read, &mut events, sends);
+        let more = express.finish_pass(now, read, &mut events, sends);
         for (call, failure) in events.failed_legs {
             express.hedged_token(call).into_iter().for_each(|ending| ending.slot().foresee(&failure));
         }

@@ -50,7 +50,7 @@ pub struct Egress {
     lateness_ns: AtomicU64,
     /// When the next chunk may leave at a priority that its receiver chose.
     fairness_at: AtomicU64,
-    /// How many messages all partitions are sending. Their turns share that clock.
+    /// How many messages all partitions are sending. Their fairness grants share that clock.
     messages: AtomicUsize,
     meter: Meter,
     pub(super) plans: SharedPlans,

@@ -261,7 +261,7 @@ impl Partition {
 
     /// Whether a message that it sends is running out of time while grants wait here (rule B5).
     pub fn is_time_short(&self) -> bool {
-        self.senders.iter().any(|sender| sender.is_pressed)
+        self.senders.iter().any(|sender| sender.is_cpu_limited)
     }
 
     /// Whether there is anything for the scheduler.

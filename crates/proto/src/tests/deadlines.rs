@@ -91,7 +91,7 @@ fn a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read
     network.echo(0, 1, 10);
     let held = network.call(0, 1, HOLD, payload(10));
     network.run(MS);
-    let turn_began = network.now;
+    let pass_began = network.now;
     network.hosts[0].frozen = true;
     network.run(300 * MS);
     network.sent.clear();
@@ -99,7 +99,7 @@ fn a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read
     network.hosts[1].express.answer(now, id, Answer::Response(payload(10).into()));
     network.run(MS);
     let Packet { from, to, bytes, .. } = network.sent[0].clone();
-    network.hosts[0].express.handle_arrival(turn_began, network.now, from, to, &bytes);
+    network.hosts[0].express.handle_arrival(pass_began, network.now, from, to, &bytes);
     network.hosts[0].frozen = false;
     assert!(network.finish(held).is_ok());
     delay(&mut network, 200 * MS, Duration::ZERO);
@@ -113,7 +113,7 @@ fn a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read
 fn a_request_loses_no_time_if_its_server_was_held_up_in_the_turn_that_opened_it() {
     let mut network = Network::new(2);
     network.echo(0, 1, 10);
-    let turn_began = network.now;
+    let pass_began = network.now;
     network.hosts[1].frozen = true;
     network.run(300 * MS);
     network.sent.clear();
@@ -121,7 +121,7 @@ fn a_request_loses_no_time_if_its_server_was_held_up_in_the_turn_that_opened_it(
     call_within(&mut network, 100 * MS, 10);
     network.run(MS / 10);
     let (Packet { from, to, bytes, .. }, server) = (network.sent[0].clone(), &mut network.hosts[1].express);
-    server.handle_arrival(turn_began, network.now, from, to, &bytes);
+    server.handle_arrival(pass_began, network.now, from, to, &bytes);
     let Some(Event::Request(request)) = server.poll_event() else { panic!("it was not taken") };
     assert!(request.deadline >= callers_deadline, "it lost {:?}", callers_deadline - request.deadline);
     assert!(request.start_by + MS > callers_deadline);

@@ -122,7 +122,7 @@ fn a_caller_with_a_backlog_retries_no_call_whose_answer_lies_in_its_socket() {
     let (caller, mut now) = (&mut network.hosts[0].express, began + 50 * MS);
     for answer in network.sent.iter().filter(|packet| packet.to == address(0)) {
         caller.handle_stale_packet(now, now - began, answer.from, answer.to, &answer.bytes);
-        caller.finish_turn(now, Read::Filled(now), &mut Ignore, &mut Sends::default());
+        caller.finish_pass(now, Read::Filled(now), &mut Ignore, &mut Sends::default());
         now = now + MS;
     }
     let after = caller.counters();

@@ -249,7 +249,7 @@ fn the_turns_of_thousands_of_waiting_messages_stay_within_the_memory_and_leave_r
     assert_eq!(network.finish(other).err(), None);
 }
 
-/// Two peers have sent more to host 0 than its memory has room for, even in turns.
+/// Two peers have sent more to host 0 than its memory has room for, even by fairness grants.
 fn network_with_full_memory() -> Network {
     let mut network = Network::with(4, Config { memory_bytes: 16_000_000, ..Config::default() });
     let shard = payload(1_000_000);
@@ -297,7 +297,7 @@ fn thousands_of_messages_keep_moving_at_a_receiver_with_little_memory() {
     });
 }
 
-/// Rule G6. Repeats go before all other turns, so they are only for a sender that is heard.
+/// Rule G6. Repeats go before all other fairness grants, so they are only for a sender that is heard.
 #[test]
 fn the_turns_of_a_dead_sender_are_not_repeated() {
     let mut network = Network::new(2);

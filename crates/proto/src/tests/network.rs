@@ -276,7 +276,7 @@ impl Network {
     pub fn run_until(&mut self, end: Time, done: impl Fn(&Self) -> bool) {
         let mut buffer = Box::new([0; MAX_BATCH_BYTES]);
         loop {
-            (0..self.hosts.len()).for_each(|host| self.turn(host, &mut buffer));
+            (0..self.hosts.len()).for_each(|host| self.pass(host, &mut buffer));
             if done(self) || self.now >= end {
                 return;
             }
@@ -304,7 +304,7 @@ impl Network {
         }
     }
 
-    fn turn(&mut self, index: usize, buffer: &mut [u8; MAX_BATCH_BYTES]) {
+    fn pass(&mut self, index: usize, buffer: &mut [u8; MAX_BATCH_BYTES]) {
         let (now, host) = (self.clock(index), &mut self.hosts[index]);
         if host.frozen {
             return;
@@ -354,7 +354,7 @@ impl Network {
         // The bulk lane may have left grants for the express lane to carry.
         if let Some(handoff) = self.hosts[index].bulk.poll_handoff() {
             self.hosts[index].take_report(now, handoff, self.loses_relayed);
-            self.turn(index, buffer);
+            self.pass(index, buffer);
         }
     }
 

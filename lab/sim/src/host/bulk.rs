@@ -1,12 +1,12 @@
-//! A thread of the bulk lane: one partition, and its turns at the host's scheduler.
+//! A thread of the bulk lane: one partition, and its visits to the host's scheduler.
 //!
-//! A turn is the library's: read, take the scheduler if there is feedback for it, grant, and send.
+//! A pass is the library's: read, take the scheduler if there is feedback for it, grant, and send.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
+use lanebreak_proto::driver::{BULK_BATCHES_PER_PASS, GRANTS_PER_PASS};
 use lanebreak_proto::{Egress, Partition, Scheduler, ToBulk, ToExpress};
 use lanebreak_switch::model::Ecn;
 
@@ -94,9 +94,9 @@ impl BulkThread {
                 self.hand_in(context);
                 self.schedule(lane, context);
                 self.report(lane, context);
-                self.next = Next::Send { batches: BULK_BATCHES_PER_TURN };
+                self.next = Next::Send { batches: BULK_BATCHES_PER_PASS };
                 match lane.pool.take_faults_ns() {
-                    0 => self.send(BULK_BATCHES_PER_TURN, lane, context),
+                    0 => self.send(BULK_BATCHES_PER_PASS, lane, context),
                     faults_ns => Some(context.spend(&mut self.thread.schedule, faults_ns)),
                 }
             }
@@ -105,7 +105,7 @@ impl BulkThread {
     }
 
     fn read(&mut self, context: &mut Context) -> u64 {
-        self.arrivals.extend(self.socket.read(BULK_BATCHES_PER_TURN));
+        self.arrivals.extend(self.socket.read(BULK_BATCHES_PER_PASS));
         self.next = Next::HandIn;
         self.thread.read(&self.arrivals, context)
     }
@@ -133,7 +133,7 @@ impl BulkThread {
         }
         self.partition.take_feedback().for_each(|feedback| scheduler.handle_feedback(now, feedback));
         scheduler.handle_timeout(now);
-        for _ in 0..GRANTS_PER_TURN {
+        for _ in 0..GRANTS_PER_PASS {
             let Some(grant) = scheduler.poll_transmit(now, context.buffer) else { break };
             lane.egress.handle_control_traffic(now, grant.wire_bytes());
             self.control.push_back(Batch::new(context.host, LaneKind::Bulk, grant, context.buffer));
@@ -152,7 +152,7 @@ impl BulkThread {
         }
     }
 
-    /// Sends one batch, or else ends the turn.
+    /// Sends one batch, or else ends the pass.
     fn send(&mut self, batches: usize, lane: &mut BulkLane, context: &mut Context) -> Option<u64> {
         let room_ns = self.full_until(lane, context);
         self.leaving = self.control.pop_front().map(|batch| (batch, false)).or_else(|| {

@@ -1,13 +1,13 @@
-//! A thread that takes turns at the express lane: one of the application's workers, or one of the endpoint's own.
+//! A thread that drives the express lane: one of the application's workers, or one of the endpoint's own.
 //!
 //! | | Plain host | Tuned host |
 //! |---|---|---|
 //! | Starts calls, and gives answers that took time | a worker | a worker |
-//! | Reads sockets, and gives handlers their first poll | a worker | the own thread, which polls |
-//! | Fires timers | whoever reads, or the own thread at its next tick | the own thread, on time |
-//! | Answers hellos, takes the bulk lane's reports, and helps with sends | the own thread | the own thread |
+//! | Reads sockets, and gives handlers their first poll | a worker | the background thread, which polls |
+//! | Fires timers | whoever reads, or the background thread at its next tick | the background thread, on time |
+//! | Answers hellos, takes the bulk lane's reports, and helps with sends | the background thread | the background thread |
 //!
-//! On a plain host the own thread also reads a socket that the workers have neglected for longer than `takeover_delay`. Workers
+//! On a plain host the background thread also reads a socket that the workers have neglected for longer than `takeover_delay`. Workers
 //! that are giving a partition's answers have not neglected it.
 
 use std::time::Duration;
@@ -24,7 +24,7 @@ use super::thread::{Role, Thread, send_ns};
 use crate::network::{Batch, address_of};
 
 const TICK_NS: u64 = TICK.as_nanos() as u64;
-/// When a partition is due that has mail or shared sends: at once.
+/// When a partition is due that has reports or shared sends: at once.
 const WANTED: u64 = 0;
 
 /// What a thread does once it has sent all that it has.
@@ -32,7 +32,7 @@ const WANTED: u64 = 0;
 enum Next {
     FindWork,
     Read,
-    Turn(Read),
+    Pass(Read),
     RunTasks,
 }
 
@@ -105,7 +105,7 @@ impl ExpressThread {
             let work_ns = match self.next {
                 Next::FindWork => self.find_work(lane, context)?,
                 Next::Read => return Some(self.read(&mut lane.partitions[self.partition], context)),
-                Next::Turn(read) => self.turn(read, lane, context),
+                Next::Pass(read) => self.pass(read, lane, context),
                 Next::RunTasks => self.run_tasks(lane, context),
             };
             if context.if_plain(work_ns) > 0 {
@@ -136,7 +136,8 @@ impl ExpressThread {
             return arrived_ns.filter(|_| is_plain && !partition.is_attended);
         }
         let owns = self.owns(index, lane);
-        if owns && !partition.mail.is_empty() || (owns || index < lane.each()) && !partition.shared.is_empty()
+        if owns && !partition.reports.is_empty()
+            || (owns || index < lane.each()) && !partition.shared.is_empty()
         {
             return Some(WANTED);
         }
@@ -162,8 +163,8 @@ impl ExpressThread {
         {
             let is_end = matches!(task, Task::End(..));
             let mut work_ns = self.start(task, due_ns, lane, context);
-            // Threads that share a core take turns by pieces of work, however short. So waiters are resumed together, or each
-            // would cost this worker a turn.
+            // Threads that share a core take passes by pieces of work, however short. So waiters are resumed together, or each
+            // would cost this worker a pass.
             while is_end
                 && work_ns < BATCH_TIME.as_nanos() as u64
                 && let Some((due_ns, end)) = lane.application.take_end()
@@ -186,7 +187,7 @@ impl ExpressThread {
         }
         (self.partition, self.attends) = (index, self.is_worker());
         let only_helps = !self.attends && due_ns == WANTED && (context.is_plain() || !self.owns(index, lane));
-        self.next = if only_helps { Next::Turn(Read::Skipped) } else { Next::Read };
+        self.next = if only_helps { Next::Pass(Read::Skipped) } else { Next::Read };
         lane.partitions[index].is_attended |= self.attends;
         self.helps = lane.partitions[index].shared.len();
         Some(0)
@@ -194,7 +195,7 @@ impl ExpressThread {
 
     /// Reads the partition's socket, unless it has brought a hello from another. Returns when that is over.
     fn read(&mut self, partition: &mut Partition, context: &mut Context) -> u64 {
-        self.next = Next::Turn(if self.arrivals.is_empty() {
+        self.next = Next::Pass(if self.arrivals.is_empty() {
             self.arrivals.extend(partition.socket.read(BATCHES_PER_READ));
             if partition.socket.is_empty() { Read::Emptied(context.now) } else { Read::Filled(context.now) }
         } else {
@@ -206,7 +207,7 @@ impl ExpressThread {
     /// Runs one of the application's tasks. Returns what that costs a plain host.
     fn start(&mut self, task: Task, due_ns: u64, lane: &mut ExpressLane, context: &mut Context) -> u64 {
         let (now, mut work_ns) = (context.now, TASK_NS);
-        self.next = Next::Turn(Read::Skipped);
+        self.next = Next::Pass(Read::Skipped);
         match task {
             Task::Connect(peer) => {
                 self.partition = lane.choose_caller(now, 0);
@@ -239,19 +240,19 @@ impl ExpressThread {
         work_ns
     }
 
-    /// Takes a turn, and shares its sends if they would take long.
-    fn turn(&mut self, read: Read, lane: &mut ExpressLane, context: &mut Context) -> u64 {
+    /// Takes a pass, and shares its sends if they would take long.
+    fn pass(&mut self, read: Read, lane: &mut ExpressLane, context: &mut Context) -> u64 {
         let Partition { protocol, answered_ns, .. } = &mut lane.partitions[self.partition];
         if context.is_plain() && !self.answers.is_empty() {
             *answered_ns = context.now_ns;
         }
         self.answers.drain(..).for_each(|(id, answer)| protocol.answer(context.now, id, answer));
-        let more = lane.turn(self.partition, (read, &mut self.arrivals), &mut self.output, context);
-        self.next = if more { Next::Turn(Read::Skipped) } else { Next::RunTasks };
+        let more = lane.pass(self.partition, (read, &mut self.arrivals), &mut self.output, context);
+        self.next = if more { Next::Pass(Read::Skipped) } else { Next::RunTasks };
 
         let Output { sends, tasks } = &mut self.output;
-        // A plain host's own thread runs none of the application's code, and wakes a worker for it.
-        if context.is_plain() && self.thread.id.role == Role::Own {
+        // A plain host's background thread runs none of the application's code, and wakes a worker for it.
+        if context.is_plain() && self.thread.id.role == Role::Background {
             tasks.drain(..).for_each(|task| lane.application.add(context.now_ns, task));
         }
         let all_ns: u64 = sends.iter().map(|batch| send_ns(batch, context)).sum();
@@ -271,7 +272,7 @@ impl ExpressThread {
         {
             work_ns += self.start(task, context.now_ns, lane, context);
         }
-        self.next = if self.answers.is_empty() { Next::RunTasks } else { Next::Turn(Read::Skipped) };
+        self.next = if self.answers.is_empty() { Next::RunTasks } else { Next::Pass(Read::Skipped) };
         if work_ns == 0 {
             lane.partitions[self.partition].is_attended &= !std::mem::take(&mut self.attends);
             self.next = Next::FindWork;

@@ -1,7 +1,7 @@
 //! The express lane's state: partitions that call, as many that serve, and a socket for hellos.
 //!
-//! As in the library, packets are sorted by [`Destination::of`], any thread may take a partition for a turn, and a turn
-//! ends in [`Express::finish_turn`]. A turn happens at one instant, so no thread ever finds a lock held.
+//! As in the library, packets are sorted by [`Destination::of`], any thread may take a partition for a pass, and a pass
+//! ends in [`Express::finish_pass`]. A pass happens at one instant, so no thread ever finds a lock held.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ use super::socket::{Arrival, Socket};
 use crate::network::{Batch, LaneKind, PORTS, Packet};
 use crate::script::{HostScript, Script};
 
-/// How often a plain host's own thread looks for timers and neglected sockets. The library has no tick: it fires timers sooner than
+/// How often a plain host's background thread looks for timers and neglected sockets. The library has no tick: it fires timers sooner than
 /// this, and takes over later.
 pub(super) const TICK: Duration = Duration::from_millis(2);
 
@@ -37,7 +37,7 @@ pub(super) struct ExpressLane {
     pub orders: Vec<ToBulk>,
     /// Bulk is paced to the link, so it is told what this lane puts there.
     pub egress: Arc<Egress>,
-    /// How long a plain host's own thread leaves a socket to the workers.
+    /// How long a plain host's background thread leaves a socket to the workers.
     pub grace_ns: u64,
     caller_load: CallerLoad,
     callers_in_use: usize,
@@ -48,11 +48,11 @@ pub(super) struct ExpressLane {
 pub(super) struct Partition {
     pub protocol: Express<Token>,
     pub socket: Socket,
-    /// From the bulk lane, which takes no turn itself.
-    pub mail: Vec<ToExpress>,
+    /// From the bulk lane, which takes no pass itself.
+    pub reports: Vec<ToExpress>,
     /// Sends that any thread may help with.
     pub shared: VecDeque<Batch>,
-    /// The next timer as of the last turn, in true time.
+    /// The next timer as of the last pass, in true time.
     pub due_ns: Option<u64>,
     /// Whether a worker is running the task that reads this socket.
     pub is_attended: bool,
@@ -60,7 +60,7 @@ pub(super) struct Partition {
     pub answered_ns: u64,
 }
 
-/// What a turn leaves to the thread that took it.
+/// What a pass leaves to the thread that took it.
 #[derive(Default)]
 pub(super) struct Output {
     pub sends: VecDeque<Batch>,
@@ -88,8 +88,16 @@ impl ExpressLane {
             let mut protocol = Express::new(config, script.keys.clone(), seed(index));
             protocol.share_reserve(&reserve);
             protocol.keep_watermarks(&watermarks);
-            let (mail, shared, due_ns, is_attended, answered_ns) = Default::default();
-            Partition { protocol, socket: Socket::new(host), mail, shared, due_ns, is_attended, answered_ns }
+            let (reports, shared, due_ns, is_attended, answered_ns) = Default::default();
+            Partition {
+                protocol,
+                socket: Socket::new(host),
+                reports,
+                shared,
+                due_ns,
+                is_attended,
+                answered_ns,
+            }
         };
         Self {
             partitions: (0..2 * each).map(partition).collect(),
@@ -125,10 +133,10 @@ impl ExpressLane {
 
     pub fn post(&mut self, report: ToExpress) {
         let index = report.destination().partition(self.each());
-        self.partitions[index].mail.push(report);
+        self.partitions[index].reports.push(report);
     }
 
-    /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take turns.
+    /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take passes.
     pub fn choose_caller(&mut self, now: Time, calls: usize) -> usize {
         let in_use = self.caller_load.balance(now, self.each(), || self.calls * LOCKED_CALL_NS);
         if in_use.is_some_and(|in_use| std::mem::replace(&mut self.callers_in_use, in_use) < in_use) {
@@ -139,22 +147,22 @@ impl ExpressLane {
         self.steps % self.callers_in_use
     }
 
-    /// Hands in the mail and `arrivals`, and ends a turn. Returns whether more may be waiting to be sealed.
-    pub fn turn(
+    /// Hands in the reports and `arrivals`, and ends a pass. Returns whether more may be waiting to be sealed.
+    pub fn pass(
         &mut self,
         index: usize,
         (read, arrivals): (Read, &mut Vec<Arrival>),
         output: &mut Output,
         context: &mut Context,
     ) -> bool {
-        let (Partition { protocol, mail, due_ns, .. }, now) = (&mut self.partitions[index], context.now);
-        mail.drain(..).for_each(|report| protocol.handle_handoff(now, report));
+        let (Partition { protocol, reports, due_ns, .. }, now) = (&mut self.partitions[index], context.now);
+        reports.drain(..).for_each(|report| protocol.handle_handoff(now, report));
         for Arrival { packet: Packet { cargo, .. }, at_ns } in arrivals.drain(..) {
             let waited = Duration::from_nanos(context.now_ns - at_ns);
             let Addresses { from, to } = cargo.addresses();
             protocol.handle_stale_packet(now, waited, from, to, cargo.bytes());
         }
-        let mut sends = context.sends.take().expect("one turn is taken at a time");
+        let mut sends = context.sends.take().expect("one pass is taken at a time");
         let mut events = Events {
             partition: index,
             tasks: &mut output.tasks,
@@ -162,7 +170,7 @@ impl ExpressLane {
             suspects: Vec::new(),
             context,
         };
-        let more = protocol.finish_turn(now, read, &mut events, &mut sends);
+        let more = protocol.finish_pass(now, read, &mut events, &mut sends);
         let suspects = events.suspects;
         let batch = |(transmit, bytes)| Batch::new(context.host, LaneKind::Express, transmit, bytes);
         output.sends.extend(sends.drain().map(batch));

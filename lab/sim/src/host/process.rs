@@ -19,7 +19,7 @@ use crate::script::Script;
 pub(super) struct Process {
     pub express: ExpressLane,
     workers: Vec<ExpressThread>,
-    own_threads: Vec<ExpressThread>,
+    background_threads: Vec<ExpressThread>,
     bulk: BulkLane,
     bulk_threads: Vec<BulkThread>,
     is_plain: bool,
@@ -41,7 +41,7 @@ impl Process {
         Self {
             express: ExpressLane::new(own, script, (bulk.egress.clone(), Watermarks::new(memory)), seed),
             workers: express(Role::Worker, topology.host_cores as usize),
-            own_threads: express(Role::Own, own.express_threads(topology)),
+            background_threads: express(Role::Background, own.express_threads(topology)),
             bulk_threads: threads(Role::Bulk, count)
                 .map(|thread| BulkThread::new(thread, own, &bulk))
                 .collect(),
@@ -53,13 +53,14 @@ impl Process {
     pub fn thread(&mut self, ThreadId { role, index, .. }: ThreadId) -> &mut Thread {
         match role {
             Role::Worker => &mut self.workers[usize::from(index)].thread,
-            Role::Own => &mut self.own_threads[usize::from(index)].thread,
+            Role::Background => &mut self.background_threads[usize::from(index)].thread,
             Role::Bulk => &mut self.bulk_threads[usize::from(index)].thread,
         }
     }
 
     pub fn threads(&mut self) -> impl Iterator<Item = &mut Thread> {
-        let express = self.workers.iter_mut().chain(&mut self.own_threads).map(|express| &mut express.thread);
+        let express =
+            self.workers.iter_mut().chain(&mut self.background_threads).map(|express| &mut express.thread);
         express.chain(self.bulk_threads.iter_mut().map(|bulk| &mut bulk.thread))
     }
 
@@ -86,7 +87,9 @@ impl Process {
         self.thread(id).is_resting = false;
         let next_ns = match id.role {
             Role::Worker => self.workers[usize::from(id.index)].run(&mut self.express, context),
-            Role::Own => self.own_threads[usize::from(id.index)].run(&mut self.express, context),
+            Role::Background => {
+                self.background_threads[usize::from(id.index)].run(&mut self.express, context)
+            }
             Role::Bulk => self.bulk_threads[usize::from(id.index)].run(&mut self.bulk, context),
         };
         let (count, mut woken) = (self.bulk_threads.len(), 0);
@@ -107,7 +110,7 @@ impl Process {
     pub fn rouse_express(&mut self, agenda: &mut Agenda) -> u64 {
         let (lane, is_plain, now_ns) = (&self.express, self.is_plain, agenda.now_ns());
         let mut woken = 0;
-        for own in self.own_threads.iter_mut().filter(|own| own.thread.is_resting) {
+        for own in self.background_threads.iter_mut().filter(|own| own.thread.is_resting) {
             woken += u64::from(
                 own.due_ns(lane, is_plain).is_some_and(|due_ns| own.thread.wake_by(due_ns, agenda)),
             );

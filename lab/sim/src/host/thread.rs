@@ -1,7 +1,7 @@
 //! What all of a host's threads have in common: a place on the agenda, and the time that reading and sending take.
 //!
 //! Each batch read or sent costs `packet_cost_ns`. On a tuned host all else is free, and a plain one also pays the
-//! [`costs`](super::costs). A thread stops after each cost, so a kill or a pause can land in mid-turn.
+//! [`costs`](super::costs). A thread stops after each cost, so a kill or a pause can land in mid-pass.
 
 use lanebreak_workload::Host;
 
@@ -12,8 +12,8 @@ use super::socket::Arrival;
 use crate::agenda::{Agenda, Event};
 use crate::network::Batch;
 
-/// A turn fires a few dozen timers, and no lane has this many turns' worth.
-const MAX_EMPTY_TURNS: u32 = 100_000;
+/// A pass fires a few dozen timers, and no lane has this many passes' worth.
+const MAX_EMPTY_PASSES: u32 = 100_000;
 
 /// One thread of one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +28,7 @@ pub(super) enum Role {
     /// One of the application's, such as Tokio's.
     Worker,
     /// One that the endpoint has for its express lane.
-    Own,
+    Background,
     Bulk,
 }
 
@@ -39,13 +39,13 @@ pub(super) struct Thread {
     pub is_resting: bool,
     /// The one wake on the agenda that counts.
     wake_ns: Option<u64>,
-    empty_turns: u32,
+    empty_passes: u32,
 }
 
 impl Thread {
     pub fn new(host: Host, role: Role, index: usize) -> Self {
         let (id, schedule) = (ThreadId { host, role, index: index as u8 }, Schedule::new(role == Role::Bulk));
-        Self { id, schedule, is_resting: true, wake_ns: None, empty_turns: 0 }
+        Self { id, schedule, is_resting: true, wake_ns: None, empty_passes: 0 }
     }
 
     /// Brings its next wake forward to `at_ns`. The event that was on the agenda stays there, and no longer counts.
@@ -71,10 +71,10 @@ impl Thread {
     }
 
     /// Spends what a read costs, and returns when that is over. One that brings nothing takes a nanosecond, so that a
-    /// timer which is due already gets another turn, but not for ever.
+    /// timer which is due already gets another pass, but not for ever.
     pub fn read(&mut self, arrivals: &[Arrival], context: &mut Context) -> u64 {
-        self.empty_turns = if arrivals.is_empty() { self.empty_turns + 1 } else { 0 };
-        assert!(self.empty_turns < MAX_EMPTY_TURNS, "a timer stays due, so a real lane would spin");
+        self.empty_passes = if arrivals.is_empty() { self.empty_passes + 1 } else { 0 };
+        assert!(self.empty_passes < MAX_EMPTY_PASSES, "a timer stays due, so a real lane would spin");
         let batches = arrivals.iter().filter(|arrival| arrival.packet.cargo.opens_batch).count() as u64;
         let bytes: u64 = arrivals.iter().map(|arrival| u64::from(arrival.packet.ip_bytes)).sum();
         let work_ns = batches * context.batch_ns(READ_NS) + context.if_plain(bytes * READ_KB_NS / 1_000);
@@ -83,13 +83,13 @@ impl Thread {
 
     /// Spends what a send costs, and returns when the batch reaches the link.
     pub fn send(&mut self, batch: &Batch, context: &mut Context) -> u64 {
-        self.empty_turns = 0;
+        self.empty_passes = 0;
         context.spend(&mut self.schedule, send_ns(batch, context))
     }
 
     /// It is out of work, and polls for `poll_ns` before it sleeps.
     pub fn rest(&mut self, poll_ns: u64, context: &Context) {
-        (self.is_resting, self.empty_turns) = (true, 0);
+        (self.is_resting, self.empty_passes) = (true, 0);
         context
             .processor
             .iter()

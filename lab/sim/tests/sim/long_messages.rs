@@ -156,8 +156,8 @@ fn beside_a_long_backlog(gbps: f64, bytes: u32, near: u32, port_buffer_bytes: u6
     workload
 }
 
-/// Rules A2 and B6. A sixteenth of the scout's rate is more than all of the slow link, so newcomers must not pass by that.
-/// The last case also needs the scout to keep its own queue short.
+/// Rules A2 and B6. A sixteenth of the probing flow's rate is more than all of the slow link, so newcomers must not pass by that.
+/// The last case also needs the probing flow to keep its own queue short.
 #[test]
 fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
     judge(&[(0.1, 100_000, 1), (0.05, 300_000, 1), (0.02, 300_000, 1)], |&case| cost_of_a_scout(case, 1));
@@ -232,7 +232,7 @@ fn assert_generated_load_has_no_errors_on(load: u64, draws: u64) {
     });
 }
 
-/// Rules B4 and B5. The neighbour keeps 14 ms of queue, and the host is pressed before it has learned that.
+/// Rules B4 and B5. The neighbour keeps 14 ms of queue, and the host is CPU-limited before it has learned that.
 #[test]
 fn long_messages_get_through_beside_a_neighbour_at_a_busy_host() {
     assert_generated_load_has_no_errors_on(10_009_310, 32);
@@ -332,7 +332,7 @@ fn ten_thousand_messages_from_one_sender_all_keep_moving() {
     });
 }
 
-/// Host 0 pulls `count` pages of 18 KB at once over 1 Gbit/s. Turns are 200 ms apart behind such a backlog.
+/// Host 0 pulls `count` pages of 18 KB at once over 1 Gbit/s. Fairness grants are 200 ms apart behind such a backlog.
 fn judge_backlog_amid_loss(count: u32, loss_percent: f64) {
     let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
     workload.trace.extend((0..count).map(|row| call(0, 1 + row % 5, 18_000, true)));
@@ -356,7 +356,7 @@ fn turns_keep_a_backlog_moving_amid_heavy_loss() {
     judge_backlog_amid_loss(5_000, 8.0);
 }
 
-/// Rule G6. A repeat goes first, and must not take its flow's other turns with it. A lost answer is found by a poll.
+/// Rule G6. A repeat goes first, and must not take its flow's other fairness grants with it. A lost answer is found by a poll.
 #[test]
 fn repeated_turns_do_not_keep_other_flows_waiting() {
     judge(&[(6_107, 5.0, 3, 20), (6_616, 8.0, 5, 38), (3_728, 5.0, 5, 57)], |&(count, loss, peers, seed)| {
@@ -405,7 +405,7 @@ fn a_sender_that_dies_with_most_of_a_standing_backlog_holds_up_nobody() {
     judge(&cases, backlog_whose_sender_dies);
 }
 
-/// Rule G6. It dies with a thousand turns unanswered, just after it was last heard.
+/// Rule G6. It dies with a thousand fairness grants unanswered, just after it was last heard.
 #[test]
 fn a_sender_that_dies_when_its_backlog_is_overdue_holds_up_nobody() {
     judge(&[(6_000, 3, 301, 146), (6_000, 3, 310, 206), (8_000, 4, 275, 1_047)], backlog_whose_sender_dies);

@@ -68,7 +68,7 @@ fn a_backlog_of_pages_does_not_feed_itself() {
     }
 }
 
-/// Rules B5, G6 and R3. Turns and polls are work that only a backlog brings. This one lasts a second.
+/// Rules B5, G6 and R3. Fairness grants and polls are work that only a backlog brings. This one lasts a second.
 #[test]
 fn a_host_that_is_behind_does_little_more_for_each_page() {
     const PAGES: u32 = 12_000;
@@ -108,7 +108,7 @@ fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
     assert!(known.0, "{}", known.1);
 }
 
-/// The uplink has a twentieth of the least rate that turns take a share of. The pages are 70% of it.
+/// The uplink has a twentieth of the least rate that fairness grants take a share of. The pages are 70% of it.
 #[test]
 fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
     let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 0.05) };
@@ -177,7 +177,7 @@ fn marks_do_not_keep_a_busy_receivers_link_idle() {
 }
 
 /// Host 0 has a burst of messages with a few stores, and makes short calls, while other threads want its cores and its
-/// port has jitter. So it is pressed (rule B5).
+/// port has jitter. So it is CPU-limited (rule B5).
 struct Burst {
     topology: Topology,
     stores: u32,
@@ -238,7 +238,7 @@ fn a_pressed_host_does_not_forget_the_jitter_of_its_path() {
     Burst { busy_percent: 30.0, jitter_us: 1_000.0, loss_percent: 0.5, ..burst }.assert_keeps_moving();
 }
 
-/// Rule B5. It was pressed before it had learned all of the jitter, so every flow seems to be queued.
+/// Rule B5. It was CPU-limited before it had learned all of the jitter, so every flow seems to be queued.
 #[test]
 fn a_pressed_host_does_not_hold_its_flows_back_for_jitter() {
     let burst =
@@ -264,7 +264,7 @@ fn thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter() {
     }
 }
 
-/// Rules G6 and B1. A round trip is as long as the time between turns, and a few losses leave the windows too small.
+/// Rules G6 and B1. A round trip is as long as the time between fairness grants, and a few losses leave the windows too small.
 #[test]
 fn thousands_of_messages_at_one_instant_keep_moving_at_a_busy_host_amid_jitter() {
     for seed in [111, 112] {

@@ -106,11 +106,11 @@ impl Partition {
         if is_answer && !shared.lease.get().is_watched() {
             self.update_lease(now, Input::Read);
         }
-        let is_pressed = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
+        let is_loaded = (is_answer || matches!(command, Command::Call(..) | Command::Step(_)))
             && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
-        if !(is_pressed || is_in_burst) || tokio::task::try_id().is_none() {
+        if !(is_loaded || is_in_burst) || tokio::task::try_id().is_none() {
             return Some(command);
         }
         shared.state.push(command);

@@ -19,8 +19,8 @@ pub(super) const STARTUP_GAIN: f64 = 2.0;
 const STARTUP_INTERVALS: u32 = 3;
 /// While messages are short of time, startup is repeated after so many.
 const RESTART_INTERVALS: u32 = 16;
-/// A pressed host's own absences look like delay and a slow link. So at least this much of its rate outlasts an interval.
-const PRESSED_DECAY: f64 = 15.0 / 16.0;
+/// A CPU-limited host's own absences look like delay and a slow link. So at least this much of its rate outlasts an interval.
+const CPU_LIMITED_DECAY: f64 = 15.0 / 16.0;
 /// A queue of our own falls to this part by the time that the rate does.
 const RELIEF: f64 = 0.5;
 /// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
@@ -48,7 +48,7 @@ pub(super) struct Sample {
     /// Some message is running out of time.
     pub is_laxity_low: bool,
     /// The host is behind with a backlog, so neither the rate nor the bursts' delay says much of the network.
-    pub is_pressed: bool,
+    pub is_cpu_limited: bool,
     /// The mean time that grants and their chunks queued.
     pub delay: Duration,
     /// There was at times nothing to grant, so the rate is not the network's limit (BBR's "application-limited").
@@ -206,7 +206,7 @@ impl Bottleneck {
         let mut rate = if self.is_starting() {
             self.start_up(sample, earlier.unwrap_or_default())
         } else {
-            let least = self.rate.filter(|_| sample.is_pressed).map(|rate| rate.times(PRESSED_DECAY));
+            let least = self.rate.filter(|_| sample.is_cpu_limited).map(|rate| rate.times(CPU_LIMITED_DECAY));
             least.into_iter().fold(self.follow(sample, earlier.unwrap_or(sample.delay)), Rate::max)
         };
         // Each of the host's endpoints begins with all of a known rate.

@@ -38,7 +38,7 @@ impl Link {
                 others: Others::none(),
                 cushion,
                 is_laxity_low,
-                is_pressed: false,
+                is_cpu_limited: false,
                 delay,
                 was_idle: false,
             });
@@ -120,7 +120,7 @@ fn one_stall_does_not_lower_the_rate_but_a_second_does() {
             others: Others::none(),
             cushion,
             is_laxity_low: false,
-            is_pressed: false,
+            is_cpu_limited: false,
             delay,
             was_idle: false,
         });
@@ -135,14 +135,14 @@ fn a_pressed_hosts_own_absences_do_not_pass_for_a_slow_link() {
     let (link, delay) = (Rate::from_gbps(3.0), Duration::from_millis(2));
     let mut belief = Bottleneck::new(None, 1_500);
     for part in [1.0, 1.0, 1.0, 1.0, 1.0, 0.1, 0.1, 0.1] {
-        let (rate, cushion, is_pressed) = (link.times(part), Duration::ZERO, part < 1.0);
-        let delay = if is_pressed { delay } else { Duration::ZERO };
+        let (rate, cushion, is_cpu_limited) = (link.times(part), Duration::ZERO, part < 1.0);
+        let delay = if is_cpu_limited { delay } else { Duration::ZERO };
         belief.on_sample(Sample {
             rate,
             others: Others::none(),
             cushion,
             is_laxity_low: false,
-            is_pressed,
+            is_cpu_limited,
             delay,
             was_idle: false,
         });

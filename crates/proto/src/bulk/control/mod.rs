@@ -66,7 +66,7 @@ pub(super) struct Estimate {
     /// Whether the latest chunks have met a queue.
     pub has_queue: bool,
     /// Whether this host is behind with a backlog (rule B5).
-    pub is_pressed: bool,
+    pub is_cpu_limited: bool,
     /// How long this host's threads tend to be away.
     pub lateness: Duration,
     /// The part of the latest chunks that was lost.
@@ -161,7 +161,7 @@ impl Controller {
             round_trip: pacer.round_trip(),
             target: pacer.target(),
             has_queue: pacer.has_queue(),
-            is_pressed: pacer.is_pressed,
+            is_cpu_limited: pacer.is_cpu_limited,
             lateness: pacer.lateness,
             loss: self.window.loss(),
         }

@@ -60,7 +60,7 @@ pub(super) struct Pacer {
     /// Some message is running out of time.
     pub is_laxity_low: bool,
     /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
-    pub is_pressed: bool,
+    pub is_cpu_limited: bool,
     timetable: Shaper,
 }
 
@@ -116,16 +116,16 @@ impl Pacer {
             read_rate: Rate::from_gbps(0.0),
             marked_intervals: 0,
             is_laxity_low: false,
-            is_pressed: false,
+            is_cpu_limited: false,
             timetable: Shaper::default(),
         }
     }
 
-    /// Takes what a plan for so many `messages` has found. A host stays pressed although it is then less late.
+    /// Takes what a plan for so many `messages` has found. A host stays CPU-limited although it is then less late.
     pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize) {
-        let is_behind = self.is_pressed || self.lateness > MAX_CUSHION;
+        let is_behind = self.is_cpu_limited || self.lateness > MAX_CUSHION;
         self.is_laxity_low = is_laxity_low;
-        self.is_pressed = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
+        self.is_cpu_limited = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
     }
 
     /// The bottleneck's rate, if anything is known of it.
@@ -286,13 +286,13 @@ impl Pacer {
         let for_jitter =
             if slowness > MAX_CUSHION { (2 * self.jitter).min(4 * slowness) } else { Duration::ZERO };
         let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
-        let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
+        let (is_laxity_low, is_cpu_limited) = (self.is_laxity_low, self.is_cpu_limited);
         self.bottleneck.on_sample(Sample {
             rate,
             others,
             cushion,
             is_laxity_low,
-            is_pressed,
+            is_cpu_limited,
             delay,
             was_idle,
         });

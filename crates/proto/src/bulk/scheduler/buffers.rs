@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
 
-/// Messages that wait may have staged this much in turns even while buffers fill the limit, and one peer's as much as
+/// Messages that wait may have staged this much by fairness grants even while buffers fill the limit, and one peer's as much as
 /// is left of it. So some is always left for a peer that has staged little.
 const STAGING_BYTES: usize = 8 << 20;
-/// Turns that could wait may use only one part in so many of that, or of half the limit. The rest has to last until deadlines.
+/// Fairness grants that could wait may use only one part in so many of that, or of half the limit. The rest has to last until deadlines.
 const EAGER_PARTS: usize = 8;
 
 #[derive(Debug)]
@@ -68,7 +68,7 @@ impl Buffers {
         fits
     }
 
-    /// Allows a message's first `bytes`, for a turn, if there is room. There is less for one that `can_wait`.
+    /// Allows a message's first `bytes`, for a fairness grant, if there is room. There is less for one that `can_wait`.
     pub fn stage(&mut self, message: &Identity, allowance: &Allowance, bytes: usize, can_wait: bool) -> bool {
         let more_bytes = bytes.saturating_sub(allowance.bytes());
         let of_peer = self.by_peer.get(&message.peer).copied().unwrap_or_default();

@@ -25,14 +25,14 @@ use self::goodbyes::ASK_FOR_ACKS_EVERY;
 use self::handshake::HelloId;
 use self::invitations::Invitations;
 use self::served::Tally;
-use self::session::{Session, Turn};
+use self::session::{Context, Session};
 use super::channel::Channel;
 use super::idle::{expire_at, tidy_at};
 use super::{Answer, RequestId, Shared, Watermarks};
 use crate::crypto::{TokenKey, Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
-use crate::timers::{TIMERS_PER_TURN, Timers};
+use crate::timers::{TIMERS_PER_PASS, Timers};
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
@@ -158,14 +158,14 @@ impl Server {
         }
         (session.heard_at, session.is_awaited) = (now, false);
         self.timers.advance(id, &mut session.due, tidy_at(now + SWEEP_EVERY));
-        let mut turn = Turn { now, shared, common: &mut self.common };
+        let mut cx = Context { now, shared, common: &mut self.common };
         while let Some((mut frame, data)) = Frame::read(&mut body)? {
             if let Says::Request { time_left, .. } = &mut frame.says {
                 *time_left = time_left.saturating_sub(waited);
                 self.timers.advance(id, &mut session.due, now + MIN_SWEEP_GAP.max(*time_left));
             }
-            if let Err(dropped) = session.handle_frame(frame, data, waited, &mut turn) {
-                dropped.count(&mut turn.shared.counters);
+            if let Err(dropped) = session.handle_frame(frame, data, waited, &mut cx) {
+                dropped.count(&mut cx.shared.counters);
             }
         }
         if self.common.awaits_ack(session) {
@@ -202,7 +202,7 @@ impl Server {
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
         let unused = match self.sessions.get_mut(&id.session) {
             Some(session) => {
-                session.answer(id.seq, answer, &mut Turn { now, shared, common: &mut self.common })
+                session.answer(id.seq, answer, &mut Context { now, shared, common: &mut self.common })
             }
             None => Some(answer),
         };
@@ -219,7 +219,7 @@ impl Server {
                 return shared.outbox.push(&session.channel, frame, packet, Priority::TOP, None);
             }
             (Some(session), report) => {
-                session.handle_report(id.seq, report, &mut Turn { now, shared, common: &mut self.common })
+                session.handle_report(id.seq, report, &mut Context { now, shared, common: &mut self.common })
             }
             (None, report) => Some(report),
         };
@@ -229,7 +229,7 @@ impl Server {
     }
 
     pub fn handle_timeout<T>(&mut self, now: Time, shared: &mut Shared<T>) {
-        for _ in 0..TIMERS_PER_TURN {
+        for _ in 0..TIMERS_PER_PASS {
             if let Some(id) = self.timers.pop(now, |id| Some(self.sessions.get(&id)?.due)) {
                 self.review_session(now, id, shared);
             } else if let Some(id) = self.expiries.pop(now, |id| Some(self.sessions.get(&id)?.expires_at)) {
@@ -248,11 +248,11 @@ impl Server {
     /// Frees a session's expired calls, and sets its timer again unless it has become idle.
     fn review_session<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let (mut turn, idle_at) =
-            (Turn { now, shared, common: &mut self.common }, session.heard_at + CALL_LIFETIME);
+        let (mut cx, idle_at) =
+            (Context { now, shared, common: &mut self.common }, session.heard_at + CALL_LIFETIME);
         if now >= idle_at {
             // Every deadline has passed.
-            session.rest(&mut turn);
+            session.rest(&mut cx);
             session.due = Time::NEVER;
             self.common.unacknowledged.remove(&id);
             return self.expiries.advance(
@@ -261,7 +261,7 @@ impl Server {
                 expire_at(session.heard_at + FORGET_AFTER),
             );
         }
-        session.sweep(&mut turn);
+        session.sweep(&mut cx);
         let mut at = tidy_at(now + SWEEP_EVERY);
         if self.common.awaits_ack(session) {
             shared.outbox.say(&session.channel, session.watermark, Says::Draining);
@@ -283,7 +283,7 @@ impl Server {
     /// The duplicate table goes with the session. That is safe because its name never comes back (rule S2).
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
-        session.rest(&mut Turn { now, shared, common: &mut self.common });
+        session.rest(&mut Context { now, shared, common: &mut self.common });
         self.confirmed -= usize::from(session.is_confirmed);
         self.common.unacknowledged.remove(&id);
         if let Some((watermarks, slot)) = self.common.watermarks.as_ref().zip(session.slot) {

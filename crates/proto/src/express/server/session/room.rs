@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use super::{Session, Turn};
+use super::{Context, Session};
 use crate::express::server::served::Tally;
 
 /// The memory for the heads and saved answers of all sessions is a partition's part of half the endpoint's,
@@ -20,28 +20,28 @@ const PARTS_OF_FREE_FOR_CALLS: usize = 4;
 const PARTS_OF_FREE_FOR_LONG_CALLS: usize = 5;
 
 impl Session {
-    pub(super) fn may_keep_more<T>(&self, turn: &Turn<'_, T>) -> bool {
-        self.tally.committed() * PARTS_OF_FREE < free_bytes(turn)
+    pub(super) fn may_keep_more<T>(&self, cx: &Context<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE < free_bytes(cx)
     }
 
-    pub(super) fn may_start_call<T>(&self, turn: &Turn<'_, T>) -> bool {
-        self.tally.committed() * PARTS_OF_FREE_FOR_CALLS < free_bytes(turn)
+    pub(super) fn may_start_call<T>(&self, cx: &Context<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE_FOR_CALLS < free_bytes(cx)
     }
 
-    pub(super) fn may_start_long_call<T>(&self, turn: &Turn<'_, T>) -> bool {
-        self.tally.committed() * PARTS_OF_FREE_FOR_LONG_CALLS < free_bytes(turn)
+    pub(super) fn may_start_long_call<T>(&self, cx: &Context<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE_FOR_LONG_CALLS < free_bytes(cx)
     }
 
     /// Counts a short answer for which its session has no room against the endpoint's reserve, if that has. The reserve and this
     /// partition may together hold what a lone session could if the endpoint had no other partition.
-    pub(super) fn keep_in_reserve<T>(answer: &Bytes, turn: &Turn<'_, T>) -> Option<Bytes> {
-        let lone_share = limit(turn, 1) / (PARTS_OF_FREE + 1);
-        turn.shared.loans.take(answer, lone_share.saturating_sub(turn.common.tally.committed()))
+    pub(super) fn keep_in_reserve<T>(answer: &Bytes, cx: &Context<'_, T>) -> Option<Bytes> {
+        let lone_share = limit(cx, 1) / (PARTS_OF_FREE + 1);
+        cx.shared.loans.take(answer, lone_share.saturating_sub(cx.common.tally.committed()))
     }
 
     /// Replaces `old` by `new` in the session's tally and the partition's.
-    pub(super) fn recount<T>(&mut self, old: Tally, new: Tally, turn: &mut Turn<'_, T>) {
-        for tally in [&mut self.tally, &mut turn.common.tally] {
+    pub(super) fn recount<T>(&mut self, old: Tally, new: Tally, cx: &mut Context<'_, T>) {
+        for tally in [&mut self.tally, &mut cx.common.tally] {
             *tally += new;
             *tally -= old;
         }
@@ -53,11 +53,11 @@ impl Session {
     }
 }
 
-fn free_bytes<T>(turn: &Turn<'_, T>) -> usize {
-    limit(turn, turn.shared.config.partitions).saturating_sub(turn.common.tally.committed())
+fn free_bytes<T>(cx: &Context<'_, T>) -> usize {
+    limit(cx, cx.shared.config.partitions).saturating_sub(cx.common.tally.committed())
 }
 
 /// What each of so many partitions may hold.
-fn limit<T>(turn: &Turn<'_, T>, partitions: usize) -> usize {
-    (turn.shared.config.memory_bytes / 2 / partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES)
+fn limit<T>(cx: &Context<'_, T>, partitions: usize) -> usize {
+    (cx.shared.config.memory_bytes / 2 / partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES)
 }

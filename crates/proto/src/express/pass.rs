@@ -1,4 +1,4 @@
-//! The end of a turn: what every driver of the express lane does once it has handed in its calls and packets.
+//! The end of a pass: what every driver of the express lane does once it has handed in its calls and packets.
 //!
 //! The library and the simulator both run this, so they fire timers and bound their work alike.
 
@@ -12,22 +12,22 @@ use crate::wire::Transmit;
 
 /// The longest that timers are put off while the socket has more in it, where what seems lost may lie.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
-/// A turn seals no more than this many sends, and begins none beyond [`MAX_BATCH_BYTES`] bytes.
-const SENDS_PER_TURN: usize = 32;
+/// A pass seals no more than this many sends, and begins none beyond [`MAX_BATCH_BYTES`] bytes.
+const SENDS_PER_PASS: usize = 32;
 
-/// What a turn knows of its socket. A time is that just before the read: if the thread lost its core after the read,
+/// What a pass knows of its socket. A time is that just before the read: if the thread lost its core after the read,
 /// a later time would make timers look overdue while their answers lay unread.
 #[derive(Clone, Copy, Debug)]
 pub enum Read {
-    /// The turn did not read, so it fires no timer.
+    /// The pass did not read, so it fires no timer.
     Skipped,
-    /// The turn read all that there was.
+    /// The pass read all that there was.
     Emptied(Time),
-    /// The turn read as much as it had room for.
+    /// The pass read as much as it had room for.
     Filled(Time),
 }
 
-/// Takes what a turn has for the application and for the bulk lane.
+/// Takes what a pass has for the application and for the bulk lane.
 pub trait Sink<T> {
     /// Takes an event. Returns the answer to its request, if that is known at once.
     fn event(&mut self, event: Event<T>) -> Option<(RequestId, Answer)>;
@@ -36,7 +36,7 @@ pub trait Sink<T> {
     fn order(&mut self, order: ToBulk);
 }
 
-/// The packets that a turn has sealed. They can be sent after the state machine has passed to another thread.
+/// The packets that a pass has sealed. They can be sent after the state machine has passed to another thread.
 pub struct Sends {
     bytes: Box<[u8]>,
     /// Each with where it starts in `bytes`.
@@ -45,7 +45,7 @@ pub struct Sends {
 
 impl Default for Sends {
     fn default() -> Self {
-        Self { bytes: vec![0; 2 * MAX_BATCH_BYTES].into(), transmits: Vec::with_capacity(SENDS_PER_TURN) }
+        Self { bytes: vec![0; 2 * MAX_BATCH_BYTES].into(), transmits: Vec::with_capacity(SENDS_PER_PASS) }
     }
 }
 
@@ -57,9 +57,9 @@ impl Sends {
 }
 
 impl<T> Express<T> {
-    /// Fires the timers that are due, empties the queues into `sink`, and seals a turn's worth of packets into
+    /// Fires the timers that are due, empties the queues into `sink`, and seals a pass's worth of packets into
     /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
-    pub fn finish_turn(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
+    pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
         if let Read::Emptied(_) = read {
             self.longest_wait = Duration::ZERO;
         }
@@ -79,7 +79,7 @@ impl<T> Express<T> {
             sink.order(order);
         }
         let mut start = 0;
-        while sends.transmits.len() < SENDS_PER_TURN
+        while sends.transmits.len() < SENDS_PER_PASS
             && let Some(room) = sends.bytes[start..].first_chunk_mut()
         {
             let Some(transmit) = self.poll_transmit(now, room) else { return false };

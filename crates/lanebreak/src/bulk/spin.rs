@@ -1,7 +1,7 @@
 //! Policy: when a bulk thread polls its sockets in place of sleeping.
 //!
 //! A lone brief message would wait for a thread to wake at each end, and again between its batches. So its threads are woken
-//! when it is announced, and keep a *vigil*: they poll until its packets have come, or for [`POLL_FOR`] without one.
+//! when it is announced, and *spin*: they poll until its packets have come, or for [`POLL_FOR`] without one.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,12 +15,12 @@ pub(super) struct Seat(AtomicU64);
 
 /// Until when one thread polls, if it has the [`Seat`].
 #[derive(Default)]
-pub(super) struct Vigil {
+pub(super) struct Spin {
     until: Time,
     has_had_packets: bool,
 }
 
-impl Vigil {
+impl Spin {
     pub fn begin(&mut self, now: Time, seat: &Seat) {
         let until = now + POLL_FOR;
         let take = |taken_until| (taken_until <= now.0 || taken_until == self.until.0).then_some(until.0);
@@ -36,7 +36,7 @@ impl Vigil {
         }
     }
 
-    /// Whether to poll once more. After its first packets a vigil lasts only while a lone message `is_arriving`.
+    /// Whether to poll once more. After its first packets a spin lasts only while a lone message `is_arriving`.
     pub fn goes_on(&mut self, now: Time, seat: &Seat, is_arriving: bool) -> bool {
         if self.has_had_packets && !is_arriving {
             _ = seat.0.compare_exchange(std::mem::take(self).until.0, 0, Relaxed, Relaxed);
@@ -46,5 +46,5 @@ impl Vigil {
 }
 
 #[cfg(test)]
-#[path = "vigil_tests.rs"]
+#[path = "spin_tests.rs"]
 mod tests;
