@@ -163,8 +163,8 @@ impl ExpressThread {
         {
             let is_end = matches!(task, Task::End(..));
             let mut work_ns = self.start(task, due_ns, lane, context);
-            // Threads that share a core take passes by pieces of work, however short. So waiters are resumed together, or each
-            // would cost this worker a pass.
+            // Threads that share a core take turns by pieces of work, however short. So waiters are resumed together, or each
+            // would cost this worker its turn.
             while is_end
                 && work_ns < BATCH_TIME.as_nanos() as u64
                 && let Some((due_ns, end)) = lane.application.take_end()
@@ -240,7 +240,7 @@ impl ExpressThread {
         work_ns
     }
 
-    /// Takes a pass, and shares its sends if they would take long.
+    /// Makes a pass, and shares its sends if they would take long.
     fn pass(&mut self, read: Read, lane: &mut ExpressLane, context: &mut Context) -> u64 {
         let Partition { protocol, answered_ns, .. } = &mut lane.partitions[self.partition];
         if context.is_plain() && !self.answers.is_empty() {

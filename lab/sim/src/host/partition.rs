@@ -48,7 +48,7 @@ pub(super) struct ExpressLane {
 pub(super) struct Partition {
     pub protocol: Express<Token>,
     pub socket: Socket,
-    /// From the bulk lane, which takes no pass itself.
+    /// From the bulk lane, which makes no pass itself.
     pub reports: Vec<ToExpress>,
     /// Sends that any thread may help with.
     pub shared: VecDeque<Batch>,
@@ -136,7 +136,7 @@ impl ExpressLane {
         self.partitions[index].reports.push(report);
     }
 
-    /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take passes.
+    /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take turns.
     pub fn choose_caller(&mut self, now: Time, calls: usize) -> usize {
         let in_use = self.caller_load.balance(now, self.each(), || self.calls * LOCKED_CALL_NS);
         if in_use.is_some_and(|in_use| std::mem::replace(&mut self.callers_in_use, in_use) < in_use) {
@@ -162,7 +162,7 @@ impl ExpressLane {
             let Addresses { from, to } = cargo.addresses();
             protocol.handle_stale_packet(now, waited, from, to, cargo.bytes());
         }
-        let mut sends = context.sends.take().expect("one pass is taken at a time");
+        let mut sends = context.sends.take().expect("one pass is made at a time");
         let mut events = Events {
             partition: index,
             tasks: &mut output.tasks,
