@@ -1,5 +1,5 @@
-//! Metadata travels in an envelope: an ordinary call to [`ENVELOPE`], whose request begins with the true method.
-//! So the protocol knows nothing of it, and a call without any is as it always was.
+//! Metadata travels in an envelope: an ordinary call to [`ENVELOPE`], whose request begins with the true method. So the
+//! protocol knows nothing of it, and a call without metadata pays nothing for it.
 //!
 //! ```text
 //! request = method:u64 length:u32 metadata padding body

@@ -15,17 +15,18 @@ use crate::path::Path;
 use crate::units::Time;
 use crate::wire::terms::Terms;
 
-/// A third of the time for which Linux tracks an idle UDP flow, and the least that other firewalls do.
+/// How long after its last packet a flow counts as open. Linux tracks an idle UDP flow for three times as long, and other
+/// firewalls for at least this.
 const OPEN_FOR: Duration = Duration::from_secs(10);
 /// A flow that leaves grants unanswered for this long may have been rebound. It is over the longest that a grant is held.
 const UNANSWERED_FOR: Duration = Duration::from_millis(100);
 
 /// A stripe takes a path for this long after an answer by it. One that has given none is tried this often.
 const ANSWER_LASTS: Duration = Duration::from_millis(100);
-/// Each try of a path that loses chunks cuts the window that all stripes share.
+/// How long stripes avoid a path that loses chunks. Each try of it cuts the window that all stripes share.
 const REST_FOR: Duration = Duration::from_secs(1);
 
-/// A message that waits its turn usually gets a chunk several times in this long.
+/// Chunks count as arriving if one came within this time, in which a waiting message usually gets several.
 const CHUNKS_WITHIN: Duration = Duration::from_millis(200);
 
 /// One session's flows in the bulk lane. They last from its first long message to its end.

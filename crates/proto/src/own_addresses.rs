@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use crate::units::{Time, WireAddress};
 
-/// Far longer than any ordinary round trip. A call with a short timeout waits only one part in so many of its time.
+/// How long a call waits for a better address, which is far longer than any ordinary round trip. One with a short timeout
+/// waits only `1 / PATIENCE_PARTS` of its time.
 const PATIENCE: Duration = Duration::from_millis(100);
 const PATIENCE_PARTS: u32 = 4;
-/// More than the public addresses of any one gateway.
+/// The most translated addresses that are remembered. No one gateway has more.
 const MAX_TRANSLATIONS: usize = 64;
 
 /// The IP addresses that routers give this caller, oldest first. Both lanes use them.

@@ -9,12 +9,12 @@
 
 use crate::units::Time;
 
-/// So many failed trials in a row make the other ports seem closed: before any has carried an answer, and after.
+/// The other ports seem closed after so many failed trials in a row, or after `FULL_CREDIT` once one has carried an answer.
 const FIRST_CREDIT: u8 = 8;
 const FULL_CREDIT: u8 = 64;
 /// PLB leaves a path after this many rounds in which most chunks were congested, beyond those in which they were not.
 const CONGESTED_ROUNDS: u32 = 12;
-/// A round with a loss counts for this many. Losses soon leave too small a window to see more of them.
+/// A round with a loss counts as this many congested rounds, since losses soon leave too small a window to see more.
 const LOSS_WEIGHT: u32 = 4;
 
 /// One of a caller's source ports in a lane. The first is the one at which it listens, and the kernel chooses the others.
@@ -112,9 +112,9 @@ pub(crate) struct Steering {
     /// The latest draw. An answer by it settles it, while it is on `trial`.
     drawn: Path,
     trial: Option<Cause>,
-    /// What the next try takes: one of those two.
+    /// The path of the next try, which is `settled` or `drawn`.
     current: Path,
-    /// Since the last answer.
+    /// The timeouts since the last answer.
     timeouts: u32,
     /// When the latest timeout was counted.
     timed_out_at: Time,

@@ -22,7 +22,7 @@ use crate::Process;
 const WORD_BYTES: usize = size_of::<u64>();
 const GROWTH_BYTES: usize = 4_096;
 const MAX_BYTES: usize = 16 << 20;
-/// A file that was last written so long ago, and has no owner, gets the second mode. After as long again it is removed.
+/// A file that was last written so long ago, and has no owner, gets the mode `ABANDONED`. After as long again it is removed.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const IN_USE: u32 = 0o600;
 const ABANDONED: u32 = 0o700;

@@ -1,4 +1,4 @@
-//! Batched UDP sockets for Linux, and the only unsafe code in the transport.
+//! Batched UDP sockets for Linux. All of the transport's unsafe code is here, but for the calls to the cipher.
 //!
 //! A *batch* is a run of packets of one size (the last may be shorter) with the same addresses, DSCP and
 //! ECN. It crosses the kernel once: GSO on the way out, GRO on the way in. Where either is missing, the same

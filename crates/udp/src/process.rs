@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 /// Grows in each child of `fork`, and never within a process.
 static FORKS: AtomicU32 = AtomicU32::new(0);
 
-/// A process, unlike each that it descends from.
+/// A process's identity, which differs from that of each of its ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Process {
     /// Only this shows a child that was made by a bare system call.

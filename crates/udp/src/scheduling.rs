@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use crate::sys::check;
 
-/// The shortest that Linux accepts.
+/// The shortest time slice that Linux accepts.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
-/// Several times the usual one.
+/// Several times the usual time slice.
 const LONG_SLICE: Duration = Duration::from_millis(20);
 
 /// Makes this thread's timeouts end on time. By default Linux lets them run 50 us over.

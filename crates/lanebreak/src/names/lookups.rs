@@ -16,7 +16,7 @@ use crate::lanes::Lanes;
 
 /// How often calls that wait for a lookup are checked for their deadlines.
 const CHECK_EVERY: Duration = Duration::from_millis(5);
-/// A name has one lookup at a time, so this lets those of all the hosts of a large cluster hang at once.
+/// The most lookups at once. A name has one at a time, so all the names of a large cluster may hang together.
 const MAX_LOOKUPS: usize = 4_096;
 
 pub(super) struct Lookups {

@@ -16,7 +16,7 @@ use crate::slot::{Failover, Slot};
 const REFRESH_AFTER: Duration = Duration::from_secs(30);
 /// After a failure, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
 const SERVE_STALE_AFTER: Duration = Duration::from_millis(200);
-/// So many addresses of the last answer are kept for that.
+/// The most addresses of the last answer that are kept to serve stale.
 const MAX_STALE_ADDRESSES: usize = 8;
 
 pub(super) type Addresses = Result<Vec<SocketAddr>, Failure>;

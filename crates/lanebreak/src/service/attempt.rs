@@ -14,13 +14,13 @@ use super::returning_buffer::{self, Home};
 use crate::express::Partition;
 use crate::slot::{Ending, Retry};
 
-/// A call stops waiting for a member with one part in this many of its time left. Sent any later, it might end "unknown".
+/// A call stops waiting for a member with `1 / TOO_LATE_PARTS` of its time left. Sent any later, it might end "unknown".
 const TOO_LATE_PARTS: u32 = 16;
 
 pub(crate) struct Attempt {
     choice: Choice,
     pub(super) partition: Partition,
-    /// Without its buffer. Its peer is that of the latest try.
+    /// The call, without its buffer. Its peer is that of the latest try.
     call: NewCall,
     buffer: Option<Arc<Home>>,
     /// The index that the latest try's member had.

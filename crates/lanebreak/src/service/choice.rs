@@ -1,4 +1,4 @@
-//! Which member a call is for, and which that is just now.
+//! The ways to choose a service's member for a call.
 
 use std::fmt;
 use std::net::SocketAddr;

@@ -15,7 +15,7 @@ use super::{Service, list};
 
 /// While calls wait for a member, the name is looked up this often, whatever its TTL. That is thrice in a call's life.
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
-/// A TTL is kept within these bounds. The first is also the wait after a failure.
+/// A TTL is kept within these bounds. The lower bound is also the wait after a failure.
 const TTL_BOUNDS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(300));
 
 /// Returns after the first answer, or [`MAX_TIMEOUT`].

@@ -22,11 +22,11 @@ use crate::{Bytes, Call};
 const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// A member that refuses a probe gets the next after a quarter of the time that it has been avoided, within these bounds.
 const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(400));
-/// Probing then stops, in case nobody calls the service any more. The next call to the member begins it again.
+/// A member is probed for this long, in case nobody calls the service any more. The next call to it restarts the probes.
 const AVOID_FOR: Duration = Duration::from_secs(30);
 /// A ping cannot tell when a reported drain has ended, so a call has to try again after this long.
 const REPORTED_FOR: Duration = Duration::from_millis(100);
-/// Each has a thread, since the system's resolver blocks.
+/// The most lookups at once. Each has a thread, since the system's resolver blocks.
 const MAX_LOOKUPS: usize = 64;
 
 #[derive(Default)]
@@ -121,7 +121,7 @@ impl Probe {
         Self { partition, began, lasts: AVOID_FOR, ping: None, next_ping_at: began }
     }
 
-    /// It never lapses, since the service might not notice that failure again.
+    /// A probe for a failure that the application reported. It never expires, since the service might not notice that again.
     pub fn reported(partition: Partition) -> Self {
         Self { lasts: Duration::MAX, next_ping_at: Instant::now() + REPORTED_FOR, ..Self::new(partition) }
     }

@@ -51,9 +51,9 @@ pub(super) enum Miss {
 pub(super) struct Lookup {
     pub is_running: bool,
     ended_at: Option<Instant>,
-    /// A call has waited for the member since.
+    /// A call has waited for the member since the last lookup.
     pub is_awaited: AtomicBool,
-    /// A backup has answered in its place since.
+    /// A backup has answered in the member's place since the last lookup.
     pub is_doubted: AtomicBool,
 }
 

@@ -17,7 +17,7 @@ const LINGER: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct Roles {
     callers: Vec<(Weak<Lanes>, String, RoleGuard)>,
-    /// With each, when it lapses. That is `None` while a member has it.
+    /// Each address and when it expires, which is `None` while a member has it.
     addresses: FxHashMap<SocketAddr, Option<Instant>>,
 }
 
@@ -43,7 +43,7 @@ impl Roles {
         }
     }
 
-    /// Lets all addresses lapse but those of the `members`. Returns how long it is until the next does.
+    /// Lets all addresses expire but those of the `members`. Returns how long it is until the next does.
     pub fn retire(&mut self, members: impl FnOnce() -> Vec<SocketAddr>, now: Instant) -> Duration {
         if self.callers.is_empty() {
             return Duration::MAX;

@@ -1,4 +1,4 @@
-//! When each thing befell one call. It lies in the call's slot, and costs a call a few stores and no reading of the clock.
+//! The times of one call's events. They lie in the call's slot, and cost it a few stores and no reading of the clock.
 
 use std::net::SocketAddr;
 use std::sync::OnceLock;

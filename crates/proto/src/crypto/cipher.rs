@@ -32,7 +32,7 @@ pub(crate) enum Purpose {
 pub(crate) struct Secret {
     pub(super) bytes: [u8; 32],
     pub(super) encrypt: bool,
-    /// Of the cipher for long messages' data.
+    /// Which cipher seals long messages' data.
     pub(super) data_width: Width,
 }
 

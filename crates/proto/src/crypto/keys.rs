@@ -83,9 +83,9 @@ impl fmt::Display for KeyId {
 pub struct Keys {
     first: Arc<Credential>,
     by_id: Arc<FxHashMap<KeyId, Arc<Credential>>>,
-    /// The peers that are not called with the first.
+    /// The key for each peer that is not called with the first key.
     by_peer: Arc<FxHashMap<SocketAddr, Arc<Credential>>>,
-    /// Of two copies that overtake each other, the higher is the newer.
+    /// Rises with each change, so that a partition which gets two versions out of order keeps the newer.
     pub(crate) serial: u64,
 }
 

@@ -1,8 +1,8 @@
 //! Remembers which of the latest packet numbers have been seen, in a ring of words (RFC 6479).
 
 const WORDS: usize = 17;
-/// How far below the highest a number can be told. A session's packets share their numbers but not their
-/// priority, so one may be passed by as many as a port holds: 700 of full size in 1 MB.
+/// How far below the highest number a replay can still be detected. Packets of a higher priority may pass a packet, as many
+/// as a port holds: 700 of full size in 1 MB.
 const WINDOW: u64 = (WORDS as u64 - 1) * 64;
 
 /// Accepts each number at most once. A number far below the highest is too old to tell, and refused.

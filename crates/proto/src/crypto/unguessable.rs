@@ -1,8 +1,7 @@
 //! A caller's nonces and a server's session names (rules S1 and S2).
 //!
-//! A member holds the cluster key. So all that keeps it out of the session of two others is that it has not seen their
-//! handshake, and cannot tell their nonce or name from those that it has been sent. Both therefore come from a counter
-//! under a key that never leaves this endpoint.
+//! A member holds the cluster key, so it could enter two others' session if it could predict their nonce and name. Both
+//! therefore come from a counter, under a key that never leaves this endpoint.
 
 use aws_lc_rs::hmac;
 
@@ -11,7 +10,7 @@ use crate::units::SessionId;
 /// As in FF1 (NIST SP 800-38G), which also permutes a small domain.
 const FEISTEL_ROUNDS: u8 = 10;
 
-/// Values that do not repeat, and of which none can be told from the others.
+/// Values that never repeat, and that cannot be predicted from each other.
 pub(crate) struct Unguessable {
     key: hmac::Key,
     count: u64,

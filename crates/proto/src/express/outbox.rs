@@ -42,7 +42,7 @@ const MAX_SLACK: Duration = Duration::from_millis(2);
 const MAX_HANDSHAKES: usize = 16_384;
 /// The most that the server's frames may hold, over all sessions.
 const MAX_SERVER_BYTES: usize = 64 << 20;
-/// A session may hold one part in this many of what is free. Alone that is about what a socket's send buffer takes.
+/// A session may hold `1 / PARTS_OF_FREE` of what is free. A lone one so gets about what a socket's send buffer takes.
 const PARTS_OF_FREE: usize = 15;
 /// A server's clock goes ahead of its other frames this often, and never alone (rule D4). Clocks hardly drift meanwhile.
 const TELL_CLOCK_EVERY: Duration = Duration::from_millis(100);
@@ -53,8 +53,8 @@ struct Waiting {
     data: Bytes,
 }
 
-/// The copy of a head, or the fetch of one, that waits at one priority. One that is starved does not keep another from a
-/// higher priority (rule M3).
+/// Identifies a head's copy, or a fetch, that waits at one priority. A starved copy does not block one at a higher priority
+/// (rule M3).
 type CopyId = ((Side, SessionId), Seq, Discriminant<Says>, usize);
 
 impl Waiting {
@@ -296,7 +296,7 @@ impl Outbox {
         transmit
     }
 
-    /// The highest at which a frame is waiting.
+    /// The highest priority at which a frame is waiting.
     fn next_priority(&self) -> Option<Priority> {
         self.frames
             .iter()

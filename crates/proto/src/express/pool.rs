@@ -13,9 +13,9 @@ use bytes::{Bytes, BytesMut};
 
 const SLAB_BYTES: usize = 16 << 10;
 const MAX_SLABS: usize = 64;
-/// Free slabs are given up down to so many, which hold a few wide steps.
+/// So many free slabs are kept, which hold a few wide steps.
 const KEPT_SLABS: usize = 4;
-/// A longer message would leave much of a slab unused.
+/// The longest message that is cut from a slab. A longer one would leave much of it unused.
 const MAX_CUT_BYTES: usize = SLAB_BYTES / 2;
 
 /// Lends buffers for short messages.

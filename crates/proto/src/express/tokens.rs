@@ -7,9 +7,9 @@ use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::Token;
 
-/// A timeout draws a path, and is mostly due to congestion, which a challenge for each would add to. So a caller asks for one only
-/// after so many packets in a row have had no answer, or after so many answers show that it is staying on that path.
-/// It waits longer under congestion, unless there is a NAT whose mapping could have changed.
+/// A caller asks for a challenge after so many packets in a row have had no answer, or after `ASK_AFTER_ANSWERS` show that
+/// it is staying on a path. Asking on each new path would add to the congestion that causes most timeouts. The larger count
+/// holds under congestion, unless there is a NAT whose mapping could have changed.
 const ASK_AFTER_UNANSWERED: [u64; 2] = [3, 6];
 const ASK_AFTER_ANSWERS: u8 = 16;
 

@@ -20,9 +20,9 @@ const WATERMARK: usize = 2;
 /// How many processes have inherited the slot.
 const HEIRS: usize = 3;
 
-/// Callers forget a session sooner than this.
+/// How long inherited watermarks are kept. Callers forget a session sooner.
 const INHERITED_FOR: Duration = Duration::from_secs(60);
-/// This bounds what processes pile up that each live for less than that.
+/// The most processes that inherit a slot, so that slots do not pile up in a crash loop.
 const MAX_HEIRS: u64 = 8;
 
 /// Memory that passes from a process to its successor.
@@ -85,7 +85,7 @@ struct Slots {
 pub(super) struct Slot(NonZeroU32);
 
 impl Slot {
-    /// All that lie within these words, the last first.
+    /// The slots that lie within these words, the last first.
     fn within(words: std::ops::Range<usize>) -> impl Iterator<Item = Self> {
         let indices = words.start / SLOT_WORDS..words.end / SLOT_WORDS;
         indices.rev().map(|index| Self(NonZeroU32::MIN.saturating_add(index as u32)))

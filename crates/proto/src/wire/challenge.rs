@@ -31,7 +31,7 @@ pub(crate) struct Sighting {
 pub(crate) struct Challenge {
     pub kind: u8,
     pub session: U64,
-    /// That packet's, with its path.
+    /// The number of the packet that it answers, with that packet's path.
     pub number: U64,
     pub sighting: Sighting,
 }

@@ -70,9 +70,9 @@ pub(crate) enum Says {
         invites: bool,
         piece: Piece,
     },
-    /// Caller: what became of it? I lack this of the response's head, so send that if it is small.
+    /// Caller: how does the call stand? I lack this gap of the response's head, so send it if it is small.
     Probe(Gap, Stamp),
-    /// Caller: this of the response's head was lost, so send it again.
+    /// Caller: this gap of the response's head was lost, so send it again.
     Fetch(Gap, Stamp),
     /// Caller: stop it if you can, and tell me what happened.
     Cancel(Stamp),
@@ -80,7 +80,7 @@ pub(crate) enum Says {
     Ack { end: Seq },
     /// Server: here is some of the response, or of the handler's error.
     Response { echo: Echo, failed: bool, piece: Piece },
-    /// Server: I lacked this of the request's head when your probe came.
+    /// Server: I lacked this gap of the request's head when your probe came.
     Missing(Gap, Echo),
     /// Server: I have the head, and the answer will take a while.
     Working(Echo),
@@ -212,7 +212,7 @@ impl Gap {
 /// Places a frame's data within its message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Piece {
-    /// Of the whole message.
+    /// The length of the whole message.
     pub length: usize,
     pub offset: usize,
     /// What the rest of a long message is cut into (rule G1). Zero for a short one.
@@ -225,7 +225,7 @@ pub(crate) struct Piece {
 #[repr(C)]
 struct RawStart {
     kind: u8,
-    /// Of all that follows this field.
+    /// The length of all that follows this field.
     length: U16,
     seq: U64,
 }

@@ -22,7 +22,7 @@ pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
 pub(crate) struct Preamble {
     pub kind: u8,
     pub version: u8,
-    /// Chosen by the caller, and never again.
+    /// Chosen by the caller, and never reused.
     pub nonce: [u8; 16],
 }
 
@@ -60,11 +60,11 @@ pub(crate) struct Welcome {
     pub succession: Succession,
     pub parameters: Parameters,
     pub clock: Reading,
-    /// Those of the hello's that the server has too.
+    /// The hello's features that the server has too.
     pub features: Features,
     /// Where the hello came from.
     pub sighting: Sighting,
-    /// The hello's.
+    /// The hello's terms, unchanged.
     pub terms: RawTerms,
 }
 

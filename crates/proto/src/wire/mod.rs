@@ -80,7 +80,7 @@ pub struct Transmit {
     pub segment_bytes: usize,
     /// Whether the receiver heeds congestion marks on it.
     pub(crate) ecn_capable: bool,
-    /// If not, its path drops what has a DSCP or ECN (rule T4).
+    /// Whether it carries a DSCP and ECN, which some paths drop (rule T4).
     pub(crate) is_marked: bool,
 }
 
@@ -195,7 +195,7 @@ impl Features {
     /// Long messages' data is sealed with AEGIS-128X4 (rule K4).
     pub const WIDE_CIPHER: Self = Self(U32::new(1));
 
-    /// Those that gain on this processor.
+    /// The features that are a gain on this processor.
     pub fn of_this_host() -> Self {
         if Width::best() == Width::Wide { Self::WIDE_CIPHER } else { Self::default() }
     }
@@ -205,7 +205,7 @@ impl Features {
         Self(bits.into())
     }
 
-    /// Of the cipher for long messages' data, in a session that has these.
+    /// Which cipher seals long messages' data, in a session that has these features.
     pub(crate) fn data_width(self) -> Width {
         if self.common(Self::WIDE_CIPHER) == Self::WIDE_CIPHER { Width::Wide } else { Width::Narrow }
     }
@@ -219,12 +219,12 @@ impl Features {
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Parameters {
-    /// To begin with.
+    /// The longest packet at the start of a session.
     pub packet_bytes: U16,
     pub short_bytes: U16,
     pub prefix_bytes: U16,
     pub cutoffs: [U16; 3],
-    /// Once a test has shown that the path carries it.
+    /// The longest packet once a test has shown that the path carries it.
     pub max_packet_bytes: U16,
 }
 

@@ -12,9 +12,9 @@ use crate::units::{SessionId, Time};
 use crate::wire::challenge::{Challenge, Sighting};
 use crate::wire::{Dropped, Sealed};
 
-/// So many calls are asked after as soon as their server can answer again. The rest have their timeouts.
+/// The most calls that are probed as soon as their server can answer again. The rest wait for their timeouts.
 pub(super) const MAX_PROMPT_PROBES: usize = 64;
-/// Bounds the search for a call that waits in vain, which each challenge causes.
+/// The most parked calls that a challenge skips, in search of a call that has waited in vain.
 const MAX_PARKED_PASSED: usize = 1_024;
 
 impl<T> Caller<T> {

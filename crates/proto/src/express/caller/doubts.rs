@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use crate::units::Time;
 
-/// The gap between two doubts doubles from the first of these to the second. At the second, a call still has four chances.
+/// The gap between two tests doubles from `FIRST_GAP` to `MAX_GAP`, at which a call still has time for four.
 const FIRST_GAP: Duration = Duration::from_millis(25);
 const MAX_GAP: Duration = Duration::from_millis(400);
 /// Congestion explains a wait of up to this long.
 pub(super) const MAX_EXPLAINED: Duration = MAX_GAP.saturating_mul(2);
-/// A finding frees tests for this long, and so long without a doubt restores the first gap.
+/// A test that finds a fault lifts the limit for this long. As long without a test restores `FIRST_GAP`.
 const MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -29,7 +29,7 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
-    /// Whether a doubt about what has `waited` so long may be acted on now. If so, that is counted.
+    /// Whether a call or hello that has `waited` so long may start a test now. If so, the test is counted.
     pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
         let is_explained = waited < MAX_EXPLAINED && self.is_congested(now);
         if now < self.free_until || now < self.next_at || is_explained {

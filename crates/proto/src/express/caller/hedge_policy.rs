@@ -9,13 +9,13 @@ use std::time::Duration;
 const LATE_ONE_IN: usize = 50;
 /// How many latencies are kept. Calls of one step are late together, so this must be many steps.
 const SAMPLES: usize = 2_048;
-/// The quantile is found anew after this many, and sooner at first.
+/// The quantile is computed anew after this many samples, and sooner at first.
 const SAMPLES_PER_UPDATE: usize = 128;
-/// Until there is a sample.
+/// The delay until there is a sample.
 const FIRST_DELAY: Duration = Duration::from_millis(10);
 /// A hedge costs what this many calls earn, so hedges add 4% at most.
 const CALLS_PER_HEDGE: u32 = 25;
-/// Enough for all of a usual step. The bucket starts a quarter full.
+/// The bucket's size, which is enough for all of a usual step. It starts a quarter full.
 const MAX_HEDGES: u32 = 40;
 
 pub(super) struct HedgePolicy {

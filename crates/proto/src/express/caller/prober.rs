@@ -1,8 +1,8 @@
 //! Policy: finds the terms that a session's path allows, by packetization-layer probes as in RFC 8899 (rules T3 and T4).
 //!
-//! A *round* is a few tests and then a *control*, which is small, and unmarked if marks are in doubt. A test has failed only if the control's answer
-//! comes without its own, so an outage or a dead server proves nothing. There is no timer: each control's answer starts the
-//! next round, and whatever gave the reason for a round that was lost gives it again.
+//! A *round* is a few tests and then a *control*, which is small, and unmarked if marks are in doubt. A test has failed only
+//! if the control is answered and the test is not, so an outage or a dead server proves nothing. There is no timer: each
+//! control's answer starts the next round, and a call that stays stuck restarts a round that was lost.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::wire::{BASE_PACKET_BYTES, MIN_PACKET_BYTES};
 
 /// Terms that are in use are given up after so many failed rounds. With 20% loss each way, chance does that once in 3,000 checks.
 const ROUNDS_TO_FALL_BACK: u8 = 8;
-/// Better terms are given up sooner, since that costs little.
+/// A try for better terms is given up after only so many failed rounds, since a mistake costs little.
 const ROUNDS_TO_STAY: u8 = 2;
 /// The least time between two checks, and the wait for a control that may be lost.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -71,7 +71,7 @@ pub(super) struct Prober {
     /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
     /// A full port drops large packets more than small ones, but a path that cannot carry them drops them all.
     pub trusted_until: [Time; 2],
-    /// When the first call left that has run out of a short timeout since the last check.
+    /// When the first call left that has since expired with a timeout too short to start a check.
     pub expiring_since: Option<Time>,
     /// What the caller has yet to send.
     pub outbox: Vec<Probe>,
@@ -113,8 +113,8 @@ impl Prober {
         now >= self.raise_at && (self.phase == Phase::Idle || self.may_check(now))
     }
 
-    /// Whether a call that has long had no answer at all would start a round now. Its server is most likely dead or
-    /// behind, so it is sent ever less.
+    /// Whether a call that has long had no answer would start a round now. Its server is most likely dead or behind, so such
+    /// rounds become ever rarer.
     pub fn may_knock(&self, now: Time) -> bool {
         match self.phase {
             Phase::Knocking { since } => {
@@ -136,8 +136,8 @@ impl Prober {
         self.phase == Phase::Remarking
     }
 
-    /// Whether the control must go unmarked. Otherwise it does not: behind priorities that are overloaded it would lie in
-    /// the switch for ever, and take the buffer that shows callers the overload.
+    /// Whether the control must go unmarked. It is marked wherever possible, since behind overloaded priorities an unmarked
+    /// packet would lie in the switch for ever, and take buffer from the calls.
     pub fn doubts_marks(&self) -> bool {
         matches!(self.phase, Phase::Knocking { .. })
             || self.unanswered.iter().any(|test| MARKS.contains(test))

@@ -10,10 +10,10 @@ use crate::rtt::drift_over;
 use crate::units::Time;
 use crate::wire::frame::Reading;
 
-/// An older reading makes way for any new one, since the server's clock may have stood still meanwhile.
+/// A reading older than this makes way for any new one, since the server's clock may have stood still meanwhile.
 const KEPT_FOR: Duration = Duration::from_secs(1);
-/// A session that lasts may carry a reading for much longer than this. The server's clock is then taken to lose one part in so
-/// many, which is twice what NTP's slewing can do.
+/// Beyond this age of a reading, the server's clock is taken to lose `1 / DRIFT_PARTS`, which is twice what NTP's slewing
+/// can do.
 const EXACT_FOR: Duration = Duration::from_secs(3);
 const DRIFT_PARTS: u32 = 1_000;
 

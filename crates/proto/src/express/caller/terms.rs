@@ -15,10 +15,10 @@ use crate::units::{Priority, SessionId, Time};
 use crate::wire::terms::{Terms, Test};
 use crate::wire::{Dropped, kind};
 
-/// A call is stuck if its bytes have not got through in this long and so many round trips. Repairing a loss takes less.
+/// A call is stuck if its bytes have not got through in this long and `STUCK_ROUND_TRIPS`. Repairing a loss takes less.
 const STUCK_AFTER: Duration = Duration::from_millis(10);
 const STUCK_ROUND_TRIPS: u32 = 4;
-/// What has got through is not doubted for this long.
+/// A packet size that has got through is not tested for this long.
 const TRUST_FOR: Duration = Duration::from_millis(200);
 
 /// What a server's frame shows that a call is waiting for.

@@ -10,14 +10,14 @@ use crate::ranges::Ranges;
 use crate::units::{Seq, Time};
 use crate::wire::Dropped;
 
-/// Gaps come from loss, and fill within round trips. Only a hostile caller leaves this many.
+/// The most gaps in a table. They come from loss and fill within round trips, so only a hostile caller leaves this many.
 const MAX_GAPS: usize = 4_096;
 
 #[derive(Debug, Default)]
 pub(super) struct DuplicateTable {
     floor: Seq,
     recorded: Ranges,
-    /// Every number below the second had left its caller by the first.
+    /// A time, and a number below which every call had left its caller by that time.
     mark: (Time, Seq),
 }
 
@@ -59,7 +59,7 @@ impl DuplicateTable {
         }
     }
 
-    /// The same, once the caller has been silent for as long as a call lives.
+    /// Records every gap, once the caller has been silent for as long as a call lives.
     pub fn close_all_gaps(&mut self) {
         self.close_gaps_below(self.end());
     }

@@ -47,7 +47,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten within this time (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// A server that leaves a test in its socket for this long is behind, which is why its calls are stuck. It ends their tests.
+/// A server that leaves a test in its socket for this long is behind. That explains the stuck calls, so it does not answer.
 const STALE_TEST_AFTER: Duration = Duration::from_millis(50);
 
 /// What all the sessions of a server share.
@@ -92,9 +92,9 @@ pub(super) struct Server {
     hellos: HashMap<HelloId, SessionId>,
     /// Those hellos, oldest first. It also still names some whose sessions have been forgotten.
     hello_order: VecDeque<HelloId>,
-    /// Of the sessions that are in use.
+    /// The timers of the sessions that are in use.
     timers: Timers<SessionId>,
-    /// One entry for each session that has been idle, which its calls leave alone.
+    /// When each session that has been idle may be forgotten. Calls do not move these timers.
     expiries: Timers<SessionId>,
     common: Common,
 }

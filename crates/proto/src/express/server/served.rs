@@ -19,7 +19,7 @@ const BEHIND_AFTER: Duration = Duration::from_millis(10);
 
 pub(super) struct Served {
     pub seq: Seq,
-    /// Its caller stops waiting by the first of these, and not before the second (rules D1 and D4).
+    /// The caller stops waiting by `deadline`, and not before `start_by` (rules D1 and D4).
     pub deadline: Time,
     pub start_by: Time,
     /// The caller's latest frame about it.

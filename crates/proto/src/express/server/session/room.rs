@@ -8,11 +8,11 @@ use bytes::Bytes;
 use super::{Context, Session};
 use crate::express::server::served::Tally;
 
-/// The memory for the heads and saved answers of all sessions is a partition's part of half the endpoint's,
-/// within these bounds.
+/// The bounds on what a partition may hold in heads and saved answers. Between them it gets its share of half the endpoint's
+/// memory.
 const MIN_HELD_BYTES: usize = 64 << 20;
 const MAX_HELD_BYTES: usize = 1 << 30;
-/// A session keeps nothing more while it holds one part in this many of what is free. Alone it gets a quarter of the whole.
+/// A session may hold up to `1 / PARTS_OF_FREE` of what is free. A lone one so gets a quarter of the whole.
 const PARTS_OF_FREE: usize = 3;
 /// Its new calls are refused sooner, which leaves room for their verdicts and for the answers of those that run.
 const PARTS_OF_FREE_FOR_CALLS: usize = 4;
