@@ -7,7 +7,7 @@ Two earlier prototypes each wrote a bench of their own to see that. Neither benc
 
 ## What was chosen
 
-Two commands, which [the guide](../../docs/scoreboard.md) describes. `scoreboard` simulates 1,183 loads. `figures control` runs 21 rows on real processes beside kernel TCP.
+Two commands, which [the guide](../../docs/testing.md#judging-congestion-control) describes. `scoreboard` simulates 1,183 loads. `figures control` runs 21 rows on real processes beside kernel TCP.
 [The first release's results](../runs/the-first-releases-scoreboard.md) are the baseline.
 
 | Question | Choice | Why, and what else was considered |

@@ -54,7 +54,7 @@ of our slow calls came from one stall of 9 ms in mid-wave, which was not traced.
 were slow throughout and mostly after their handlers had run, which points to one of the switch's threads.
 
 Three pairs at ea77a6f met the aim: 230, 166 and 211 us against 2,429, 1,079 and 2,236. Lanebreak's side had no bad run, and
-HTTP/2 was twice as slow as at its best in two. [The release's three](../../docs/grpc.md#under-incast), three hours later at 4f0d638, missed it in two:
+HTTP/2 was twice as slow as at its best in two. [The release's three](../../docs/grpc.md#large-messages), three hours later at 4f0d638, missed it in two:
 our side was twice as slow as before. To tell the code from the machine, the two commits were then run in turn. The older gave
 229, 298 and 436 us, and the newer 202, 370 and 1,358. So the older had slowed too, and three pairs cannot rule out that the newer is worse.
 The slowest run was not traced.

@@ -18,7 +18,7 @@ two express lanes and the handler. The lanes may not run Python, so they cannot 
 
 ## What it gives
 
-[docs/python.md](../../docs/python.md#speed) has the figures. Polling is most of the lead: a call that takes 16 us back
+[docs/python.md](../runs/figures-from-the-guides.md#python) has the figures. Polling is most of the lead: a call that takes 16 us back
 to back takes over 200 us after a millisecond of idleness.
 
 An event loop at first always slept in `epoll`. It now keeps a callback ready for 0.4 ms after each call, so that it polls

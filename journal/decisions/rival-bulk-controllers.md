@@ -6,7 +6,7 @@ A controller that follows Swift (fb504c2d) won on its tuning seeds and on real s
 This entry says why, measures SIRD, and describes the best rival that came of both. 
 **That rival is in the history, but not in the tree.** On real processes it tied with the first release's controller as mended at 3cbd6837, and two simulated tests fail with it.
 
-Simulated loads are named as in [the scoreboard](../../docs/scoreboard.md). *Pullers* are eight receivers behind one port of 1 MB, and they are *apart* if they share no memory.
+Simulated loads are named as in [the scoreboard](../../docs/testing.md#judging-congestion-control). *Pullers* are eight receivers behind one port of 1 MB, and they are *apart* if they share no memory.
 *Sixty* is the load of `sixty_receivers_…` with 300 messages, and *neighbours* is that scenario without ECN. Single loads ran on one or two seeds, so read them for collapses and not for percents.
 Up to 32ac0e39 the environment sets each constant, as `K_HOLD=40`.
 

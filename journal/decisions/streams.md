@@ -48,7 +48,7 @@ One hundred streams from Python, half of them idle and half with a token every 2
 ## Python
 
 A Tokio thread at each end moves the streams, so that pings need no GIL. That costs an item two more wakings than a call has. I expected to have to answer a held `Pull` from the generator's own thread
-in order to beat grpcio, and did not have to: [the guide](../../docs/streams.md#speed) has the figures. It remains the way to go faster.
+in order to beat grpcio, and did not have to: [the guide](../runs/figures-from-the-guides.md#streams) has the figures. It remains the way to go faster.
 
 A runtime that has awaited a call goes on reading the endpoint's replies, which would cost every later plain call a hand-over. So the client's runtime lasts only as long as some stream, and the
 server's is given its requests (`Server::handler_on`) and reads none.

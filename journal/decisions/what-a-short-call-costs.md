@@ -68,7 +68,7 @@ User time rose 37% from the first row to 694d3396. No one commit did it: a fifth
 
 ## Where the aims stand
 
-At 5c5235db, on an idle VM of 32 cores. All are missed. [The guide](../../docs/mesh.md#figures) has the meshes' figures. The first three rows are from `lanebreak figures default fifo push busy --quick --runs 2`.
+At 5c5235db, on an idle VM of 32 cores. All are missed. [The guide](../runs/figures-from-the-guides.md#the-mesh) has the meshes' figures. The first three rows are from `lanebreak figures default fifo push busy --quick --runs 2`.
 
 | Over TCP's | Aim | Measured |
 |---|---|---|

@@ -3,6 +3,7 @@
 ## The third version
 
 - [C and Go beside Rust](c-and-go-beside-rust.md)
+- [Figures from the guides](figures-from-the-guides.md)
 - [Tests that changed with the completion queue](tests-changed-completion.md)
 - [The mended core beside the first release](the-mended-core-beside-the-first-release.md)
 - [The third version on separate machines](the-third-version-on-separate-machines.md)

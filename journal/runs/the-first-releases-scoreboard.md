@@ -1,7 +1,7 @@
 # The first release on the scoreboard
 
 The baseline for the third version's controllers. The protocol and the library are those of 694d3396. Commit 2e13d597 has them with the scoreboard and this lab, so build that to repeat a run or to pass `--against`.
-[The guide](../../docs/scoreboard.md) explains the columns and the rows.
+[The guide](../../docs/testing.md#judging-congestion-control) explains the columns and the rows.
 
 ## On real processes
 

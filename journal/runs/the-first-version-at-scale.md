@@ -10,7 +10,7 @@ Both lanes have been rebuilt since. [Scale](../../docs/scale.md) says what holds
 
 **Every figure in this part is simulated**: the real protocol and port model in virtual time, with two lane
 threads of each kind, and 1 µs for each packet or batch that a lane sends or receives. A seed always gives the same figures.
-A range is of `--seed` 1 to 3, and rows that had seed 1 alone say so. [simulator.md](../../docs/simulator.md) says what is left out; above all, these hosts are never late. Each command follows `lanebreak sim --hosts tuned`.
+A range is of `--seed` 1 to 3, and rows that had seed 1 alone say so. [simulator.md](../../lab/sim/README.md) says what is left out; above all, these hosts are never late. Each command follows `lanebreak sim --hosts tuned`.
 The figures are of the release's code (0cdf825). Those that need an edited topology, the cold and `classic` barriers, and the 545 harsher loads are of bc48525, which differs only in whom an overload refuses.
 
 | Aim | Result | |
@@ -146,7 +146,7 @@ They were not repeated, and [the granting and refusing of long messages](../deci
 no priority queues and no stated link rate, and with threads that sleep. Their network is a tunnel that uses the VMs' own
 cores, with round trips of about 2 ms. Its speed varies from minute to minute, and processors by up to a factor of two between machines. Most reports warned that 1% of calls were
 issued over 1 ms late. Each command follows `lanebreak host`, with `--warm`, and was judged by `lanebreak merge`:
-[deploying.md](../../docs/deploying.md#running-a-trace-on-your-own-machines) has the steps. Every finished run of that commit is below.
+[deploying.md](../../docs/lab.md#on-your-own-machines) has the steps. Every finished run of that commit is below.
 
 | Aim | Result | |
 |---|---|---|

@@ -80,7 +80,7 @@ The direct figures are from `lanebreak bench --milliseconds 500`, and the others
 
 ![Short calls' latency under a 50-to-1 incast](the-first-versions-incast.svg)
 
-All cross the same TUN ports, with the same cores. [The peers](../../docs/peers.md) says how each was tuned. `incast` gives the slowest size and rack, in the median
+All cross the same TUN ports, with the same cores. [The peers](../../lab/peers/README.md) says how each was tuned. `incast` gives the slowest size and rack, in the median
 run of three. `steps` is `lanebreak lab steps --hosts tuned --warm --tun --transport T --seed N`. No call failed.
 
 | | `incast` lone P50 | flood P99 (worst run) | over Lanebreak | Gbit/s | `steps` quiet P99, us | flood P99, us | Gbit/s |

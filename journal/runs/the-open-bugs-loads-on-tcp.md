@@ -1,7 +1,7 @@
 # The open bugs' loads, on kernel TCP
 
 A load fits if TCP ends every call within 1.2 s. These are the loads of the controllers' expected failures in `lab/sim/tests/sim`, before either controller was redesigned.
-Each is the worst run that its test left in `FAILED_LOADS`, played once by [`lanebreak fits`](../../docs/scoreboard.md#does-a-load-fit). Loads that are overloads by design were left out, and so was
+Each is the worst run that its test left in `FAILED_LOADS`, played once by [`lanebreak fits`](../../docs/testing.md#judging-congestion-control). Loads that are overloads by design were left out, and so was
 `bug-lost-call-waits-for-its-retry`, which is too large. Seven more tests left no run, since they demand something other than no error and no stall, or use the swarm.
 
 The machine had ten cores. *Behind* marks a run in which it fell behind by over a millisecond, and *slow hosts* a load whose hosts the lab cannot make as slow as the simulator's.

@@ -4,7 +4,7 @@ Taken when both lanes had just been rebuilt. [Performance](../../docs/performanc
 
 What a user gets with no settings, beside TCP. Hosts are real processes that run the README's program, with keys on, at MTU 1500. The switch is
 the kernel's bridge and HTB at 10 Gbit/s ([the lab](../../docs/lab.md)), on a VM with 32 cores of an AMD Zen 3 that ran nothing else. TCP encrypts nothing, and
-[the peers](../../docs/peers.md) says how it was tuned. *Before* is [the second baseline](second-baseline.md), the library before both lanes were rebuilt.
+[the peers](../../lab/peers/README.md) says how it was tuned. *Before* is [the second baseline](second-baseline.md), the library before both lanes were rebuilt.
 
 ## The main job
 
@@ -54,7 +54,7 @@ The step's P99 no longer notices the flood, for 2% of the goodput. The lab issue
 
 ## Shards on a bad day
 
-One run of each [experiment](../../docs/figures.md) at 0b64ffe: 250 shards, or five calls. **None failed.**
+One run of each [experiment](../../docs/lab.md#comparing-transports) at 0b64ffe: 250 shards, or five calls. **None failed.**
 
 | | Before | Now | `tcp-dscp` |
 |---|---|---|---|

@@ -91,5 +91,5 @@ In test builds, small gRPC calls through the proxies are about 15% fewer, and a 
 
 **The lab**
 
-- `recovery` exits 1 if a rule is broken, and `survey` if a message stalls. `generate` has [harder seeds](../../docs/simulator.md#traffic-that-nobody-designed), from ten million on.
+- `recovery` exits 1 if a rule is broken, and `survey` if a message stalls. `generate` has [harder seeds](../../lab/sim/README.md#random-workloads), from ten million on.
 - [The audit](../../lab/audit/README.md) judges real processes under faults against the promises.

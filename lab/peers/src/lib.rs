@@ -3,7 +3,7 @@
 //! All of them get what Lanebreak gets from a host: short calls and bulk are kept apart, on two ports, two
 //! connections and two sets of threads; they run on the same cores, from Tokio on a plain host and polling on a
 //! tuned one; and a call ends within
-//! two seconds. Only QUIC pays for encryption, as Lanebreak does. `docs/peers.md` lists every setting.
+//! two seconds. Only QUIC pays for encryption, as Lanebreak does. `lab/peers/README.md` lists every setting.
 
 mod call;
 mod grpc;

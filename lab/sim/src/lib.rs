@@ -2,7 +2,7 @@
 //!
 //! Nothing here reads a clock or the system's randomness, so a workload and a seed always give the same
 //! history. [`simulate`] runs one workload; the [`swarm`] lets a seed invent one, with every kind of trouble.
-//! `docs/simulator.md` says what is modelled and what is not.
+//! `lab/sim/README.md` says what is modelled and what is not.
 
 #![forbid(unsafe_code)]
 

@@ -3,7 +3,7 @@
 //! A [`Workload`] goes in: a folder of input files, or one of the built-in [`scenarios`]. The lab or the
 //! simulator runs it and yields a [`History`]. [`conclude`] checks the [`promises`], works out the [`figures`]
 //! and writes every file. This crate knows nothing of the lab, the simulator or the protocol, so it judges
-//! every transport alike. `docs/lab.md` describes the files.
+//! every transport alike. `lab/workload/README.md` describes the files.
 
 mod error;
 #[cfg(test)]

@@ -48,6 +48,11 @@ fn the_commands_in_the_guide_to_deploying_work() {
 }
 
 #[test]
+fn the_commands_in_the_guide_to_the_lab_work() {
+    run_examples("docs/lab.md");
+}
+
+#[test]
 fn the_commands_in_the_guide_to_grpc_work() {
     run_examples("docs/grpc.md");
 }

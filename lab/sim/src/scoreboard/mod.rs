@@ -206,7 +206,7 @@ impl Load {
         crate::play(&Script { one_way_cuts, holds, ..Script::new(&self.workload, self.options) }, |_| ())
     }
 
-    /// Whether any of its conditions is beyond the ordinary ones of `docs/scoreboard.md`.
+    /// Whether any of its conditions is beyond the ordinary ones of `lab/sim/README.md`.
     fn is_rare(&self) -> bool {
         let Workload { topology, trace, faults, .. } = &self.workload;
         let worst =

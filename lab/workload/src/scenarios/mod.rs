@@ -40,7 +40,7 @@ const fn scenario(name: &'static str, tolerance: Tolerance, recipe: fn(&mut Buil
     Scenario { name, tolerance, recipe }
 }
 
-/// Every built-in scenario. `docs/lab.md` describes them.
+/// Every built-in scenario. `lab/workload/README.md` describes them.
 pub const ALL: &[Scenario] = &[
     scenario("incast", NoErrors, |b| rounds::incast(b, Direction::Push, 10.0)),
     scenario("incast-pull", NoErrors, |b| rounds::incast(b, Direction::Pull, 10.0)),
