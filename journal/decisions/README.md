@@ -167,3 +167,4 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A simulator that can carry 2,400 hosts](simulator-event-loop.md) | One event for a hop, and racks in parallel | |
 | [The simulator's threads](the-simulators-threads.md) | Simulated hosts with the library's partitions | |
 | [Late hosts in the simulator](late-hosts.md) | The measured costs of waking, sending and faulting | in part, [the simulator's threads](the-simulators-threads.md) |
+| [A short manual](a-short-manual.md) | What the guides keep, and where the rest went | |
