@@ -47,7 +47,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten within this time (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// A server that leaves a test in its socket for this long is behind. That explains the stuck calls, so it does not answer.
+/// A server that leaves a test in its socket for this long is behind. That explains the stuck calls, so it ignores the control.
 const STALE_TEST_AFTER: Duration = Duration::from_millis(50);
 
 /// What all the sessions of a server share.
