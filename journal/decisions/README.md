@@ -168,3 +168,4 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [The simulator's threads](the-simulators-threads.md) | Simulated hosts with the library's partitions | |
 | [Late hosts in the simulator](late-hosts.md) | The measured costs of waking, sending and faulting | in part, [the simulator's threads](the-simulators-threads.md) |
 | [A short manual](a-short-manual.md) | What the guides keep, and where the rest went | |
+| [A shorter specification](a-shorter-specification.md) | What the protocol keeps, and the words that changed in the code | |
