@@ -142,7 +142,7 @@ fn file_name(path: &str) -> &str {
     path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
 
-/// As Ctrl-C is for a copy that a script has put in the background.
+/// Whether this process ignores `signal`, as it does Ctrl-C if a script has put it in the background.
 fn is_ignored(signal: i32) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask =

@@ -102,7 +102,7 @@ pub fn resolve(peer: &str) -> anyhow::Result<SocketAddr> {
     Ok(addresses_of(peer)?[0])
 }
 
-/// At least one, and those of IPv4 first.
+/// The addresses of `HOST:PORT`: at least one, and those of IPv4 first.
 fn addresses_of(peer: &str) -> anyhow::Result<Vec<SocketAddr>> {
     let advice = || format!("cannot find {peer}; give HOST:PORT, such as 10.0.0.7:7400");
     let mut addresses = Vec::from_iter(peer.to_socket_addrs().with_context(advice)?);

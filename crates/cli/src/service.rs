@@ -93,7 +93,8 @@ fn reload_keys(endpoint: &Endpoint) {
     }
 }
 
-/// From now on, so that whoever started the command reads its address first. `LANEBREAK_LOG` has its own printer.
+/// Starts printing warnings, after the address that whoever started the command reads first. `LANEBREAK_LOG` has its own
+/// printer.
 fn print_warnings(endpoint: &Endpoint) {
     let printer = tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(|| Log);
     // h2 does not know of the ping with which `proxy out` cuts an upload, and warns of its answer.
@@ -111,7 +112,7 @@ fn print_warnings(endpoint: &Endpoint) {
 /// The usual soft limit of 1,024 is for programs that use `select`, and is below what a busy server needs.
 fn allow_all_descriptors() {
     let limit = getrlimit(Resource::Nofile);
-    // Without them, it only makes its peers wait sooner.
+    // If the limit cannot be raised, the server only makes its peers wait sooner.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 

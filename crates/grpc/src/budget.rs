@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// What gRPC's libraries take by default.
+/// Each call's own allowance for metadata, which is what gRPC's libraries take by default.
 const METADATA_ALLOWANCE_BYTES: usize = 8 << 10;
 /// Metadata is copied a few times on its way, so this stands for a few times as much memory.
 const SHARED_METADATA_BYTES: usize = 32 << 20;

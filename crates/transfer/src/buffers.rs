@@ -10,7 +10,7 @@ use lanebreak::layers::{Block, BufferPool};
 use crate::message::MAX_PIECE_BYTES;
 use crate::pages::allocate;
 
-/// The pieces of four transfers.
+/// The most memory that is kept for reuse: the pieces of four transfers.
 const KEPT_BYTES: usize = 16 * MAX_PIECE_BYTES as usize;
 /// Up to this length, what `malloc` keeps does not matter.
 const SMALL_BYTES: usize = 16 << 10;

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use lanebreak::fork::PerProcess;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
-/// For commits, and for the sockets that an endpoint opens when it first needs them.
+/// The descriptors that drafts leave for commits, and for the sockets that an endpoint opens when it first needs them.
 const SPARE: usize = 48;
 /// What a commit needs: the three that it keeps, and those of a step. Drafts then go one at a time.
 const SPARE_FOR_ONE: usize = 3 + SPARE_FOR_A_STEP;
@@ -22,7 +22,7 @@ const SPARE_FOR_ONE: usize = 3 + SPARE_FOR_A_STEP;
 const SPARE_FOR_STEPS: usize = SPARE / 2;
 /// The most that one step opens. Commits then go one at a time.
 const SPARE_FOR_A_STEP: usize = 4;
-/// Sooner than refused requests come back.
+/// How often to try again for descriptors, which is sooner than refused requests come back.
 const TRY_EVERY: Duration = Duration::from_millis(2);
 const TRY_FOR: Duration = Duration::from_secs(2);
 

@@ -24,7 +24,7 @@ const WAIT_FOR_WRITERS: Duration = Duration::from_secs(1);
 const TRY_EVERY: Duration = Duration::from_millis(10);
 /// Longer than a pull rests between two pieces. A pull whose lease has gone compares its draft again.
 const KEEP_FOR: Duration = Duration::from_secs(12);
-/// Each takes a descriptor.
+/// The most leases that are kept between pieces. Each takes a descriptor.
 const MAX_KEPT: usize = 128;
 
 /// NFS, CIFS and SMB2 refuse a lease as if there were a writer whenever their server has given them no delegation.

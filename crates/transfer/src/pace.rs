@@ -19,18 +19,19 @@ use std::time::Duration;
 
 use crate::message::MAX_PIECE_BYTES;
 
-/// Still long enough to be granted, so that no number of transfers can crowd the short calls' queue.
+/// The smallest usual piece is still a long message, so that no number of transfers can crowd the short calls' queue.
 const MIN_PIECE_BYTES: u64 = 16 << 10;
-/// Long too, and more than one packet, so that it gets through only where the others could.
+/// A starved transfer's piece is a long message of several packets too, so it gets through only where others could.
 const STARVED_PIECE_BYTES: u64 = 12 << 10;
-/// A window of the smallest pieces, and as many again one by one: some ten seconds, if they all run out of time.
+/// A transfer is starved after a window of the smallest pieces has failed, and as many again one by one. That takes some ten
+/// seconds if they all run out of time.
 const STARVED_AFTER_FAILURES: usize = 2 * PIECES_AT_ONCE;
 /// Enough for one piece to be on the link while others are at each end's disk.
 const PIECES_AT_ONCE: usize = 4;
 const FIRST_PIECE_BYTES: u64 = 128 << 10;
 const QUICK: Duration = Duration::from_millis(150);
 const SLOW: Duration = Duration::from_millis(600);
-/// Well within the time after which a server forgets a push.
+/// The longest backoff, which is well within the time after which a server forgets a push.
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Less than this is no call that ran out of time, or has worn off.
 const MIN_BACKOFF: Duration = Duration::from_secs(1);

@@ -15,8 +15,8 @@ use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Refusal};
 
 use crate::{TransferError, lock};
 
-/// A quiet peer is pinged this often. These two together, and a little for each transfer to wake, are the two seconds in
-/// which silence is noticed.
+/// A quiet peer is pinged this often. With `PING_TIMEOUT`, and a little for each transfer to wake, this makes the two
+/// seconds in which silence is noticed.
 pub(crate) const PING_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
 /// A call that cannot leave ends a little before its deadline.

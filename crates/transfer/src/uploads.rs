@@ -15,7 +15,7 @@ use crate::message::{NameHash, Ticket};
 use crate::quota::Permit;
 use crate::{Draft, lock, try_lock};
 
-/// Several times as many as can have a draft or a request, so that there is always one to forget.
+/// The most names whose pushes are remembered. Far fewer can have a draft or a request, so there is always one to forget.
 const MAX_NAMES: usize = 2_048;
 /// A push that has not been heard from for this long is forgotten. A draft on disk stays there.
 const FORGET_AFTER: Duration = Duration::from_secs(30);

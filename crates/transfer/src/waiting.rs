@@ -25,7 +25,8 @@ pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(30);
 const MAX_CROWDED_OUT: Duration = Duration::from_secs(600);
 /// The longest wait for something that shows no progress, such as a commit or a lock.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(3_600);
-/// Well within the time after which a server forgets a push, since asking also reminds it.
+/// A transfer asks its peer why it waits after this long. That also reminds the server of a push, well before it would
+/// forget it.
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// What is left of [`STALLED_AFTER`] once the first counters are in, which takes a call's time.

@@ -15,7 +15,7 @@ use crate::ping::Watch;
 use crate::waiting::MAX_WAIT;
 use crate::{TransferError, lock};
 
-/// These two fit in what a ping leaves of the two seconds in which silence is noticed.
+/// `TICK` and `HELD_UP_AFTER` fit in what a ping leaves of the two seconds in which silence is noticed.
 const TICK: Duration = Duration::from_millis(25);
 /// Until then the result is left to the transfer's thread, which first lets go of its draft.
 const HELD_UP_AFTER: Duration = Duration::from_millis(100);

@@ -14,7 +14,7 @@ use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure, Lane};
 use super::Options;
 use crate::SetupError;
 
-/// A server has no more.
+/// The most threads that move values. A server has no more.
 const MAX_THREADS: usize = 8;
 
 pub(super) struct Transport {

@@ -8,7 +8,7 @@ use super::Finding::{self, Good, Poor, Unclear};
 const CAPABLE: u64 = 1 << 0b10;
 const CONGESTED: u64 = 1 << 0b11;
 
-/// By what `receiver` saw of one long message.
+/// Judges the path by the ECN bits that `receiver` saw on one long message.
 pub fn judge(receiver: &View) -> Finding {
     match (receiver.bulk.ecns & CAPABLE != 0, receiver.bulk.ecns & CONGESTED != 0) {
         (true, true) => Good("Long messages arrive ECN-capable, and a queue on the way marks some.".into()),

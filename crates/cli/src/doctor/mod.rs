@@ -17,7 +17,7 @@ use lanebreak::{Builder, CallError, Endpoint};
 
 use crate::network::{ClientArguments, resolve};
 
-/// What has not come back by then is taken for blocked.
+/// A call that has not come back in this time is taken for blocked.
 const TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use super::{Patient, TIMEOUT};
 
 /// The least that Lanebreak allows, and that every path carries.
 const MIN_MTU: usize = 576;
-/// Enough to need the bulk port, and to fill packets of any size.
+/// A message of this length needs the bulk port, and fills packets of any size.
 pub const LONG_BYTES: usize = 50_000;
 /// A search for the packet size takes some twenty round trips.
 const SETTLE_TIME: Duration = Duration::from_millis(50);

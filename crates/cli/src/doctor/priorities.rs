@@ -15,10 +15,10 @@ const LOAD_FOR: Duration = Duration::from_millis(500);
 /// The load is of messages that need no grants, since the peer would pace long ones so that no queue formed.
 const LOAD_MESSAGES: usize = 64;
 const LOAD_MESSAGE_BYTES: usize = 8_000;
-/// On a slow link there are fewer, to keep the queue under this. Behind 40 ms they would be sent again at the top priority
-/// (rule M3), ahead of the call that is timed.
+/// The longest queue that the load may build, so a slow link gets fewer messages. Behind 40 ms they would be sent again at
+/// the top priority (rule M3), ahead of the call that is timed.
 const LOAD_QUEUE: Duration = Duration::from_millis(32);
-/// Smaller differences come and go with how the hosts' threads are scheduled.
+/// The least difference in latency that shows an effect. Smaller ones come and go with the hosts' scheduling.
 const TELLING: Duration = Duration::from_micros(200);
 
 pub fn marks_out(patient: &Patient<'_>, table: [u8; 8]) -> anyhow::Result<Finding> {

@@ -17,7 +17,7 @@ use lanebreak_stream::PIECE_BYTES;
 
 use super::lock;
 
-/// No faster than the other end's window allows. `None` if it will take no more.
+/// Sends `data` no faster than the other end's window allows. Returns `None` if that end will take no more.
 pub async fn send(mut data: Bytes, stream: &mut SendStream<Bytes>) -> Option<()> {
     while !data.is_empty() {
         stream.reserve_capacity(data.len());
@@ -74,7 +74,7 @@ impl Buffer {
     }
 }
 
-/// If it is dropped before the end, the body fails.
+/// Fills a [`Received`] body, which fails if this is dropped before the end.
 pub struct Filler(Arc<Mutex<Buffer>>);
 
 impl Future for Filler {
@@ -98,7 +98,7 @@ impl Drop for Filler {
     }
 }
 
-/// Only `END_STREAM` ends it cleanly. A reset is a failure, whatever its code.
+/// An arriving body. Only `END_STREAM` ends it cleanly, and a reset is a failure whatever its code.
 pub struct Received(Arc<Mutex<Buffer>>);
 
 impl Received {

@@ -4,7 +4,7 @@ use bytes::BufMut;
 
 pub const PREFACE_BYTES: usize = 24;
 pub const HEAD_BYTES: usize = 9;
-/// The default, which the inlet never raises.
+/// HTTP/2's default limit on a frame, which the inlet never raises.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
 
 pub const DATA: u8 = 0;

@@ -21,7 +21,7 @@ pub use self::upstream::Upstream;
 const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The most that HTTP/2 allows, so that streams that nobody reads do not stop the others on their connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
-/// As many as that window can hold.
+/// As many streams as the connection's window can hold.
 const STREAMS_PER_CONNECTION: u32 = CONNECTION_WINDOW_BYTES / STREAM_WINDOW_BYTES;
 
 /// No code that could leave the proxies' state half changed panics.

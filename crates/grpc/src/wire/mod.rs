@@ -84,7 +84,7 @@ pub fn encode_failure(status: &Status) -> Bytes {
     encode(|out| out.put_u8(1), &trailers_of(status))
 }
 
-/// Of a trailer that is not empty.
+/// Decodes a trailer that is not empty.
 pub fn decode_end(mut bytes: Bytes, max_bytes: usize) -> Result<Result<HeaderMap, Status>, Malformed> {
     let (failed, headers) = (bytes.try_get_u8()? != 0, headers::get(&mut bytes, max_bytes)?);
     let headers = with_readable_details(headers)?;

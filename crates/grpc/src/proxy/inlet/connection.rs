@@ -55,7 +55,7 @@ async fn serve_calls(
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        // Each of these four would end the connection. The gate bounds what they are there to bound.
+        // Each of these four limits would end the connection. The gate bounds the same things by making the client wait.
         .max_pending_accept_reset_streams(usize::MAX)
         .max_local_error_reset_streams(None)
         .data_frame_budget(usize::MAX)

@@ -22,7 +22,7 @@ use crate::proxy::frame::{
 use crate::proxy::lock;
 
 const FRAMES_PER_PASS: usize = 128;
-/// Of what h2 gets, which for headers may be thousands of times what came.
+/// The most that h2 gets in one pass. Expanded headers may be thousands of times longer than what arrived.
 const BYTES_PER_PASS: usize = 1 << 20;
 /// The most frames that may need an answer, to be read while the socket takes no more.
 const MAX_UNANSWERED_FRAMES: usize = 1_024;

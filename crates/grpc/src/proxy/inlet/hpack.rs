@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crate::proxy::frame::Breach;
 use crate::wire::FIELD_OVERHEAD_BYTES;
 
-/// The default, which the inlet never changes.
+/// The dynamic table's default size, which the inlet never changes.
 const TABLE_BYTES: usize = 4_096;
 const STATIC_ENTRIES: usize = 61;
 /// The longest in the static table, with its value.
@@ -76,7 +76,7 @@ impl Field {
         self.name.least_bytes() + self.value.least_bytes() + FIELD_OVERHEAD_BYTES
     }
 
-    /// As a literal without indexing. A sink that had no room for a skipped string keeps nothing after it.
+    /// Writes the field as a literal without indexing. A sink that had no room for a skipped string keeps nothing after it.
     fn write(&self, sink: &mut impl Sink) {
         let Some(out) = sink.add(self.name.most_bytes() + self.value.most_bytes() + FIELD_OVERHEAD_BYTES)
         else {

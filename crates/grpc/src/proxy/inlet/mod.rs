@@ -27,9 +27,9 @@ use crate::budget::Budget;
 
 /// `accept` fails when the process is out of files. That passes, but not at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
-/// One more is closed at once, before it can carry a call.
+/// Any further connection is closed at once, before it can carry a call.
 const MAX_CONNECTIONS: usize = 4_096;
-/// On all connections together: twice what a server takes by default, since a call is here for longer than there.
+/// The most calls on all connections. It is twice a server's default, since a call stays longer in the proxy.
 const MAX_CALLS: usize = 32_768;
 
 /// Takes gRPC calls over plain HTTP/2, and makes them over Lanebreak.

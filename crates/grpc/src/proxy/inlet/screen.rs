@@ -15,7 +15,7 @@ use crate::proxy::frame::{
 use crate::status;
 use crate::wire::MAX_HEAD_BYTES;
 
-/// Of the most that a block could decode to. The channel applies the exact limit.
+/// The limit on the most that a header block could decode to. The channel applies the exact limit.
 pub const MAX_BLOCK_BYTES: usize = 2 * MAX_HEAD_BYTES;
 /// `POST http /`, from the static table.
 const STAND_IN: &[u8] = &[0x83, 0x86, 0x84];
@@ -81,7 +81,7 @@ impl Screen {
             }
             (Some(block), CONTINUATION) if block.head.stream == head.stream => (block, payload),
             (Some(_), _) => return Err(Breach),
-            // It says nothing, and h2 bears only a hundred.
+            // An empty `DATA` frame says nothing, and h2 ends the connection after a hundred.
             (None, DATA) if payload.is_empty() && !head.has(END_STREAM) => return Ok(()),
             (None, kind) => {
                 if kind == RST_STREAM {

@@ -35,7 +35,7 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
 
-/// It closes once this and its calls have been dropped.
+/// The connection closes once this and its calls have been dropped.
 #[derive(Debug)]
 pub struct Connection {
     sender: SendRequest<Bytes>,
@@ -60,7 +60,7 @@ impl Probing {
         self.asked_for.notify_one();
     }
 
-    /// How many probes have been.
+    /// How many probes have been sent.
     pub fn sent(&self) -> u64 {
         self.sent.load(Relaxed)
     }

@@ -19,12 +19,13 @@ use crate::proxy::lock;
 
 /// Long enough to ride out a pause of the server's, and short enough to refuse a call within two seconds.
 const CONNECT_WITHIN: Duration = Duration::from_millis(1_500);
-/// Fewer than the shortest usual backlog of a listener, 128. A connection that overflows it waits for a second.
+/// The most connections being opened at once. A listener's backlog may be only 128, and one that overflows it waits for a
+/// second.
 const MAX_HANDSHAKES: usize = 64;
 const MAX_IDLE_CONNECTIONS: usize = 256;
 /// Linux has 28,232 ports to connect from, by default.
 const MAX_CONNECTIONS: u64 = 20_000;
-/// For the rest of the process: its endpoint, its key file and its metrics.
+/// The descriptors that are left to the rest of the process: its endpoint, its key file and its metrics.
 const SPARED_DESCRIPTORS: u64 = 128;
 /// While the server is full, it is offered a connection this often. No call waits for that.
 const OFFER_INTERVAL: Duration = Duration::from_secs(5);
@@ -59,7 +60,7 @@ impl Connections {
         (0..self.all.len()).find_map(|_| self.next_in_turn().filter(has_room))
     }
 
-    /// Forgets it if it has closed.
+    /// The next connection to share. One that has closed is forgotten instead.
     fn next_in_turn(&mut self) -> Option<Arc<Connection>> {
         self.all.pop_front()?.upgrade().inspect(|next| self.all.push_back(Arc::downgrade(next)))
     }
@@ -71,7 +72,7 @@ impl Connections {
 
     fn add(&mut self, connection: Connection) -> Arc<Connection> {
         self.next_offer = None;
-        // Looking at two for each that is added keeps the closed ones from piling up.
+        // Checking two connections for each that is added keeps closed ones from piling up.
         drop((self.next_in_turn(), self.next_in_turn()));
         let connection = Arc::new(connection);
         self.all.push_back(Arc::downgrade(&connection));

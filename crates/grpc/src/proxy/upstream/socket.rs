@@ -17,7 +17,7 @@ use crate::proxy::frame::{HEAD_BYTES, Head};
 use crate::proxy::lock;
 
 const SETTING_BYTES: usize = 6;
-/// A server's first frame is its settings, and none has sixteen.
+/// Enough for a server's first frame, which holds its settings. No server has sixteen.
 const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 /// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
 /// tasks before it looks at its timers and sockets. So the reader yields after this much.
