@@ -44,8 +44,23 @@ All in the simulator, but for the last.
   Such grants now need a pace at which a batch is a burst, and a path under 1 ms. That load then runs as before.
 - **Inviting on any path.** A head is repaired from its first gap to its last, once a round trip. Amid 5% loss and 30 ms of jitter, 20 of 200 calls of 39 KB failed, for none.
   With the limit of 1 ms, 288 runs amid loss of 5 or 20% fail 1,386 calls, for 1,094 with no invitations. Nearly all are in two loads that fail either way.
-  A call that is out when such weather begins is still at risk: behind a port of 10 KB, 3 to 18 of 200 failed.
+  A call that was out when such weather began was still at risk: behind a port of 10 KB, 3 to 18 of 200 failed. See the next section.
 - **Inviting before the bulk lane had worked.** Behind a closed bulk port, a transfer crept on by its smallest pieces and never named the port.
+
+## An invitation is only a first try
+
+Each repair of an invited response was another burst, of which a small port passed seven packets. Now the first repair makes it a long message.
+In the simulator, 50 callers each pull 39 KB from 12 servers, just as 5% of loss and 30 ms of jitter begin. Cells are the mean and the slowest call of six seeds, in ms.
+
+| Uplink, and its port | 1 Gbit/s, 10 KB | 1 Gbit/s, 100 KB | 10 Gbit/s, 10 KB |
+|---|---|---|---|
+| No invitations | 276; 673 | 126; 343 | 123; 298 |
+| Repaired as a head | 545; 1,238 | 98; 318 | 96; 494 |
+| **Grants after a FETCH** | 322; 965 | 146; 377 | 144; 473 |
+| Grants after a PROBE | 369; 908 | 108; 509 | 103; 475 |
+
+A FETCH proves a loss, whereas any late thread draws a PROBE. The price is one more round trip where a copy would have got through.
+`lone_calls.rs` in the simulator's tests had stalls of 0.9 to 1.1 s on all eight seeds before this.
 
 ## A flood
 

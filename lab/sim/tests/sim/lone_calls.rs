@@ -17,7 +17,8 @@ fn invited_pages_get_through_a_small_port_as_loss_and_jitter_begin() {
         let starts_ns = [u64::from(caller) * 5 * MS, 600 * MS + u64::from(caller) * 50 * US];
         let page = |at_ns| Row::new(at_ns, Host(caller), Host(CALLERS + caller), 100, 39_000);
         workload.trace.extend(starts_ns.map(page));
-        let lasting = |(action, value)| Fault { value, ..Fault::outage(599 * MS, action, caller, 3 * SECOND) };
+        let lasting =
+            |(action, value)| Fault { value, ..Fault::outage(599 * MS, action, caller, 3 * SECOND) };
         workload.faults.extend([(Action::Loss, 5.0), (Action::Jitter, 30_000.0)].map(lasting));
     }
     workload.trace.sort_by_key(|row| row.start_ns);
