@@ -46,7 +46,11 @@ pub struct Queue<T> {
 
 struct State<T> {
     submitted: BTreeMap<Key, Arc<Submitted<T>>>,
-    ready: VecDeque<Ready<T>>,
+    /// The operations that are worth polling.
+    woken: VecDeque<Key>,
+    posted: VecDeque<(u64, T)>,
+    /// Those two lists take turns, so that a call's end never waits behind a backlog of requests.
+    is_posts_turn: bool,
     readers: Arc<[Arc<Reader>]>,
     /// Somebody is about to look at what is ready, so the bell need not be rung.
     is_expected: bool,
@@ -56,12 +60,6 @@ struct State<T> {
 struct Submitted<T> {
     operation: Mutex<Operation<T>>,
     waker: Waker,
-}
-
-enum Ready<T> {
-    /// The operation is worth polling.
-    Woken(Key),
-    Posted(u64, T),
 }
 
 impl<T: Send + 'static> Queue<T> {
@@ -74,7 +72,9 @@ impl<T: Send + 'static> Queue<T> {
             spinning: Mutex::default(),
             state: Mutex::new(State {
                 submitted: BTreeMap::new(),
-                ready: VecDeque::new(),
+                woken: VecDeque::new(),
+                posted: VecDeque::new(),
+                is_posts_turn: false,
                 readers: Arc::default(),
                 is_expected: false,
                 is_closed: false,
@@ -100,14 +100,18 @@ impl<T: Send + 'static> Queue<T> {
         lock(&self.state).submitted.insert(key, submitted.clone());
         let is_ready = submitted.poll();
         if is_ready {
-            self.push(Ready::Woken(key));
+            self.wake(key);
         }
         is_ready
     }
 
     /// Adds a completion that nobody has submitted, such as an incoming request. A closed queue drops it.
     pub fn post(&self, token: u64, output: T) {
-        self.push(Ready::Posted(token, output));
+        let mut state = lock(&self.state);
+        if !state.is_closed {
+            state.posted.push_back((token, output));
+            self.announce(state);
+        }
     }
 
     /// Cancels every operation that has this token. Each still completes, once its memory has been returned.
@@ -116,7 +120,7 @@ impl<T: Send + 'static> Queue<T> {
             // An output that has arrived is kept.
             submitted.poll();
             lock(&submitted.operation).cancel();
-            self.push(Ready::Woken(key));
+            self.wake(key);
         }
     }
 
@@ -153,8 +157,7 @@ impl<T: Send + 'static> Queue<T> {
     pub fn close(&self) {
         let mut state = lock(&self.state);
         state.is_closed = true;
-        let (woken, posted) = state.ready.drain(..).partition(|ready| matches!(ready, Ready::Woken(_)));
-        state.ready = woken;
+        let posted = mem::take(&mut state.posted);
         drop((state, posted));
         self.ring();
     }
@@ -195,22 +198,27 @@ impl<T: Send + 'static> Queue<T> {
     fn take(&self, most: usize, has_more: bool) -> Vec<Completion<T>> {
         let (mut completions, mut state) = (Vec::new(), lock(&self.state));
         // An operation may wake itself, so what becomes ready meanwhile is left for the next pass.
-        for _ in 0..state.ready.len() {
-            match state.ready.pop_front_if(|_| completions.len() < most) {
-                None => break,
-                Some(Ready::Posted(token, output)) => completions.push((token, Some(output))),
-                Some(Ready::Woken(key)) => {
-                    let Some(submitted) = state.submitted.get(&key).cloned() else { continue };
-                    drop(state);
-                    if submitted.poll() && lock(&self.state).submitted.remove(&key).is_some() {
-                        completions.push((key.0, lock(&submitted.operation).take_output()));
-                    }
-                    drop(submitted);
-                    state = lock(&self.state);
+        for _ in 0..state.ready() {
+            if completions.len() == most {
+                break;
+            }
+            state.is_posts_turn = state.woken.is_empty() || !state.is_posts_turn;
+            if state.is_posts_turn
+                && let Some((token, output)) = state.posted.pop_front()
+            {
+                completions.push((token, Some(output)));
+            } else if let Some(key) = state.woken.pop_front()
+                && let Some(submitted) = state.submitted.get(&key).cloned()
+            {
+                drop(state);
+                if submitted.poll() && lock(&self.state).submitted.remove(&key).is_some() {
+                    completions.push((key.0, lock(&submitted.operation).take_output()));
                 }
+                drop(submitted);
+                state = lock(&self.state);
             }
         }
-        let rings = has_more || !state.ready.is_empty() || state.has_ended();
+        let rings = has_more || state.ready() > 0 || state.has_ended();
         state.is_expected = rings;
         drop(state);
         if rings {
@@ -219,12 +227,13 @@ impl<T: Send + 'static> Queue<T> {
         completions
     }
 
-    fn push(&self, ready: Ready<T>) {
+    fn wake(&self, key: Key) {
         let mut state = lock(&self.state);
-        if state.is_closed && matches!(ready, Ready::Posted(..)) {
-            return;
-        }
-        state.ready.push_back(ready);
+        state.woken.push_back(key);
+        self.announce(state);
+    }
+
+    fn announce(&self, mut state: MutexGuard<'_, State<T>>) {
         if !mem::replace(&mut state.is_expected, true) {
             drop(state);
             self.ring();
@@ -254,6 +263,10 @@ impl<T> AsFd for Queue<T> {
 }
 
 impl<T> State<T> {
+    fn ready(&self) -> usize {
+        self.woken.len() + self.posted.len()
+    }
+
     fn has_ended(&self) -> bool {
         self.is_closed && self.submitted.is_empty()
     }
@@ -270,7 +283,7 @@ struct Ringer<T>(Weak<Queue<T>>, Key);
 impl<T: Send + 'static> Wake for Ringer<T> {
     fn wake(self: Arc<Self>) {
         if let Some(queue) = self.0.upgrade() {
-            queue.push(Ready::Woken(self.1));
+            queue.wake(self.1);
         }
     }
 }

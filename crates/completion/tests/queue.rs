@@ -81,6 +81,19 @@ fn a_cancelled_call_returns_its_buffer_without_its_peer_and_spares_other_tokens(
 }
 
 #[test]
+fn neither_operations_nor_requests_wait_behind_a_backlog_of_the_other() {
+    let queue = Queue::new().unwrap();
+    let post: &dyn Fn(u64) = &|token| queue.post(token, ());
+    let submit: &dyn Fn(u64) = &|token| _ = queue.submit(token, Operation::new(Loans::default(), async {}));
+    for (many, one) in [(post, submit), (submit, post)] {
+        (1..1_000).for_each(many);
+        one(0);
+        assert!([(); 2].map(|()| queue.drain(1, LONG)[0].0).contains(&0));
+        assert_eq!(queue.drain(usize::MAX, LONG).len(), 998);
+    }
+}
+
+#[test]
 fn a_pool_shares_the_completions_and_leaves_after_the_last_once_the_queue_is_closed() {
     let ((endpoint, _responders), queue) = (endpoint(), Queue::new().unwrap());
     queue.read_with(Reader::of_replies(&endpoint).unwrap()).unwrap();
