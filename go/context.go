@@ -28,8 +28,8 @@ var cancelled = func() context.Context {
 	return ctx
 }()
 
-func newContext(endpoint *Endpoint, request *C.lb_request) *handlerContext {
-	deadline := time.Now().Add(time.Duration(request.time_left_us) * time.Microsecond)
+func newContext(endpoint *Endpoint, request *C.lb_request, started time.Time) *handlerContext {
+	deadline := started.Add(time.Duration(request.time_left_us) * time.Microsecond)
 	return &handlerContext{endpoint: endpoint, request: request, deadline: deadline}
 }
 

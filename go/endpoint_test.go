@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -349,5 +350,34 @@ func TestABusySchedulerEndsThousandsOfCallsInAFewRounds(t *testing.T) {
 	ending.Wait()
 	if t.Log(rounds, "rounds"); rounds > 40 {
 		t.Fail()
+	}
+}
+
+// The collector is at work all the time, so a goroutine that copies a long request must first help it.
+func TestAHandlerDoesNotBeginAfterItsDeadlineWhileTheCollectorHoldsItUp(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var late, runs atomic.Int32
+	endpoint, peer := open(t, func(ctx context.Context, _ *Request) ([]byte, error) {
+		if deadline, _ := ctx.Deadline(); time.Since(deadline) > 10*time.Millisecond {
+			late.Add(1)
+		}
+		runs.Add(1)
+		return nil, nil
+	})
+	type link struct{ next *link }
+	var chain *link
+	for range 5_000_000 {
+		chain = &link{chain}
+	}
+	debug.SetGCPercent(1)
+	request := make([]byte, long)
+	for timeout := 10 * time.Millisecond; runs.Load() < 8; timeout += timeout / 16 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		endpoint.Step(ctx, Call{Peer: peer, Method: "work", Request: request})
+		cancel()
+	}
+	// Any goroutine can lose its core between two instructions, but hardly twice in eight.
+	if runtime.KeepAlive(chain); late.Load() > 1 {
+		t.Error(late.Load(), "began late")
 	}
 }

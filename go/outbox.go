@@ -14,23 +14,31 @@ type outbox[T any] struct {
 	open  []T
 }
 
-// add puts an item in the open batch. Whoever opened that sends it, after letting other goroutines run if more are expected.
-func (o *outbox[T]) add(item T, expectsMore bool, send func([]T)) {
+// add puts an item in the open batch. It reports whether that opened the batch, whose opener must then see to its sending.
+func (o *outbox[T]) add(item T) bool {
 	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	o.open = append(o.open, item)
-	opened := len(o.open) == 1
-	o.mutex.Unlock()
-	if !opened {
-		return
-	}
+	return len(o.open) == 1
+}
+
+// sendInTurn sends the open batch after the last, and after letting other goroutines run if more items are expected.
+func (o *outbox[T]) sendInTurn(expectsMore bool, send func([]T)) {
 	if expectsMore {
 		runtime.Gosched()
 	}
 	o.sending.Lock()
 	defer o.sending.Unlock()
+	o.flush(send)
+}
+
+// flush sends the open batch, if there is one.
+func (o *outbox[T]) flush(send func([]T)) {
 	o.mutex.Lock()
 	batch := o.open
 	o.open = nil
 	o.mutex.Unlock()
-	send(batch)
+	if batch != nil {
+		send(batch)
+	}
 }

@@ -106,16 +106,31 @@ type batch struct {
 // closed, and nothing is left to complete.
 func (e *Endpoint) poll(b *batch) bool {
 	for {
-		err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
-		if b.count == 0 {
+		if err := e.pollOnce(b); b.count == 0 {
 			return errors.Is(err, ErrClosed)
 		}
-		for _, completion := range b.completions[:b.count] {
-			if completion.job != nil {
-				e.dispatch(completion.job)
-			} else if wake := e.waiters.remove(completion.token); wake != nil {
-				wake()
-			}
+	}
+}
+
+// pollFor takes completions until one is that of s, or none is left.
+func (e *Endpoint) pollFor(s *submission) {
+	e.life.RLock()
+	defer e.life.RUnlock()
+	for b := new(batch); !e.closed && !s.hasCompleted(); {
+		if e.pollOnce(b) != nil || b.count == 0 {
+			return
 		}
 	}
+}
+
+func (e *Endpoint) pollOnce(b *batch) error {
+	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
+	for _, completion := range b.completions[:b.count] {
+		if completion.job != nil {
+			e.dispatch(completion.job)
+		} else if wake := e.waiters.remove(completion.token); wake != nil {
+			wake()
+		}
+	}
+	return err
 }

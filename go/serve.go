@@ -28,6 +28,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"strings"
+	"time"
 	"unsafe"
 )
 
@@ -75,12 +76,16 @@ func (e *Endpoint) dispatch(job *C.lb_job) {
 // its request itself.
 func (e *Endpoint) serve(job *C.lb_job) {
 	e.unstarted.Add(-1)
-	raw := C.lb_start(job)
+	started, raw := time.Now(), C.lb_start(job)
 	if raw == nil {
 		return
 	}
-	ctx := newContext(e, raw)
+	ctx := newContext(e, raw, started)
 	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
+	// A goroutine can wait long for a processor as it returns from C, and for the collector as it allocates.
+	if time.Until(ctx.deadline) <= 0 && C.lb_expire(raw) {
+		return
+	}
 	var response []byte
 	err := errNoAnswer
 	defer func() {
@@ -114,7 +119,9 @@ func respondTogether(batch []shortResponse) {
 func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
 	if err == nil && length <= copyBytes {
-		e.responses.add(shortResponse{raw, response}, e.unstarted.Load() > 0, respondTogether)
+		if e.responses.add(shortResponse{raw, response}) {
+			e.responses.sendInTurn(e.unstarted.Load() > 0, respondTogether)
+		}
 		return
 	}
 	args := new(arguments)

@@ -52,7 +52,12 @@ type submission struct {
 
 func newSubmission(ctx context.Context, calls []Call) *submission {
 	s := &submission{calls: make([]C.lb_call, len(calls)), results: make([]C.lb_result, len(calls)), completed: make(chan struct{})}
-	s.deadline, _ = ctx.Deadline()
+	// The time counts from here, however long the step then waits to enter the library.
+	s.deadline = time.Now().Add(C.LB_MAX_TIMEOUT_US * time.Microsecond)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(s.deadline) {
+		s.deadline = deadline
+	}
+	s.submitted.Add(1)
 	s.Pin(first(s.calls))
 	s.Pin(first(s.results))
 	for i := range calls {
@@ -76,24 +81,58 @@ func (s *submission) free() {
 func (e *Endpoint) run(ctx context.Context, s *submission) {
 	hasCompany := e.openSteps.Add(1) > 1
 	defer e.openSteps.Add(-1)
-	s.submitted.Add(1)
-	if hasCompany && len(s.calls) == 1 {
-		e.loneCalls.add(s, true, func(batch []*submission) { e.start(batch, false) })
-	} else {
+	if !hasCompany || len(s.calls) != 1 {
 		// Beside other calls, polling would only take their processor time.
 		e.start([]*submission{s}, !hasCompany)
+	} else if e.loneCalls.add(s) {
+		go e.loneCalls.sendInTurn(true, e.startLoneCalls)
+	}
+	if s.hasCompleted() {
+		return
 	}
 	select {
 	case <-s.completed:
 	case <-ctx.Done():
-		// At a deadline the library ends each call itself, and says what it knows of each.
-		if s.deadline.IsZero() || time.Until(s.deadline) > 0 {
-			s.submitted.Wait()
-			e.cancel(s.token)
-		}
-		<-s.completed
+		e.hurry(s)
+	// Of timers that fire together, only the last has its goroutine run next. So this one comes after the context's.
+	case <-time.After(time.Until(s.deadline) + time.Millisecond):
+		e.hurry(s)
 	}
 }
+
+// hurry completes a step that is due, or has been cancelled.
+func (e *Endpoint) hurry(s *submission) {
+	// The goroutine that polls, and one that sends a batch, get their processors by way of Go's global queue. In a busy
+	// program that takes hundreds of milliseconds, so a step that is due does their work itself.
+	e.loneCalls.flush(e.startLoneCalls)
+	// At a deadline the library ends each call itself, and says what it knows of each.
+	if time.Until(s.deadline) > 0 {
+		s.submitted.Wait()
+		e.cancel(s.token)
+	}
+	for patience := time.Millisecond; ; patience = min(2*patience, maxPollInterval) {
+		e.pollFor(s)
+		select {
+		case <-s.completed:
+			return
+		case <-time.After(patience):
+		}
+	}
+}
+
+// A step that is due looks for its completion at least this often.
+const maxPollInterval = 16 * time.Millisecond
+
+func (s *submission) hasCompleted() bool {
+	select {
+	case <-s.completed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *Endpoint) startLoneCalls(batch []*submission) { e.start(batch, false) }
 
 // start crosses into C once for the whole batch. Only a batch of one may poll for its reply.
 func (e *Endpoint) start(batch []*submission, polls bool) {
@@ -107,9 +146,7 @@ func (e *Endpoint) start(batch []*submission, polls bool) {
 		}
 		s.token = e.waiters.add(func() { close(s.completed) })
 		steps[i] = C.step{endpoint: e.handle, calls: address(s.calls), results: address(s.results), count: C.size_t(len(s.calls)), token: s.token}
-		if !s.deadline.IsZero() {
-			steps[i].timeout_us = C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
-		}
+		steps[i].timeout_us = C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
 	}
 	if polls && !e.closed {
 		steps[0] = C.step_or_submit(steps[0])

@@ -13,6 +13,9 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// The longest timeout. The rest of a call's two seconds is for its end to reach its caller.
+#define LB_MAX_TIMEOUT_US 1900000
+
 // Calls the member of `service` that owns `key`.
 #define LB_BY_KEY 1
 
@@ -280,6 +283,10 @@ lb_error *lb_respond_lent(lb_request *request,
 
 // Answers with an error. The meaning of `code` is your own, and 0 is none. The first 1,024 bytes of `message` travel.
 lb_error *lb_fail(lb_request *request, uint16_t code, const char *message);
+
+// Answers "not executed", for a request whose time ran out before its handler could begin. If this gives false, the request is
+// still yours and must run: it is a one-way message, whose sender has been told so. False for NULL.
+bool lb_expire(lb_request *request);
 
 // Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 bool lb_is_cancelled(const lb_request *request);

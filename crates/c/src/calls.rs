@@ -14,6 +14,10 @@ use crate::endpoint::{Event, lb_endpoint};
 use crate::error::{Result, guard, invalid, lb_error, lb_outcome};
 use crate::service::lb_service;
 
+/// The longest timeout. The rest of a call's two seconds is for its end to reach its caller.
+pub const LB_MAX_TIMEOUT_US: u64 = 1_900_000;
+const _: () = assert!(LB_MAX_TIMEOUT_US as u128 == MAX_TIMEOUT.as_micros());
+
 /// Calls the member of `service` that owns `key`.
 pub const LB_BY_KEY: u32 = 1;
 /// With LB_BY_KEY: moves to the key's next member, instead of waiting for an owner that drains or restarts.

@@ -136,6 +136,24 @@ pub unsafe extern "C" fn lb_fail(
     })
 }
 
+/// Answers "not executed", for a request whose time ran out before its handler could begin. If this gives false, the request is
+/// still yours and must run: it is a one-way message, whose sender has been told so. False for NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_expire(request: *mut lb_request) -> bool {
+    let mut has_expired = false;
+    guard(|| {
+        // SAFETY: the caller's pointer is null or valid.
+        let mut request = unsafe { Incoming::take(request) }?;
+        request.responder = request.responder().expire();
+        has_expired = request.responder.is_none();
+        if !has_expired {
+            Box::leak(request);
+        }
+        Ok(())
+    });
+    has_expired
+}
+
 /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {

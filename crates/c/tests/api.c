@@ -165,6 +165,15 @@ static void a_job_that_is_started_too_late_was_not_executed(void) {
     lb_results_free(&result, 1);
 }
 
+static void a_request_that_is_expired_was_not_executed(void) {
+    lb_result result;
+    OK(lb_submit(client, &call, &result, 1, 0, 1));
+    assert(lb_expire(next(server).request) && !lb_expire(NULL));
+    completes(client, 1);
+    assert(result.error->kind == LB_KIND_EXPIRED && result.error->outcome == LB_OUTCOME_NOT_EXECUTED);
+    lb_results_free(&result, 1);
+}
+
 static void a_drain_refuses_new_calls_and_waits_for_the_others(void) {
     lb_result results[2];
     OK(lb_submit(client, &call, &results[0], 1, 0, 1));
@@ -399,6 +408,7 @@ int main(void) {
         a_call_that_is_cancelled_at_any_moment_returns_its_buffers,
         a_watch_tells_a_handler_that_its_caller_has_given_up,
         a_job_that_is_started_too_late_was_not_executed,
+        a_request_that_is_expired_was_not_executed,
         a_drain_refuses_new_calls_and_waits_for_the_others,
         freeing_an_endpoint_writes_its_results_and_spares_its_requests,
         a_service_places_keys_and_follows_its_members,

@@ -165,6 +165,14 @@ impl Responder {
         if self.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    /// For a binding whose thread was held up past the deadline after it had [started](crate::Job::start) the job: tells the
+    /// caller "not executed". It gives the responder back for a one-way message, whose sender has been told that it runs.
+    #[must_use]
+    pub fn expire(mut self) -> Option<Self> {
+        self.answer(Answer::Verdict(Verdict::Expired));
+        self.is_one_way.then_some(self)
+    }
+
     pub(super) fn answer(&mut self, answer: Answer) {
         if self.unanswered.take().is_some() {
             self.partition.submit(Command::Answer(self.id, self.charge.settle(answer)));
