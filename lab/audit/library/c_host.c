@@ -1,4 +1,4 @@
-// A host in C, which speaks as the Rust host does. One thread submits, two poll, and each blocking step has one of its own.
+// A host in C, which speaks as the Rust host does. One thread submits, many poll, and each blocking step has one of its own.
 // It paints over each buffer as soon as that is its own again, so that any later read or write shows.
 
 #include "host.h"
@@ -9,6 +9,11 @@
 
 static lb_endpoint *endpoint;
 static char addresses[NOBODY][24];
+
+// So many that some wait in lb_poll while the others compare megabytes. No time outside lb_poll is excused.
+enum { POLLERS = 32 };
+// When the library last returned completions or a step to this thread.
+static _Thread_local uint64_t returned;
 
 // A token points to one of these. It is never freed, so that a second completion is recorded and not a crash.
 typedef struct Work {
@@ -66,10 +71,10 @@ static void *answer_later(void *work) {
     return NULL;
 }
 
-static void serve(lb_request *request, uint64_t polled) {
+static void serve(lb_request *request) {
     Work *work = calloc(1, sizeof *work);
     const void *metadata = request->metadata.length ? request->metadata.data : NULL;
-    *work = (Work){answer, begin_run(polled + request->time_left_us * 1000, metadata, request->body.data, request->body.length),
+    *work = (Work){answer, begin_run(returned + request->time_left_us * 1000, metadata, request->body.data, request->body.length),
                    .request = request};
     if (work->spec.act == HANG) {
         must(lb_watch(request, (uintptr_t)work));
@@ -94,7 +99,7 @@ static void *check_buffers(void *argument) {
 }
 
 static void end_step(Work *work) {
-    if (__atomic_exchange_n(&work->ended, now(), __ATOMIC_RELAXED)) must(&(lb_error){.message = "a step completed twice"});
+    if (__atomic_exchange_n(&work->ended, returned, __ATOMIC_RELAXED)) must(&(lb_error){.message = "a step completed twice"});
     for (size_t nth = 0; nth < work->step->width; nth++) {
         const Spec *it = &work->step[nth].spec;
         lb_call *call = &work->calls[nth];
@@ -131,6 +136,7 @@ static void *make_step(void *planned) {
     for (size_t nth = 0; nth < step->width; nth++) note_begin(step + nth, work->made);
     if (step->flags & BLOCKS) {
         must(lb_step(endpoint, work->calls, work->results, step->width, step->timeout / 1000));
+        returned = now();
         end_step(work);
         return NULL;
     }
@@ -155,28 +161,14 @@ static void *follow_plan(void *first) {
     return NULL;
 }
 
-// The control for the program's own work: nothing can complete while no thread is in lb_poll.
-static void count_pollers(int change) {
-    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
-    static uint64_t pollers, since;
-    pthread_mutex_lock(&lock);
-    uint64_t t = now();
-    if (!pollers && since && t > since + 6 * MS) note((Line){STALL, true, .t = t, .x = since});
-    pollers += change;
-    since = t;
-    pthread_mutex_unlock(&lock);
-}
-
 static void *poll_for_ever(void *unused) {
     for (;;) {
         lb_completion completions[8];
         size_t count;
-        count_pollers(1);
         must(lb_poll(endpoint, completions, 8, -1, &count));
-        uint64_t polled = now();
-        count_pollers(-1);
+        returned = now();
         for (lb_completion *it = completions; it < completions + count; it++)
-            it->request ? serve(it->request, polled) : ((Work *)it->token)->complete((Work *)it->token);
+            it->request ? serve(it->request) : ((Work *)it->token)->complete((Work *)it->token);
     }
     return unused;
 }
@@ -188,12 +180,11 @@ int main(void) {
     sigaddset(&stop, SIGTERM);
     sigprocmask(SIG_BLOCK, &stop, NULL);
     const Planned *plan = start_host();
-    for (int host = 0; host < NOBODY; host++) snprintf(addresses[host], sizeof *addresses, "10.77.0.%d:7400", host + 1);
+    for (int host = 0; host < NOBODY; host++) snprintf(addresses[host], sizeof *addresses, "10.88.0.%d:7400", host + 1);
     lb_setting methods[] = {{"serve", "tokio"}, {"serve", "inline"}, {"serve", "blocking"}};
     must(lb_open(getenv("AUDIT_ADDRESS"), methods, 3, &endpoint));
     mark(UP);
-    spawn(poll_for_ever, NULL);
-    spawn(poll_for_ever, NULL);
+    for (int nth = 0; nth < POLLERS; nth++) spawn(poll_for_ever, NULL);
     spawn(follow_plan, (void *)plan);
 
     sigwait(&stop, &(int){0});

@@ -47,6 +47,12 @@ def check(subject, what, expected, found):
     note("check", subject=subject, what=what, expected=expected, found=found)
 
 
+def within(subject, what, low, found, high):
+    """For a figure whose limits the node can say in advance."""
+    note("figure", text=f"{what}: {found:.2f}")
+    check(subject, f"that {what}, {found:.2f}, lie from {low} to {high}", True, low <= found <= high)
+
+
 @functools.cache
 def _pool():
     return memoryview(Path(os.environ["AUDIT_POOL"]).read_bytes())

@@ -72,6 +72,11 @@ def sample():
     lines[-1]["results"] = [f"member {routed}/0"]
     add("served", 5, 5, node="member", call=f"{routed}/0")
 
+    # A step through a service that restarts by quarters.
+    add("roster", 0, 0, owners={"key": "member"})
+    fan_out = add("fan-out", 5, 5.1, way="key", wanted=["key"], outcomes=["ok"], errors=[None], ok=True)
+    add("visit", 5, 5, node="member", call=f"{fan_out}/0")
+
     # A folder is published and pulled.
     add("version", 1, 1, digest="F")
     add("switch", 2, 2, digest="F")

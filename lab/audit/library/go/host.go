@@ -45,7 +45,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func address(host C.uint8_t, port string) string { return fmt.Sprintf("10.77.0.%d:%s", host+1, port) }
+func address(host C.uint8_t, port string) string { return fmt.Sprintf("10.88.0.%d:%s", host+1, port) }
 
 func start(data []byte) *C.uint8_t { return (*C.uint8_t)(unsafe.SliceData(data)) }
 

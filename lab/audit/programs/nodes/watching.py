@@ -11,13 +11,15 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from record import check, note, now
+from record import check, now, within
 
 import lanebreak
 from nodes import listening
 
 ADMIN = "127.0.0.1:9400"
-EXPRESS_THREADS = "lb-express", "lb-watchdog"
+EXPRESS_THREADS = "lb-express|lb-watchdog"
+# That one has to read the key file within a second of any change.
+ALL_BUT_THE_KEYS = "(?!lb-keys)"
 # "Within 0.5 s", and as long again for a thread that is late.
 FOLLOW_SECONDS = 1.0
 
@@ -143,15 +145,15 @@ def echo(seed, address, polling):
         threading.Event().wait()
 
 
-def usage(process, act, seconds):
-    """Repeats `act` for that long. Gives how often it ran, how often the express lane's threads in `process` woke, and its share of a core."""
+def usage(process, act, seconds, threads=EXPRESS_THREADS):
+    """Repeats `act` for that long. Gives how often it ran, how often those threads of `process` woke, and its share of a core."""
 
     def read():
         wakings = busy = 0
         for task in Path(f"/proc/{process}/task").iterdir():
             with suppress(OSError):
                 busy += int((task / "schedstat").read_text().split()[0]) / 1e9
-                if (task / "comm").read_text().startswith(EXPRESS_THREADS):
+                if re.match(threads, (task / "comm").read_text()):
                     wakings += int(
                         re.search(r"\nvoluntary_ctxt_switches:\s+(\d+)", (task / "status").read_text())[1]
                     )
@@ -172,14 +174,10 @@ def costs(seed, plain, polling):
     def calling(server, gap):
         return lambda: (client.call(server[0], "lanebreak.ping"), time.sleep(gap))
 
-    def expect(subject, what, low, found, high):
-        note("figure", text=f"{what}: {found:.2f}")
-        check(subject, f"that {what}, {found:.2f}, lie from {low} to {high}", True, low <= found <= high)
-
     calling(plain, 0.1)()
     calls, wakings, _ = usage(plain[1], calling(plain, 0.1), 3)
-    expect("wakings", "the wakings for a lone call", 1, wakings / calls, 3)
-    expect(
+    within("wakings", "the wakings for a lone call", 1, wakings / calls, 3)
+    within(
         "polling",
         "the cores of a polling server with traffic",
         0.5,
@@ -187,20 +185,22 @@ def costs(seed, plain, polling):
         3,
     )
     time.sleep(3)
-    expect(
+    within(
         "polling",
         "the cores of a polling server with none",
         0,
         usage(polling[1], lambda: time.sleep(1), 1)[2],
         0.05,
     )
-    expect(
+    within(
         "wakings", "the wakings of an idle server in 3 s", 0, usage(plain[1], lambda: time.sleep(1), 3)[1], 0
     )
+    wakings = usage(plain[1], lambda: time.sleep(1), 6, ALL_BUT_THE_KEYS)[1]
+    within("idle", "the wakings of its other threads too, but for the key file's", 0, wakings, 0)
     rivals = [
         subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) for core in cores
     ]
-    expect(
+    within(
         "polling",
         "the cores of a polling server with rivals",
         0,

@@ -71,6 +71,10 @@ def checks(subject):
                 yield it, it.found != it.expected and f"{it.what}: {it.found}, and not {it.expected}"
 
 
-SUBJECTS = "bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor writer private unguarded refusal durable shared ready members slow wakings polling".split()
+SUBJECTS = """
+    bystander confined still fork buffers placement eviction blocks metadata expelled followed mismatch doctor writer
+    private unguarded refusal durable shared ready members slow wakings polling idle closing unprivileged hedges memory
+    peers gil clocks lookups late loss wildcard families ports kernel fragments jumbo unvalidated
+""".split()
 for subject in SUBJECTS:
     checks(subject)
