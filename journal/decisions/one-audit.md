@@ -51,7 +51,7 @@ The scene now loses a server's answers for 0.2 s before some kills, and that bug
 
 ## Mistakes in the new scenes
 
-Each was changed after a failure, before the scene was first used for a verdict.
+Each was changed after a failure, before the scene was first used for a verdict. [A second review](../runs/a-check-of-the-audit.md#the-five-corrections) undid the first, and widened the last.
 
 | Scene | Mistake | Now |
 |---|---|---|

@@ -51,6 +51,7 @@
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [A check of the audit](a-check-of-the-audit.md) | Its own corrections, its run at 0d733598, and scenes for Fast and services | |
 | [An audit of wire version 3](audit-of-wire-version-3.md) | All three parts, with scenes for NAT, packet sizes, marks, sources and uploads | |
 | [An independent review of commits and leases](an-independent-review-of-commits-and-leases.md) | Ten faults, all mended; two were on SMB | |
 | [An independent review of grpcio's uploads and the cache's names](an-independent-review-of-grpc-and-cache-names.md) | Four faults, all mended, and why an upload of one message needs the interceptor | |
