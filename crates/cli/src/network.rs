@@ -14,7 +14,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
-    /// The largest IP packet [default: the interface's, up to 1500]
+    /// The largest IP packet [default: what the path carries]
     #[arg(long, value_name = "BYTES")]
     mtu: Option<usize>,
     /// The rate to pace long messages to [default: what the interface reports, if anything]

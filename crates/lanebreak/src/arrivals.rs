@@ -15,7 +15,7 @@ use lanebreak_proto::Time;
 
 use crate::express::{self, Partition, Polls};
 use crate::slot::{Ending, Slot};
-use crate::{Call, CallError, slow_steps, wait};
+use crate::{Call, CallError, wait};
 
 /// The results of a [step](crate::Step::arrivals) as they arrive, each with the index of its call.
 ///
@@ -108,7 +108,7 @@ impl<T> Drop for Arrivals<T> {
         self.partition.iter().for_each(|partition| express::end_polls(partition, &mut self.polls));
         self.calls.drain(..).flatten().for_each(Call::drop_in_background);
         let calls = self.slots.iter().map(|slot| (&**slot, slot.deadline()));
-        self.partition.as_ref().inspect(|partition| slow_steps::observe(partition, calls));
+        self.partition.as_ref().inspect(|partition| partition.observe_step(calls));
     }
 }
 

@@ -134,7 +134,7 @@ impl Builder {
         self
     }
 
-    /// The largest IP packet. By default the interface's, up to 1,500, and on a wildcard the smallest of any.
+    /// The first and largest size of an IP packet. By default a session starts at up to 1,500 bytes, and grows if its path allows.
     pub fn mtu(mut self, bytes: usize) -> Self {
         self.mtu = Some(bytes);
         self
@@ -220,8 +220,7 @@ impl Builder {
 
     /// Starts the endpoint on `address` and the port after it.
     ///
-    /// To get round a failed path it also sends from the 14 ports after those, as far as they are free. Port 0 picks
-    /// 16 free ports, which overlap no other endpoint's.
+    /// To get round a failed path it also sends from ports that the kernel chooses. Port 0 picks a free pair.
     ///
     /// `0.0.0.0:0`, any address and any port, is what a caller wants. It reaches both IPv4 and IPv6 peers.
     pub fn bind(mut self, address: impl ToSocketAddrs) -> Result<Endpoint, BindError> {

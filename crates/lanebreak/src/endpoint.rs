@@ -10,8 +10,7 @@ use bytes::Bytes;
 use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
 use tracing::Span;
 
-use crate::express::{Command, Partition};
-use crate::lanes::{Lanes, dialled};
+use crate::express::{Command, Lanes, Partition, dialled};
 use crate::layers::Extensions;
 use crate::memory::Lent;
 use crate::names::Names;

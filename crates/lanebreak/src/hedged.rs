@@ -5,8 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use lanebreak_proto::{Failure, NewCall};
 
-use crate::express::Partition;
-use crate::lanes::dialled;
+use crate::express::{Partition, dialled};
 use crate::names::{Name, Names};
 use crate::slot::Ending;
 use crate::{Peer, ToPeer};

@@ -14,7 +14,7 @@ use std::{fs, io, thread};
 use lanebreak_proto::{Keys, ParseKeyError};
 
 use crate::BindError;
-use crate::lanes::{Lanes, Reload};
+use crate::express::{Lanes, Reload};
 
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// A new text counts once it is still the same after this long. The first lines of a file are a valid file too.

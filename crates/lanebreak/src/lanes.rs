@@ -1,57 +1,27 @@
-//! All that an endpoint's threads and the application's share: the two lanes, the clock and the workers.
+//! What concerns both of an endpoint's lanes: their start, their keys, their statistics and their close.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::AtomicUsize;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 
-use lanebreak_proto::{Keys, Payload, ToExpress, bulk_address};
+use lanebreak_proto::{Keys, ToExpress, bulk_address};
 use lanebreak_udp::Inert;
 
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
-use crate::error::out_of_reach;
-use crate::express::{self, Command, ExpressLane, Port};
+use crate::express::{self, Command, ExpressLane, Lanes, Port, dialled};
 use crate::health::Health;
 use crate::roles::Keyring;
 use crate::serve::{Accounting, Routes};
 use crate::settings::Settings;
-use crate::slot::Ending;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;
-use crate::{BindError, Fallback, Handler, Stats, callbacks};
+use crate::{BindError, Fallback, Handler, Stats};
 
 /// How many free ports to try for one that has the next free too.
 const BIND_TRIES: usize = 64;
-
-/// A request to read the key file now. It is told whether the file's keys are in use.
-pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
-
-/// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
-#[repr(align(128))]
-pub(crate) struct Lanes {
-    pub address: SocketAddr,
-    pub settings: Settings,
-    pub clock: Clock,
-    pub crew: Crew,
-    pub express: ExpressLane,
-    pub bulk: BulkLane,
-    /// Takes the place of each socket at the close.
-    pub inert: Closable<Inert>,
-    pub workers: Workers,
-    /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
-    pub one_way_handlers: AtomicUsize,
-    pub accounting: Arc<Accounting>,
-    pub slow_steps: SlowSteps,
-    /// To the thread that follows the key file, if one does.
-    pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
-    pub keyring: Keyring,
-    pub health: Health,
-    #[cfg(feature = "admin")]
-    pub admin: OnceLock<crate::admin::http::Server>,
-}
 
 impl Lanes {
     /// Binds the ports and starts the threads, which run until [`Self::close`].
@@ -110,28 +80,6 @@ impl Lanes {
         }
     }
 
-    /// Notes a call's peer, and returns the address to dial. If there is none, the call is ended instead.
-    pub fn address_call(&self, peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
-        let peer = dialled(peer);
-        ending.slot().set_peer(Some(peer));
-        if self.can_reach(peer) {
-            return Some((peer, ending));
-        }
-        ending.end(Err(out_of_reach(&peer.to_string(), peer, self.address)));
-        None
-    }
-
-    /// Whether our sockets speak `peer`'s IP version, and its port can be the first of a pair.
-    pub fn can_reach(&self, peer: SocketAddr) -> bool {
-        let dual_stack = self.address.is_ipv6() && self.address.ip().is_unspecified();
-        (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
-    }
-
-    /// A message of the application's, in the form in which the lanes may have it.
-    pub fn guard_message(&self, message: Payload) -> Payload {
-        callbacks::guard_message(message, self.settings.config.tuning.short_bytes)
-    }
-
     pub fn stats(self: &Arc<Self>) -> Stats {
         let mut sum = self.express_stats();
         sum += &self.bulk.stats();
@@ -165,10 +113,6 @@ impl Lanes {
         })
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.express.threads.is_stopping()
-    }
-
     /// Returns once every call has ended, and the ports and descriptors are free. A thread that the lanes' threads wait for,
     /// or that is one of them, only begins that.
     pub fn close(&self) {
@@ -190,17 +134,6 @@ impl Lanes {
             self.inert.close();
         }
     }
-}
-
-/// The address by which to call `peer`.
-pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
-    // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
-    peer.set_ip(match peer.ip().to_canonical() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
-        ip => ip,
-    });
-    peer
 }
 
 fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {

@@ -60,7 +60,7 @@ impl Endpoint {
     /// and for as long as it is asked again and again. `None` if too many peers are asked about.
     pub fn bulk_counters(&self, peer: SocketAddr) -> Option<BulkCounters> {
         let lanes = self.lanes();
-        lanes.bulk.ledger().tally(lanes.clock.now(), crate::lanes::dialled(peer))
+        lanes.bulk.ledger().tally(lanes.clock.now(), crate::express::dialled(peer))
     }
 }
 

@@ -10,7 +10,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::lanes::Lanes;
+use crate::express::Lanes;
 use crate::meter::{BUCKETS, Durations, Histogram, Latencies, SIZES, bucket_limit};
 use crate::{Method, Stats};
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tracing::Span;
 
 use crate::express::{self, Polls};
-use crate::{Arrivals, Call, CallError, Quorum, slow_steps, wait};
+use crate::{Arrivals, Call, CallError, Quorum, wait};
 
 /// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the
 /// others.
@@ -86,10 +86,7 @@ impl<T> Future for Step<T> {
         }
         if let Some(latch) = latch.take() {
             express::end_polls(latch.partition(), polls);
-            slow_steps::observe(
-                latch.partition(),
-                latch.slot.calls().iter().map(|it| (it, latch.slot.deadline())),
-            );
+            latch.partition().observe_step(latch.slot.calls().iter().map(|it| (it, latch.slot.deadline())));
             return Poll::Ready(latch.take_results(spans));
         }
         // The last call made is likely the last to end. Waiting for it first saves waking for each of the others.
@@ -99,7 +96,7 @@ impl<T> Future for Step<T> {
         }
         calls.first().inspect(|call| express::end_polls(call.partition(), polls));
         let slots = calls.iter().map(|call| (&*call.slot, call.slot.deadline()));
-        calls.first().inspect(|call| slow_steps::observe(call.partition(), slots));
+        calls.first().inspect(|call| call.partition().observe_step(slots));
         Poll::Ready(calls.drain(..).map(|mut call| call.take_result()).collect())
     }
 }

@@ -14,7 +14,7 @@ class Settings(TypedDict, total=False):
     key_file       A file of keys, from `lanebreak keygen`. The endpoint follows its changes.
     without_keys   Anyone who can reach the port may call, and anyone on the path can read and forge.
     polling        How the express lane waits for work: "briefly". "busy" spends a spare core on quicker calls.
-    mtu            The largest IP packet. By default the interface's, up to 1,500.
+    mtu            The largest IP packet. By default, what the path carries.
     link_gbps      The link's rate. By default what the interface reports.
     dscp           The DSCP for each priority, from 0 up to 7, which goes first.
     memory_bytes   The memory for long messages that are arriving: 2 GiB. Calls being served may hold as much again.

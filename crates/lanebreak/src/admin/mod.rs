@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use self::http::Server;
 use self::http::{NOT_FOUND, OK, UNAVAILABLE};
-use crate::lanes::Lanes;
+use crate::express::Lanes;
 use crate::{BindError, Metrics, Role};
 
 /// Writes lines for Prometheus.

@@ -13,11 +13,11 @@ use lanebreak_proto::Time;
 use lanebreak_proto::reading::{self, Input, Reading};
 use lanebreak_udp::Inbox;
 
+use super::Lanes;
 use super::partition::{Partition, Progress};
 use super::poller::Poller;
 use super::scaling::ThreadLoad;
 use super::spinner::Spinner;
-use crate::lanes::Lanes;
 use crate::{Polling, Role};
 
 /// A thread that polls looks for hellos only this often.

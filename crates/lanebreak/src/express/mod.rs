@@ -6,6 +6,7 @@
 //! wakes one thread at its server and at most one at its caller. The endpoint's [background] thread does whatever
 //! the application leaves undone.
 
+mod address;
 mod background;
 mod combiner;
 mod cork;
@@ -38,12 +39,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Config, Express, Key, Keys, Reserve, Time, ToExpress, driver};
-use lanebreak_udp::Alarm;
+use lanebreak_proto::{Config, Express, Key, Keys, Payload, Reserve, Time, ToExpress, driver};
+use lanebreak_udp::{Alarm, Inert};
 
+pub(crate) use self::address::dialled;
 pub(crate) use self::background::start;
 pub use self::event_loops::Reader;
 pub(crate) use self::partition::Partition;
@@ -55,14 +57,49 @@ pub(crate) use self::state::Command;
 pub(crate) use self::task::{is_spinning, read_on};
 pub(crate) use self::waiters::{Leader, Summons, end_polls, has_event_loop, poll_socket};
 use self::{partition::Shared, state::State, threads::Threads};
+use crate::bulk::BulkLane;
 use crate::clock::Clock;
-use crate::lanes::Lanes;
+use crate::closable::Closable;
+use crate::crew::Crew;
+use crate::health::Health;
 use crate::meter::{Latencies, Meter};
+use crate::roles::Keyring;
 use crate::serve::{Accounting, Dispatcher, Routes};
 use crate::settings::Settings;
 use crate::slot::Ending;
+use crate::slow_steps::SlowSteps;
 use crate::watchdog::Watchdog;
-use crate::{Polling, Stats, sync};
+use crate::workers::Workers;
+use crate::{BindError, Polling, Stats, callbacks, sync};
+
+/// A request to read the key file now. It is told whether the file's keys are in use.
+pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
+
+/// All that a pass can reach. It owns the partitions, and a [`Partition`] is a handle to it.
+///
+/// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
+#[repr(align(128))]
+pub(crate) struct Lanes {
+    pub address: SocketAddr,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub crew: Crew,
+    pub express: ExpressLane,
+    pub bulk: BulkLane,
+    /// Takes the place of each socket at the close.
+    pub inert: Closable<Inert>,
+    pub workers: Workers,
+    /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
+    pub one_way_handlers: AtomicUsize,
+    pub accounting: Arc<Accounting>,
+    pub slow_steps: SlowSteps,
+    /// To the thread that follows the key file, if one does.
+    pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
+    pub keyring: Keyring,
+    pub health: Health,
+    #[cfg(feature = "admin")]
+    pub admin: OnceLock<crate::admin::http::Server>,
+}
 
 pub(crate) struct ExpressLane {
     /// `each` that call, and then `each` that serve.
@@ -176,6 +213,15 @@ impl ExpressLane {
 }
 
 impl Lanes {
+    pub fn is_closed(&self) -> bool {
+        self.express.threads.is_stopping()
+    }
+
+    /// A message of the application's, in the form in which the lanes may have it.
+    pub fn guard_message(&self, message: Payload) -> Payload {
+        callbacks::guard_message(message, self.settings.config.tuning.short_bytes)
+    }
+
     fn partition(self: &Arc<Self>, index: usize) -> Partition {
         Partition::new(self.clone(), index)
     }

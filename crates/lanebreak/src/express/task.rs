@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
+use super::Lanes;
 use super::partition::{Descriptors, Partition};
-use crate::lanes::Lanes;
 use crate::serve::Spawner;
 
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.

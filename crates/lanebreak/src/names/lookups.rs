@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::name::Name;
 use super::resolver::{self, Miss};
 use crate::Role;
-use crate::lanes::Lanes;
+use crate::express::Lanes;
 
 /// How often calls that wait for a lookup are checked for their deadlines.
 const CHECK_EVERY: Duration = Duration::from_millis(5);

@@ -19,8 +19,7 @@ pub(crate) use self::name::Name;
 use self::resolver::too_slow;
 use crate::CallError;
 use crate::error::unresolved;
-use crate::express::Partition;
-use crate::lanes::Lanes;
+use crate::express::{Lanes, Partition};
 use crate::slot::{Ending, Slot};
 
 /// A host's name with its last dot (RFC 1035), a colon and a port.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanebreak_proto::{Failure, Outcome, Refusal, Time};
 
 use super::resolver::{Miss, too_slow};
-use crate::lanes::{Lanes, dialled};
+use crate::express::{Lanes, dialled};
 use crate::slot::{Failover, Slot};
 
 /// An address that works is looked up again in the background after this long.

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use lanebreak_proto::Failure;
 
 use crate::error::{out_of_reach, unresolved};
-use crate::lanes::Lanes;
+use crate::express::Lanes;
 
 /// A lookup that gave no address.
 pub(super) struct Miss {

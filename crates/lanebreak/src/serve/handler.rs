@@ -5,17 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
 use lanebreak_proto::Method;
 
+use super::request::Reply;
 #[cfg(feature = "tokio")]
 use super::task::TokioHandler;
 use super::{Job, Request, Responder};
 use crate::callbacks::Guarded;
 use crate::health::WorkTracker;
 use crate::{Access, HandlerError};
-
-pub(super) type Reply = Result<Bytes, HandlerError>;
 
 /// Code that serves a method. If it panics, only its own call fails.
 #[derive(Clone)]

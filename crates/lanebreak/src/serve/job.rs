@@ -3,14 +3,17 @@
 //! [`Job::start`] is the one moment at which "not executed" stops being true of it.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{Answer, Time, Verdict};
 
-use super::dispatch::OVERLOADED;
 use super::handler::Kind;
 use super::request::{Request, Responder};
 use crate::spans;
+
+/// The time to try again is about as long as quick handlers take to empty a full queue.
+pub(super) const OVERLOADED: Verdict = Verdict::Overloaded { retry_after: Duration::from_millis(50) };
 
 /// A request on its way to its handler. Until it is started it counts as waiting, and has not been executed.
 /// Dropping it tells its caller so.

@@ -13,12 +13,14 @@ use bytes::Bytes;
 use lanebreak_proto::{Answer, CallerId, Ledger, Method, Payload, RequestId, Time, Verdict};
 
 use super::accounting::Charge;
-use super::handler::Reply;
+use crate::HandlerError;
 use crate::callbacks::{self, Guarded};
 use crate::clock::Clock;
 use crate::express::{Command, Partition};
 use crate::health::Unfinished;
 use crate::roles::Access;
+
+pub(super) type Reply = Result<Bytes, HandlerError>;
 
 /// Set when the caller no longer wants the answer.
 #[derive(Debug, Default)]

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use lanebreak_proto::Refusal;
 
 use super::{Placement, ServiceError};
-use crate::lanes::dialled;
+use crate::express::dialled;
 
 /// How often a member's name is looked up: while it works, while it does not, and while calls wait for it.
 const LOOK_UP_EVERY: [Duration; 3] =

@@ -37,7 +37,7 @@ use self::keeper::Keeper;
 use self::members::Members;
 use self::placement::Placement;
 use self::roles::Roles;
-use crate::lanes::dialled;
+use crate::express::dialled;
 use crate::{BindError, Endpoint};
 
 /// A set of servers, its *members*, that are called as one.

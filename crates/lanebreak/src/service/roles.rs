@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
-use crate::lanes::Lanes;
+use crate::express::Lanes;
 use crate::{BindError, Endpoint, RoleGuard};
 
 /// A change of key ends an address's session. So a member that has left keeps its role for so long, to finish its streams.

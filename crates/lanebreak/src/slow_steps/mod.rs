@@ -16,7 +16,8 @@ use lanebreak_proto::Time;
 
 pub use self::report::{CallTimes, SlowStep};
 use crate::callbacks;
-use crate::express::Partition;
+use crate::clock::Clock;
+use crate::meter::Latencies;
 use crate::slot::Cell;
 
 /// Well above a step that repairs a loss or waits for a core.
@@ -60,6 +61,29 @@ impl SlowSteps {
         self.state().by_peer.clone()
     }
 
+    /// Takes the calls of a step that has ended, or whose waiter wants no more of it, each with its deadline.
+    pub fn observe<'a>(
+        &self,
+        clock: Clock,
+        latencies: &Latencies,
+        calls: impl Iterator<Item = (&'a Cell, Time)> + Clone,
+    ) {
+        let latest = |deadline| clock.now().min(deadline);
+        // A drain is a step too, but has no deadline and is no call.
+        let calls = calls.filter(|&(_, deadline)| deadline != Time::NEVER);
+        let spans = calls.clone().map(|(call, deadline)| call.timeline.span(|| latest(deadline)));
+        let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else {
+            return;
+        };
+        let duration = ended - began;
+        latencies.count_step(duration);
+        if duration.as_nanos() as u64 >= self.threshold_ns.load(Relaxed) {
+            let calls =
+                calls.map(|(call, deadline)| call.timeline.split(call.peer(), latest(deadline))).collect();
+            self.report(&SlowStep { duration, calls }, ended);
+        }
+    }
+
     #[cold]
     fn report(&self, step: &SlowStep, now: Time) {
         let (peer, mut state) = (step.slowest_peer(), self.state());
@@ -81,22 +105,5 @@ impl SlowSteps {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// Takes the calls of a step that has ended, or whose waiter wants no more of it, each with its deadline.
-pub(crate) fn observe<'a>(partition: &Partition, calls: impl Iterator<Item = (&'a Cell, Time)> + Clone) {
-    let lanes = partition.lanes();
-    let latest = |deadline| lanes.clock.now().min(deadline);
-    // A drain is a step too, but has no deadline and is no call.
-    let calls = calls.filter(|&(_, deadline)| deadline != Time::NEVER);
-    let spans = calls.clone().map(|(call, deadline)| call.timeline.span(|| latest(deadline)));
-    let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else { return };
-    let duration = ended - began;
-    partition.latencies().count_step(duration);
-    if duration.as_nanos() as u64 >= lanes.slow_steps.threshold_ns.load(Relaxed) {
-        let calls =
-            calls.map(|(call, deadline)| call.timeline.split(call.peer(), latest(deadline))).collect();
-        lanes.slow_steps.report(&SlowStep { duration, calls }, ended);
     }
 }

@@ -17,11 +17,11 @@ use lanebreak_proto::{Read, Time, Transmit};
 
 use super::{DRIVE_TIME, Partition, Shared};
 use crate::callbacks::Deferral;
+use crate::express::Lanes;
 use crate::express::combiner::Held;
 use crate::express::sender::Egress;
 use crate::express::state::{Output, State};
 use crate::express::unopened::PACKETS_PER_PASS;
-use crate::lanes::Lanes;
 
 /// How long a thread spins for the lock before it leaves its work to the holder: about the time to seal a wide step.
 const LOCK_SPIN: Duration = Duration::from_micros(40);

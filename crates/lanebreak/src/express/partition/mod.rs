@@ -18,6 +18,7 @@ use lanebreak_proto::Time;
 use lanebreak_udp::{Alarm, Socket};
 
 pub(super) use self::read::Progress;
+use super::Lanes;
 use super::combiner::Combiner;
 use super::lag::{Gaps, Lag};
 use super::lease::Lease;
@@ -28,12 +29,11 @@ use super::state::{Command, State};
 use super::stats::Published;
 use super::timer::Timer;
 use super::unopened::Unopened;
-use crate::Stats;
 use crate::closable::Closable;
-use crate::lanes::Lanes;
 use crate::meter::Latencies;
 use crate::serve::{Accepted, FairQueue, Responses};
 use crate::yield_budget::YieldBudget;
+use crate::{Stats, slot};
 
 /// After this long a thread begins no further pass or read. It may have only a tenth of a core, and other tasks with deadlines.
 const DRIVE_TIME: Duration = Duration::from_millis(2);
@@ -163,8 +163,9 @@ impl Partition {
         &self.lanes
     }
 
-    pub fn latencies(&self) -> &Latencies {
-        &self.shared().latencies
+    /// Times a step that has ended, from its calls and their deadlines.
+    pub fn observe_step<'a>(&self, calls: impl Iterator<Item = (&'a slot::Cell, Time)> + Clone) {
+        self.lanes.slow_steps.observe(self.lanes.clock, &self.shared().latencies, calls);
     }
 
     pub fn is(&self, other: &Self) -> bool {
