@@ -199,6 +199,24 @@ pub const EXPERIMENTS: &[Experiment] = &[
     },
 ];
 
+/// The main job at faster ports, which only a large machine fills.
+const FAST_PORTS: &[Experiment] = &[
+    Experiment {
+        name: "fifo-25",
+        about: "`fifo` at 25 Gbit/s, with the same steps, and waves as much closer",
+        flags: &["--no-priorities"],
+        alter: faster_ports::<25>,
+        ..STEPS
+    },
+    Experiment {
+        name: "fifo-40",
+        about: "the same at 40 Gbit/s",
+        flags: &["--no-priorities"],
+        alter: faster_ports::<40>,
+        ..STEPS
+    },
+];
+
 impl<'a> Experiment<'a> {
     /// The experiment with this name. Any other name is a scenario, to be run as it is over every transport.
     pub fn named(name: &'a str) -> Self {
@@ -226,7 +244,7 @@ impl<'a> Experiment<'a> {
 
     /// Every experiment that has a name.
     pub fn all() -> impl Iterator<Item = Self> {
-        EXPERIMENTS.iter().chain(CONTROL).copied()
+        EXPERIMENTS.iter().chain(FAST_PORTS).chain(CONTROL).copied()
     }
 
     /// Whether it says what Lanebreak must achieve, and so is a row of the table of congestion control.
@@ -302,6 +320,20 @@ fn push_shards(workload: &mut Workload) {
     workload.phases.retain(|phase| phase.load != Load::Flood);
     workload.phases.extend(floods);
     workload.phases.sort_by_key(|phase| phase.start_ns);
+}
+
+/// The waves fill as much of a flood as they do at 10 Gbit/s. A larger scale would multiply the steps too.
+fn faster_ports<const GBPS: u64>(workload: &mut Workload, _: Size) {
+    let Workload { topology, trace, phases, .. } = workload;
+    topology.link_gbps *= GBPS as f64 / 10.0;
+    let shards = Vec::from_iter(trace.extract_if(.., |row| !row.is_short()));
+    let wave = shards.iter().take_while(|row| row.start_ns == shards[0].start_ns);
+    for flood in phases.iter().filter(|phase| phase.load == Load::Flood) {
+        for start_ns in (flood.start_ns..flood.end_ns).step_by((9 * SECOND / GBPS) as usize) {
+            trace.extend(wave.clone().map(|&row| Row { start_ns, ..row }));
+        }
+    }
+    trace.sort_by_key(|row| row.start_ns);
 }
 
 fn busy(workload: &mut Workload) {

@@ -21,3 +21,14 @@ fn pushed_shards_leave_the_caller_and_a_flood_lasts_as_long_as_they_must_fill_it
         [(1500, 2140), (2400, 3040)]
     );
 }
+
+#[test]
+fn a_faster_port_gets_more_waves_beside_the_same_steps() {
+    let [usual, fast] = ["fifo", "fifo-40"].map(|name| {
+        let (workload, _) =
+            Experiment::named(name).workload(Size { seed: 1, scale: 1.0, quick: true }).unwrap();
+        let short = workload.trace.iter().filter(|row| row.is_short()).count();
+        (workload.topology.link_gbps, short, workload.trace.len() - short)
+    });
+    assert_eq!(fast, (40.0, usual.1, 4 * usual.2));
+}
