@@ -6,7 +6,7 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Once, OnceLock, PoisonError, RwLock};
@@ -22,6 +22,8 @@ use crate::closable::Closable;
 pub(crate) const MAX_OUTLETS: usize = 16;
 /// Longer than any ordinary round trip or pause. A port that could not be opened is tried again after as long.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// More than the sockets of all of an endpoint's source ports.
+const RESERVED_DESCRIPTORS: RawFd = 256;
 
 /// Those of one calling partition, or of the bulk lane.
 pub(crate) struct SourcePorts {
@@ -58,6 +60,7 @@ impl SourcePorts {
     /// Ports on the IP address of the endpoint at `address`, for so many `readers`.
     pub fn new(mut address: SocketAddr, options: Options, readers: usize) -> io::Result<Self> {
         address.set_port(0);
+        reserve_descriptors();
         let readiness = (0..readers).map(|_| Ok(Closable::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)));
         let (readiness, slots) = (readiness.collect::<io::Result<_>>()?, Default::default());
         Ok(Self {
@@ -179,6 +182,14 @@ impl SourcePorts {
         let own = (outlet > 0)
             .then(|| port.outlets[outlet].get_or_init(|| port.spare().bind_beside(&self.options).ok()));
         own.and_then(Option::as_ref).unwrap_or(port.socket(reader))
+    }
+}
+
+/// Has the kernel enlarge the process's table of descriptors now. That waits 10 to 40 ms for an RCU grace period, which a
+/// lane would otherwise spend in the midst of its calls, when it opens a port. A refusal costs only that time.
+fn reserve_descriptors() {
+    if let Ok(next) = epoll::create(epoll::CreateFlags::CLOEXEC) {
+        let _ = rustix::io::fcntl_dupfd_cloexec(&next, next.as_raw_fd() + RESERVED_DESCRIPTORS);
     }
 }
 

@@ -34,3 +34,13 @@ fn a_port_that_gets_answers_is_kept() {
         ports.next_readable(0).unwrap().socket(0).receive_into(&mut [0; 6]).unwrap().unwrap();
     }
 }
+
+#[test]
+fn the_table_of_descriptors_has_room_for_every_port_before_one_is_opened() {
+    let (ports, _) = ports();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    // Each path has nine sockets for eight bulk threads, and two for each of eight calling partitions.
+    let needed = ports.readiness(0).unwrap().as_raw_fd() as usize + Path::COUNT * (9 + 2 * 8);
+    assert!(size.trim().parse::<usize>().unwrap() > needed, "{size}");
+}
