@@ -2,6 +2,8 @@
 //!
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
+macro_rules! k { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f64, |v| v.parse().unwrap())); *V }}; }
+macro_rules! on { ($name:literal) => { k!($name, 0) > 0.0 }; }
 mod backlog;
 mod grants;
 mod links;
@@ -21,7 +23,7 @@ use std::thread::{JoinHandle, ThreadId};
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{
-    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress,
+    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress, Transmit,
     bulk_address,
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
@@ -179,7 +181,8 @@ impl BulkLane {
         };
         let config = settings.config.clone();
         // Linux allows for as much overhead as payload, and batches have little.
-        let socket_bytes = 2 * sockets[0][0].receive_buffer_bytes();
+        let socket_bytes = (k!("SB",2) * sockets[0][0].receive_buffer_bytes() as f64) as usize;
+        let egress = Arc::new(Egress::new(&config));
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,
@@ -195,6 +198,7 @@ impl BulkLane {
             outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(
                 Scheduler::new(&config, sockets.len())
+                    .with_egress(egress.clone())
                     .with_links(Links::new(control.local_addr().ip()))
                     .with_sockets(sockets.len() * sockets[0].len(), socket_bytes),
             ),
@@ -206,7 +210,7 @@ impl BulkLane {
                 messages: 0.into(),
             }
             .into(),
-            egress: Arc::new(Egress::new(&config)),
+            egress,
             express_wire_bytes: CachePadded::default(),
             seat: CachePadded::default(),
             failed_sends: 0.into(),
@@ -260,9 +264,10 @@ impl BulkLane {
         }
     }
 
-    /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
-    pub fn count_express_sent(&self, wire_bytes: usize) {
-        self.shared.express_wire_bytes.fetch_add(wire_bytes, Relaxed);
+    /// Learns what the express lane has put on the link. It costs two atomic additions.
+    pub fn count_express_sent(&self, transmit: &Transmit) {
+        self.shared.express_wire_bytes.fetch_add(transmit.wire_bytes(), Relaxed);
+        self.shared.egress.count_heads(transmit);
     }
 
     /// Whether a call expects a long response, which will wait behind others. Its request may then wait to share a send.

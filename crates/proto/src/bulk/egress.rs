@@ -53,6 +53,8 @@ pub struct Egress {
     /// How many messages all partitions are sending. Their fairness grants share that clock.
     messages: AtomicUsize,
     meter: Meter,
+    /// The sends of the express lane that have carried a head, since the scheduler last asked.
+    heads: AtomicUsize,
     pub(super) plans: SharedPlans,
     pub(super) leaving: Registry<(Identity, Arc<Source>)>,
     pub(super) arriving: Registry<SharedMessage>,
@@ -99,6 +101,7 @@ impl Egress {
             fairness_at,
             messages,
             meter,
+            heads: AtomicUsize::new(0),
             plans,
             leaving: Registry::new(),
             arriving: Registry::new(),
@@ -110,6 +113,15 @@ impl Egress {
     pub fn handle_express_traffic(&self, now: Time, wire_bytes: usize) {
         self.small_until.store((now + SMALL_FOR).0, Relaxed);
         self.handle_control_traffic(now, wire_bytes);
+    }
+
+    /// Takes any send of the express lane.
+    pub fn count_heads(&self, transmit: &Transmit) {
+        self.heads.fetch_add(transmit.has_head.into(), Relaxed);
+    }
+
+    pub(super) fn take_heads(&self) -> usize {
+        self.heads.swap(0, Relaxed)
     }
 
     /// Learns that grants have taken `wire_bytes` of the link.

@@ -17,11 +17,12 @@ pub(super) struct Batch<'a> {
     start: usize,
     /// Where the open packet's next frame goes.
     end: usize,
+    has_head: bool,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(channel: &'a mut Channel, buffer: &'a mut [u8]) -> Self {
-        Self { channel, buffer, start: 0, end: size_of::<SessionHeader>() }
+        Self { channel, buffer, start: 0, end: size_of::<SessionHeader>(), has_head: false }
     }
 
     /// How much of the buffer has been written.
@@ -31,6 +32,7 @@ impl<'a> Batch<'a> {
 
     /// Writes a frame. Data that does not fit in the open packet goes on in further frames and packets.
     pub fn add(&mut self, mut frame: Frame, mut data: Bytes) {
+        self.has_head |= !data.is_empty();
         // A relayed packet cannot be cut.
         let least_room = MAX_FRAME_BYTES + if frame.says == Says::Relay { data.len() } else { 0 };
         loop {
@@ -76,6 +78,7 @@ impl<'a> Batch<'a> {
             priority,
             bytes,
             segment_bytes,
+            has_head: self.has_head,
             ecn_capable: false,
             is_marked: self.channel.terms().is_marked,
         }

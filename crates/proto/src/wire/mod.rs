@@ -78,6 +78,8 @@ pub struct Transmit {
     pub bytes: usize,
     /// The length of every packet but the last, which may be shorter.
     pub segment_bytes: usize,
+    /// Whether it carries a short message, or the head of a long one.
+    pub(crate) has_head: bool,
     /// Whether the receiver heeds congestion marks on it.
     pub(crate) ecn_capable: bool,
     /// Whether it carries a DSCP and ECN, which some paths drop (rule T4).
@@ -94,6 +96,7 @@ impl Transmit {
             priority: Priority::TOP,
             bytes,
             segment_bytes: bytes,
+            has_head: false,
             ecn_capable: false,
             is_marked: true,
         }

@@ -100,6 +100,7 @@ impl ExpressThread {
         loop {
             if let Some(batch) = self.next_send(&mut lane.partitions[self.partition]) {
                 lane.egress.handle_express_traffic(context.now, batch.wire_bytes());
+                lane.egress.count_heads(&batch.transmit);
                 return Some(self.thread.send(self.leaving.insert(batch), context));
             }
             let work_ns = match self.next {

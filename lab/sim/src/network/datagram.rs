@@ -116,7 +116,7 @@ impl Datagram {
 pub(crate) struct Batch {
     pub from: Host,
     lane: LaneKind,
-    transmit: Transmit,
+    pub transmit: Transmit,
     bytes: Arc<[u8]>,
 }
 

@@ -203,7 +203,7 @@ fn a_sender_with_jitter_keeps_moving_beside_one_without() {
         workload.trace.push(call(start_ms * MS, 2, 55 * MB, false));
         workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 1, 3 * SECOND) });
         let stall_ms = run(&workload, seed).counters.longest_stall_ms.unwrap();
-        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms"))
+        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms ({start_ms} ms, seed {seed})"))
     };
     assert_eq!(wait(4_000_000, 300, 1), None, "CONTROL: it waits at a deep port too");
     let cases = [300, 200, 250, 350, 400].map(|start_ms| [1, 2, 3].map(|seed| (start_ms, seed)));

@@ -130,8 +130,13 @@ fn short_calls_stay_fast_in_an_incast_at_tuned_hosts() {
 #[test]
 fn short_calls_stay_fast_in_an_incast_at_plain_hosts() {
     expect_failure("bug-an-incast-misses-fast", "Fast missed", || {
-        for no_priorities in [true, false] {
-            assert_an_incast_is_fast(Options { hosts: Hosts::Plain, no_priorities, ..Options::default() });
-        }
+        assert_an_incast_is_fast(Options { hosts: Hosts::Plain, ..Options::default() });
+    });
+}
+
+#[test]
+fn short_calls_stay_fast_in_an_incast_at_plain_hosts_without_priorities() {
+    expect_failure("bug-an-incast-misses-fast", "Fast missed", || {
+        assert_an_incast_is_fast(Options { hosts: Hosts::Plain, no_priorities: true, ..Options::default() });
     });
 }

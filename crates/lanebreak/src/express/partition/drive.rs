@@ -173,7 +173,7 @@ impl Partition {
             transmit,
             bytes,
         );
-        bulk.count_express_sent(transmit.wire_bytes());
+        bulk.count_express_sent(transmit);
     }
 
     /// The lock, unless its holder keeps it for longer than a pass takes.
