@@ -2,8 +2,6 @@
 //!
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
-macro_rules! k { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f64, |v| v.parse().unwrap())); *V }}; }
-macro_rules! on { ($name:literal) => { k!($name, 0) > 0.0 }; }
 mod backlog;
 mod grants;
 mod links;
@@ -23,8 +21,8 @@ use std::thread::{JoinHandle, ThreadId};
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{
-    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress, Transmit,
-    bulk_address,
+    Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress,
+    Transmit, bulk_address,
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
@@ -180,8 +178,8 @@ impl BulkLane {
             })
         };
         let config = settings.config.clone();
-        // Linux allows for as much overhead as payload, and batches have little.
-        let socket_bytes = (k!("SB",2) * sockets[0][0].receive_buffer_bytes() as f64) as usize;
+        // Linux doubles this for overhead, but frees what has been read only a quarter at a time. Fairness chunks need room too.
+        let socket_bytes = sockets[0][0].receive_buffer_bytes();
         let egress = Arc::new(Egress::new(&config));
         let shared = Arc::new(Shared {
             settings: settings.clone(),

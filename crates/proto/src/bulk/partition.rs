@@ -24,7 +24,7 @@ use crate::{MAX_BATCH_BYTES, Stall};
 
 /// How many partitions suit a process with so many cores. One thread carries 10 to 30 Gbit/s, and less on a busy core.
 pub fn partitions_for(cores: usize) -> usize {
-    cores.clamp(1, k!("BT",ACTIVE_FLOWS) as usize)
+    cores.clamp(1, ACTIVE_FLOWS)
 }
 
 /// Numbers the *outlet*, or interface, by which packets leave for a peer from a local address. The numbers are small.

@@ -26,7 +26,7 @@ pub(super) struct QueueLimit {
 
 impl QueueLimit {
     pub fn new() -> Self {
-        Self { bytes: LEAST_BYTES * k!("QL",1) as usize, is_reached: false, sent_bytes: 0 }
+        Self { bytes: LEAST_BYTES, is_reached: false, sent_bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -34,7 +34,7 @@ impl QueueLimit {
     }
 
     pub fn burst_bytes(&self) -> usize {
-        (self.bytes / BURSTS).max(k!("QB",0) as usize * 1000)
+        self.bytes / BURSTS
     }
 
     pub fn is_reached(&self) -> bool {
@@ -56,9 +56,9 @@ impl QueueLimit {
     pub fn on_room(&mut self, ran_dry: bool, has_short_calls: bool) {
         self.is_reached = false;
         if ran_dry {
-            self.bytes = (LEAST_BYTES * k!("QM",48) as usize).min(self.bytes + self.bytes / GROW_PARTS);
+            self.bytes = MOST_BYTES.min(self.bytes + self.bytes / GROW_PARTS);
         } else if has_short_calls {
-            self.bytes = (LEAST_BYTES * k!("QL",1) as usize).max(self.bytes - self.bytes / SHRINK_PARTS);
+            self.bytes = LEAST_BYTES.max(self.bytes - self.bytes / SHRINK_PARTS);
         }
     }
 }

@@ -38,7 +38,8 @@ impl BulkLane {
                 .with_sockets(partitions, Socket::new(host).capacity_bytes),
             Arc::new(Egress::new(&host.config)),
         );
-        let scheduler = host.link.iter().cloned().fold(alone.with_egress(egress.clone()), Scheduler::with_links);
+        let scheduler =
+            host.link.iter().cloned().fold(alone.with_egress(egress.clone()), Scheduler::with_links);
         Self { scheduler, egress, refusals: Vec::new(), reports: Vec::new(), pool, keeper: 0, idle_ns: 0 }
     }
 }

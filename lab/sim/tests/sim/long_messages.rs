@@ -196,22 +196,21 @@ fn several_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls() {
 /// Rules B2 and G6. The first sender's jitter is longer than the smaller port, which holds 1.6 ms.
 #[test]
 fn a_sender_with_jitter_keeps_moving_beside_one_without() {
-    let wait = |port_buffer_bytes, start_ms, seed| {
+    let wait = |port_buffer_bytes, seed| {
         let topology = Topology { port_buffer_bytes, host_cores: 1, ..Topology::new(1, 8, 0.5, 10.0) };
         let mut workload = Workload::new(topology);
         workload.trace.extend((0..400).map(|_| call(0, 1, 165_000, false)));
-        workload.trace.push(call(start_ms * MS, 2, 55 * MB, false));
+        workload.trace.push(call(300 * MS, 2, 55 * MB, false));
         workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 1, 3 * SECOND) });
         let stall_ms = run(&workload, seed).counters.longest_stall_ms.unwrap();
-        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms ({start_ms} ms, seed {seed})"))
+        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms"))
     };
-    assert_eq!(wait(4_000_000, 300, 1), None, "CONTROL: it waits at a deep port too");
-    let cases = [300, 200, 250, 350, 400].map(|start_ms| [1, 2, 3].map(|seed| (start_ms, seed)));
+    assert_eq!(wait(4_000_000, 1), None, "CONTROL: it waits at a deep port too");
     lanebreak_test_support::expect_failure(
         "bug-a-full-port-shuts-out-a-sender-with-jitter",
         "a wait of",
         || {
-            judge(cases.as_flattened(), |&(start_ms, seed)| wait(100_000, start_ms, seed));
+            judge(&[1, 2, 3], |&seed| wait(100_000, seed));
         },
     );
 }

@@ -69,7 +69,7 @@ impl Sample {
     /// Whether the host's other endpoints alone bring half of its `earlier` rate, and this one's `own` is not starved.
     /// Any delay is then the host's own queue.
     fn is_hosts_queue(&self, earlier: Rate, own: Rate) -> bool {
-        self.others.rate > earlier.times(RELIEF) && own > self.share_of(self.host_rate()).times(k!("LS",0.125))
+        self.others.rate > earlier.times(RELIEF) && own > self.share_of(self.host_rate()).times(LEAST_SHARE)
     }
 }
 
@@ -126,7 +126,6 @@ impl Bottleneck {
         Self { margin: first.margin_with(Duration::ZERO), ..first }
     }
 
-    pub fn dbg(&self) -> String { match self.phase { Phase::Steady => "-".into(), Phase::Startup{..} => "S".into(), Phase::Draining{kept,..} => format!("D{kept:.2}") } }
     pub fn rate(&self) -> Option<Rate> {
         self.rate
     }
@@ -151,7 +150,12 @@ impl Bottleneck {
 
     /// Whether that interval also brought nearly the best rate seen, so that its queue was our own.
     pub fn is_full(&self) -> bool {
-        self.is_over_target() && self.last.map(|last| if on!("FU") { last.host_rate() } else { last.rate }.times(MAX_GAIN)) > self.fastest
+        self.is_over_target() && self.last.map(|last| last.host_rate().times(MAX_GAIN)) > self.fastest
+    }
+
+    /// Whether other endpoints of this host received anything in the last interval.
+    pub fn is_shared(&self) -> bool {
+        self.last.is_some_and(|last| last.others.endpoints > 0)
     }
 
     /// A chunk waits for half a batch even on a link that has room.
@@ -167,7 +171,7 @@ impl Bottleneck {
         let queue = LEAST_QUEUE
             + cushion
             + time_for(HOPS, self.fastest)
-            + share.saturating_sub(time_for(SHARE_PACKETS, self.fastest)) * !on!("X6") as u32;
+            + share.saturating_sub(time_for(SHARE_PACKETS, self.fastest));
         queue.max(self.ambient / 4)
     }
 
@@ -182,7 +186,7 @@ impl Bottleneck {
 
     /// How fast to grant while chunks meet this `delay`, if there is anything to go by.
     pub fn pace(&self, delay: Duration) -> Option<Rate> {
-        let gain = if self.is_starting() { if on!("HS") && delay > self.ambient() + self.margin().mul_f64(k!("HS",0)) { MAX_GAIN } else { STARTUP_GAIN } } else { self.gain(delay) };
+        let gain = if self.is_starting() { STARTUP_GAIN } else { self.gain(delay) };
         self.rate.map(|rate| rate.times(gain)).into_iter().chain(self.known).reduce(Rate::min)
     }
 
@@ -207,7 +211,7 @@ impl Bottleneck {
         let mut rate = if self.is_starting() {
             self.start_up(sample, earlier.unwrap_or_default())
         } else {
-            let least = self.rate.filter(|_| !on!("X5") && sample.is_cpu_limited).map(|rate| rate.times(CPU_LIMITED_DECAY));
+            let least = self.rate.filter(|_| sample.is_cpu_limited).map(|rate| rate.times(CPU_LIMITED_DECAY));
             least.into_iter().fold(self.follow(sample, earlier.unwrap_or(sample.delay)), Rate::max)
         };
         // Each of the host's endpoints begins with all of a known rate.
@@ -219,7 +223,7 @@ impl Bottleneck {
 
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
-        if sample.is_laxity_low && !(on!("FR") && sample.is_hosts_queue(self.fastest.unwrap(), rate) && self.is_over_target()) && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+        if sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
         self.ambient_age += 1;
@@ -236,10 +240,9 @@ impl Bottleneck {
             self.phase = Phase::Steady;
             return sample.rate;
         }
-        if let Phase::Startup { rate, flat_intervals, delay } = &mut self.phase {
+        if let Phase::Startup { rate, flat_intervals, .. } = &mut self.phase {
             if rate.is_none_or(|rate| sample.host_rate() >= rate.times(MAX_GAIN)) {
                 // The link had room, so the delay before was no queue of ours.
-                let earlier_delay = if on!("SA") { earlier_delay.min(*delay) } else { earlier_delay };
                 self.set_ambient(self.ambient.max(sample.delay.min(earlier_delay)));
                 self.phase = Phase::startup(Some(highest.max(sample.host_rate())), sample.delay);
             } else {
@@ -256,7 +259,7 @@ impl Bottleneck {
         let (gain, before) = (self.gain(sample.delay), self.rate.unwrap_or(sample.rate));
         let after = if gain >= 1.0 {
             self.ambient -= self.ambient.saturating_sub(sample.delay) / 8;
-            before.max(if on!("RB") { sample.rate.min(before.times(gain)) } else { sample.rate })
+            before.max(sample.rate)
         } else if gain > MIN_GAIN || sample.was_idle {
             before.min(sample.rate.max(before.times(gain)))
         } else if self.gain(earlier_delay) > MIN_GAIN {

@@ -136,7 +136,7 @@ impl Controller {
 
     /// The credit that sockets of so many `bytes` can take, beside twice what is on its way to them.
     fn room_bytes(&self, bytes: usize) -> usize {
-        bytes.saturating_add(k!("RP",2) as usize * self.pacer.path_bytes())
+        bytes.saturating_add(2 * self.pacer.path_bytes())
     }
 
     /// The most that one run of grants should ask for.
@@ -167,7 +167,6 @@ impl Controller {
         }
     }
 
-    pub fn dbg(&self) -> String { format!("w{} amb{} st{}", (self.window.bytes()/1000).min(99999), self.pacer.ambient().as_micros(), self.pacer.bottleneck.is_starting() as u8) }
     pub fn on_flow_ended(&mut self, flow: FlowKey) {
         self.windows.remove(&flow);
     }
@@ -233,7 +232,7 @@ impl Controller {
         let unqueued = fate.base.div_duration_f64(fate.base + fate.queued);
         self.window.on_arrival(now, fate.granted, marked, unqueued, fate.granted.chunk_bytes);
         // A flow is cut from what it has in use, which may be little. On a long path it would take too long to recover.
-        let marked = if on!("XFM") || fate.queued > fate.base { marked } else { 0 };
+        let marked = if fate.queued > fate.base { marked } else { 0 };
         window.on_arrival(now, fate.granted, marked, unqueued, of_flow.least_bytes);
         self.window.grow(fate.granted, of_all);
         // A sender that holds its grants for long has credit enough.
@@ -250,7 +249,7 @@ impl Controller {
 
     /// Takes lost chunks, which so many lost `packets` may explain. Without a queue only those count.
     pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
-        if !on!("XLG") && fate.queued <= self.pacer.noise() {
+        if fate.queued <= self.pacer.noise() {
             fate.granted.chunks = packets;
         }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
@@ -263,7 +262,7 @@ impl Controller {
     fn tolerated_loss(&self, fate: Fate) -> f64 {
         if self.pacer.is_laxity_low && !self.pacer.bottleneck.is_full() {
             HURRIED_LOSS
-        } else if fate.queued > self.pacer.bottleneck.least_queue() && (on!("XCL") || !self.pacer.gets_clumps()) {
+        } else if fate.queued > self.pacer.bottleneck.least_queue() && !self.pacer.gets_clumps() {
             QUEUED_LOSS
         } else {
             RANDOM_LOSS

@@ -61,8 +61,8 @@ pub(super) struct Pacer {
     pub is_laxity_low: bool,
     /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
     pub is_cpu_limited: bool,
-    /// A short queue counts for more than a busy link, since there are short calls and every long message has time.
-    spares_short_calls: bool,
+    /// No message is short of time, and short calls or the host's other endpoints would wait in any queue.
+    spares_queue: bool,
     timetable: Shaper,
 }
 
@@ -119,7 +119,7 @@ impl Pacer {
             marked_intervals: 0,
             is_laxity_low: false,
             is_cpu_limited: false,
-            spares_short_calls: false,
+            spares_queue: false,
             timetable: Shaper::default(),
         }
     }
@@ -128,8 +128,15 @@ impl Pacer {
     pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize, has_short_calls: bool) {
         let is_behind = self.is_cpu_limited || self.lateness > MAX_CUSHION;
         self.is_laxity_low = is_laxity_low;
-        self.is_cpu_limited = is_behind && (is_laxity_low || !on!("X10") && messages > CROWD_MESSAGES);
-        self.spares_short_calls = !on!("XL") && has_short_calls && (on!("LL") || !is_laxity_low) && (on!("LC") || !self.is_cpu_limited);
+        self.is_cpu_limited = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
+        self.spares_queue =
+            (has_short_calls || self.bottleneck.is_shared()) && !is_laxity_low && !self.is_cpu_limited;
+    }
+
+    /// The lateness that grants make up for. Grants that late hosts serve together arrive in a clump, so all of it
+    /// gains about a tenth of the rate, for several times the queue.
+    fn covered_lateness(&self) -> Duration {
+        self.lateness.min(if self.spares_queue { BURST.max(self.base) } else { 3 * MAX_IN_HOSTS })
     }
 
     /// The bottleneck's rate, if anything is known of it.
@@ -141,7 +148,7 @@ impl Pacer {
     pub fn quantum_bytes(&self) -> usize {
         self.estimate().map_or(MAX_BATCH_BYTES, |rate| {
             let most_bytes = rate.bytes_in(BURST).clamp(MAX_BATCH_BYTES, RUN_CHUNKS * MAX_BATCH_BYTES);
-            rate.bytes_in(QUANTUM.max(if on!("QD") && !self.is_laxity_low { (self.round_trip() / 4).min(self.base / 4 + QUANTUM * k!("QD",0) as u32) } else { self.round_trip() / 4 })).min(most_bytes)
+            rate.bytes_in(QUANTUM.max(self.round_trip() / 4)).min(most_bytes)
         })
     }
 
@@ -179,14 +186,16 @@ impl Pacer {
         self.delay() > self.ambient() + self.bottleneck.margin() / 2
     }
 
-    /// The delay that shows no standing queue.
+    /// The delay that shows no standing queue. Jitter may be our own bursts, so it counts only while time is short.
     pub fn noise(&self) -> Duration {
-        self.bottleneck.least_queue() + if self.spares_short_calls || on!("LG2") && !self.is_laxity_low { 0 } else { 3 } * self.jitter
+        self.bottleneck.least_queue() + if self.is_laxity_low { 3 * self.jitter } else { Duration::ZERO }
     }
 
     /// Whether late threads make chunks come in clumps, although the link has room on average.
     pub fn gets_clumps(&self) -> bool {
-        !self.spares_short_calls && (!on!("CL2") || self.is_laxity_low) && self.lateness > MAX_CUSHION && self.ambient() < MAX_CUSHION && !self.bottleneck.is_over_target()
+        self.covered_lateness() > MAX_CUSHION
+            && self.ambient() < MAX_CUSHION
+            && !self.bottleneck.is_over_target()
     }
 
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
@@ -197,7 +206,7 @@ impl Pacer {
 
     /// When the next grant is due. The link is booked ahead for as long as this host's threads tend to be away.
     pub fn due(&self) -> Time {
-        self.timetable.empty_at() - self.lateness.min(if self.spares_short_calls { Duration::from_micros(k!("BA",200) as u64) } else { 3 * MAX_IN_HOSTS })
+        self.timetable.empty_at() - self.covered_lateness()
     }
 
     /// A thread that is awake anyway grants a little early, which spares it a timer.
@@ -284,11 +293,11 @@ impl Pacer {
             (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        // A margin within the jitter would swing the pace between its limits. Between near and prompt hosts the jitter
-        // is only our own bursts.
-        let slowness = if on!("JB") { base } else { base.max(self.lateness) };
+        // A margin within the jitter would swing the pace between its limits. But our own queue adds to the jitter, so
+        // that counts only up to half of what the path or late hosts explain.
+        let slowness = base.max(self.covered_lateness());
         let for_jitter =
-            if !on!("XJ") && !self.spares_short_calls && slowness > MAX_CUSHION { (2 * self.jitter).min(slowness.mul_f64(k!("JM",4))) } else { Duration::ZERO };
+            if slowness > MAX_CUSHION { (2 * self.jitter).min(slowness / 2) } else { Duration::ZERO };
         let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_cpu_limited) = (self.is_laxity_low, self.is_cpu_limited);
         self.bottleneck.on_sample(Sample {
@@ -300,7 +309,6 @@ impl Pacer {
             delay,
             was_idle,
         });
-        if on!("DBS") { use std::io::Write; let _ = std::fs::OpenOptions::new().append(true).create(true).open("/tmp/bulk/dbg").unwrap().write_all(format!("{} {} n{count} s{:.2} d{} r{:.2} amb{} mg{} jit{} late{} unq{} cap{} idle{} lax{} {}\n", std::process::id()%100, now.0/1000000%100000, rate.gbps(), delay.as_micros(), self.estimate().unwrap().gbps(), self.ambient().as_micros(), self.bottleneck.margin().as_micros(), self.jitter.as_micros(), self.lateness.as_micros(), self.unqueued.unwrap().as_micros(), self.cap_bytes()/1000, was_idle as u8, is_laxity_low as u8, self.bottleneck.dbg()).as_bytes()); }
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             // Marks that hold the window at one chunk make intervals long, so a long one counts for more.
@@ -314,7 +322,7 @@ impl Pacer {
     /// No message is left, so the time until the next belongs to no interval. One that has seen nothing but brief
     /// messages goes on afterwards. Otherwise only those that outlasted an interval would be measured, which are the slowest.
     pub fn pause(&mut self) {
-        let goes_on = |it: &Interval| !on!("X8") && !it.follows_another && it.round_trips.1 < MOST_GRANTS;
+        let goes_on = |it: &Interval| !it.follows_another && it.round_trips.1 < MOST_GRANTS;
         self.interval = self.interval.take().filter(goes_on).map(|it| Interval { is_paused: true, ..it });
         self.delays = Default::default();
         self.bottleneck.pause();

@@ -86,8 +86,7 @@ impl Window {
             self.round = (now, 0, 0);
         }
         // Any cut forfeits a round trip's growth, so a queue that is smaller than that causes none.
-        let least_part = if on!("XHM") { 0.0 } else { least_part };
- if marked > 0 && least_part < 1.0 - LEAST_GROWTH {
+        if marked > 0 && least_part < 1.0 - LEAST_GROWTH {
             self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), least_bytes);
         }
     }
@@ -97,7 +96,7 @@ impl Window {
         if Some(issued) >= self.cut_at && self.bytes() < 2 * self.used_bytes.max(HEADROOM_BYTES) {
             let growth = match self.cut_at.is_none_or(|at| issued > at + policy.cut_lasts) {
                 true => 1.0,
-                false => (policy.increase_bytes as f64 / self.bytes).clamp(k!("GR",0.03), 1.0),
+                false => (policy.increase_bytes as f64 / self.bytes).clamp(LEAST_GROWTH, 1.0),
             };
             self.bytes += growth * (chunks * chunk_bytes) as f64;
         }

@@ -56,7 +56,7 @@ impl Scheduler {
     }
 
     fn is_late(&self) -> bool {
-        !on!("X0") && self.controller.estimate().lateness > FAIRNESS_BURST / 2
+        self.controller.estimate().lateness > FAIRNESS_BURST / 2
     }
 
     /// Every message has a fairness grant within this time. Long paths and losses shorten it, to leave time for repeats.
@@ -86,7 +86,7 @@ impl Scheduler {
 
     /// How much longer than usual a message waits for its fairness grant at a late host. Many then need none.
     fn patience(&self) -> Duration {
-        if on!("X1") || !self.is_late() {
+        if !self.is_late() {
             return Duration::ZERO;
         }
         let messages = self.messages.len() as u32;
@@ -108,7 +108,7 @@ impl Scheduler {
         if chunk.is_some() && message.unanswered_fairness <= MAX_REPEATS {
             // If the flow's others come, this one's fairness grants were lost.
             let is_unlucky = message.unanswered_fairness > 1 && now < flow.heard_at + FAIRNESS_AFTER;
-            let wait = flow.rtt.upper().max(FAIRNESS_AFTER / if !on!("X4") && is_unlucky { 3 } else { 1 });
+            let wait = flow.rtt.upper().max(FAIRNESS_AFTER / if is_unlucky { 3 } else { 1 });
             self.repeats.set(
                 tag,
                 &mut message.fairness_due,
@@ -127,7 +127,7 @@ impl Scheduler {
         // A line that has fallen behind goes twice as fast.
         let is_overdue = message.unanswered_fairness == 1
             && now > message.progress_at + LONGEST_ROUND.max(round + FAIRNESS_AFTER / 2);
-        let gap = if !on!("X3") && is_overdue { gap / 2 } else { gap };
+        let gap = if is_overdue { gap / 2 } else { gap };
         self.fairness_shaper.charge(now, gap, FAIRNESS_BURST + self.controller.estimate().lateness);
         self.counters.fairness_grants_sent += 1;
         flow.fairness_at = now;

@@ -130,7 +130,7 @@ impl Scheduler {
         let senders =
             peers().enumerate().filter(|&(at, peer)| peers().take(at).all(|earlier| earlier != peer));
         self.always_stripes
-            || !on!("NS") && self.known_rate.is_none_or(|rate| rate > Rate::from_gbps(SLOW_LINK_GBPS))
+            || self.known_rate.is_none_or(|rate| rate > Rate::from_gbps(SLOW_LINK_GBPS))
                 && self.controller.estimate().rate.is_some_and(|rate| rate > Rate::from_gbps(LEAST_GBPS))
                 && senders.count() < MANY_SENDERS
     }
