@@ -426,7 +426,8 @@ impl From<Verdict> for RawVerdict {
 
 impl From<Echo> for RawEcho {
     fn from(Echo { stamp, waited, held }: Echo) -> Self {
-        let waited_us = (waited.min(Echo::MAX_WAITED).as_micros() as u16).into();
+        let us = waited.as_micros() as u64;
+        let waited_us = (if crate::k!(WIRE, 0) == 0.0 || us < 32768 { us } else { 32768 + (us - 32768) / 64 }.min(65535) as u16).into();
         Self { stamp, waited_us, held_us: to_micros(held) }
     }
 }
@@ -434,7 +435,7 @@ impl From<Echo> for RawEcho {
 #[inline(always)]
 fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
     let RawEcho { stamp, waited_us, held_us } = take(body)?;
-    Ok(Echo { stamp, waited: Duration::from_micros(waited_us.get().into()), held: from_micros(held_us) })
+    Ok(Echo { stamp, waited: Duration::from_micros({ let v = u64::from(waited_us.get()); if crate::k!(WIRE, 0) == 0.0 || v < 32768 { v } else { 32768 + (v - 32768) * 64 } }), held: from_micros(held_us) })
 }
 
 /// Writes a gap and then `field`, and returns their length.

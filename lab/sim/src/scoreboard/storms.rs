@@ -34,6 +34,20 @@ pub(super) fn storms(draw: &mut Draw) {
     });
 }
 
+/// A storm in which some calls are large or long, and some handlers slow.
+pub(super) fn mixed_storms(draw: &mut Draw) {
+    storms(draw);
+    let Draw { rng, workload, .. } = draw;
+    for row in &mut workload.trace {
+        [row.request_bytes, row.response_bytes] = [(); 2].map(|()| match rng.u32(..20) {
+            0 => rng.u32(100..40_000),
+            1 => 8_000,
+            _ => rng.u32(100..2_048),
+        });
+        row.service_ns = if rng.u32(..30) == 0 { rng.u64(1..200) * MS } else { 0 };
+    }
+}
+
 /// Gives a host one outage, and returns when its calls are made if that excuses their failure.
 fn outage(draw: &mut Draw, host: u32) -> Range<u64> {
     let start_ms = draw.rng.u64(500..END_MS - 2_000);

@@ -38,7 +38,7 @@ pub(super) struct Estimate {
     usual_queue: f32,
     /// Answers a second: lately, and while nothing waited.
     rate: f32,
-    usual_rate: f32,
+    pub usual_rate: f32,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
 }
@@ -116,7 +116,7 @@ impl Estimate {
         (now - self.answered_at).as_secs_f32()
     }
 
-    fn rate_at(&self, now: Time) -> f32 {
+    pub fn rate_at(&self, now: Time) -> f32 {
         self.rate / (1.0 + self.silence(now) / RECENT_TIME)
     }
 

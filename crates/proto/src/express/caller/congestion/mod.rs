@@ -60,6 +60,7 @@ pub(super) struct Sample {
     pub is_stale: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
+    pub age: Duration,
 }
 
 /// What the caller has to send through one window.
@@ -188,10 +189,14 @@ impl Controller {
     /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
         if later > HELD_AFTER
-            && let Some(state) = self.peers.get_mut(peer).filter(|it| !it.has_large_calls)
+            && let Some(state) = self.peers.get_mut(peer).filter(|it| {
+                let is_slow = it.window.estimate.rate_at(now) < crate::k!(SLOWF, 1) * it.window.estimate.usual_rate;
+                match crate::k!(OVT, 0) as u8 { 0 => !it.has_large_calls, 1 => true, 2 => is_slow, 3 => is_slow || now < it.reorders_until, _ => is_slow || !it.has_large_calls }
+            })
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
+            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();
