@@ -56,6 +56,7 @@ mod routers;
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;
+mod slow_peers;
 #[cfg(test)]
 mod steps;
 #[cfg(test)]

@@ -114,7 +114,7 @@ impl Says {
     pub fn restamp(&mut self, now: Time) {
         if let Self::Request { stamp, time_left, .. } = self {
             *time_left = time_left.saturating_sub(now - stamp.before(now));
-            *stamp = Stamp::of(now);
+            *stamp = Stamp::of(now).sized(stamp.is_large());
         }
     }
 
@@ -141,9 +141,18 @@ impl Stamp {
         Self((time.0 as u32).into())
     }
 
+    /// Sets the lowest bit if the frame's request is too large for the top priority. An echo then shows that after its call has ended.
+    pub fn sized(self, is_large: bool) -> Self {
+        Self((self.0.get() & !1 | u32::from(is_large)).into())
+    }
+
+    pub fn is_large(self) -> bool {
+        self.0.get() & 1 == 1
+    }
+
     /// The latest time with this stamp that is not after `now`.
     pub fn before(self, now: Time) -> Time {
-        now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get()).into())
+        now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get() & !1).into())
     }
 }
 

@@ -81,6 +81,7 @@ pub const FAMILIES: &[Family] = &[
     drawn("storms", EXPRESS, 30, storms::storms, "all call all, while each host has outages and weather of its own"),
     drawn("mixed-storms", EXPRESS, 30, storms::mixed_storms, "those with calls of up to 40 KB, and slow handlers"),
     drawn("fleets", EXPRESS, 15, short_calls::fleets, "all call all on busy hosts of one core, and a third of those fail"),
+    drawn("slow-peers", EXPRESS, 60, short_calls::slow_peers, "a new caller's steps meet one peer with jitter and bursts of loss"),
     drawn("late-callers", EXPRESS, 60, short_calls::late_callers, "a mesh on busy cores, or with a CPU quota"),
     drawn("port-overloads", EXPRESS, 75, short_calls::port_overloads, "up to four times what one port carries, beside bystanders"),
     drawn("uplink-overloads", EXPRESS, 30, short_calls::uplink_overloads, "steps offer up to four times the uplinks, beside bystanders"),

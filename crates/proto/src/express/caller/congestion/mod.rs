@@ -54,8 +54,6 @@ pub(super) struct Sample {
     /// The session's packets since its last sample, both ways, and how many of them were lost.
     pub packets: u16,
     pub lost: u16,
-    /// The request or the response has less than the top priority, so others may pass the queue that it meets.
-    pub is_large: bool,
     /// A packet lay in a socket for longer than an echo can say, so the round trip may include a host's pause.
     pub is_stale: bool,
     /// Whether the call has got further.
@@ -83,8 +81,6 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
-    /// It has had large calls. Smaller ones pass those by their priority, which is no reordering by the path.
-    has_large_calls: bool,
 }
 
 #[derive(Default)]
@@ -191,7 +187,7 @@ impl Controller {
         if later > HELD_AFTER
             && let Some(state) = self.peers.get_mut(peer).filter(|it| {
                 let is_slow = it.window.estimate.rate_at(now) < crate::k!(SLOWF, 1) * it.window.estimate.usual_rate;
-                match crate::k!(OVT, 0) as u8 { 0 => !it.has_large_calls, 1 => true, 2 => is_slow, 3 => is_slow || now < it.reorders_until, _ => is_slow || !it.has_large_calls }
+                match crate::k!(OVT, 0) as u8 { 2 => is_slow, _ => true }
             })
         {
             state.reorders_until = now + REORDERS_FOR;
@@ -212,7 +208,6 @@ impl Controller {
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
-        state.has_large_calls |= sample.is_large;
         let reorders = now < state.reorders_until;
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);

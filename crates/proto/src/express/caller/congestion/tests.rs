@@ -161,7 +161,7 @@ fn a_caller_whose_steps_have_waited_long_keeps_a_longer_queue() {
 fn a_path_that_reorders_reopens_its_window_unless_priorities_may_explain_that() {
     for is_large in [false, true] {
         let mut rig = Rig::new();
-        rig.run(rig.own(), 20, 200, |_| Sample { is_large, ..answer(300, 0) });
+        rig.run(rig.own(), 20, 200, |_| answer(300, 0));
         rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS);
         assert_eq!(rig.limit(rig.own()) >= 1_000, !is_large);
     }

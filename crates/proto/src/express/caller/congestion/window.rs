@@ -81,6 +81,7 @@ pub(super) struct Window {
     /// When a buffer last overflowed, and what the wait was then.
     overflow: Option<(Time, f32)>,
     tight_until: Time,
+    tightened: (Time, f32),
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
@@ -100,6 +101,7 @@ impl Default for Window {
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
+            tightened: (Time(0), 0.0),
             cut_until: Time(0),
             trial: None,
             clean_answers: 0,
@@ -150,7 +152,7 @@ impl Window {
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
-        let headroom = self.note_delay(now, sample, wait, floor);
+        let headroom = self.note_delay(now, sample, wait, floor, role.usual_answers < 100.0);
         let aimd_share = self.aimd_share(now, wait);
         { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
@@ -176,6 +178,9 @@ impl Window {
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
         }
+        if tightens { self.tightened = (now, demand.seconds()); }
+        let fade = if role.usual_answers < 100.0 { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) };
+        if !self.overload.is_on() && self.faded(now, demand.seconds(), fade) >= 1.0 && crate::k!(END, 1) > 0.0 { self.tight_until = self.tight_until.min(now); }
         if tightens || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
@@ -188,16 +193,18 @@ impl Window {
     }
 
     /// Returns the most that this answer may add to the limit, which is negative if the queue is too long.
-    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32) -> f32 {
+    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, own: bool) -> f32 {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
+        let extra = if own { crate::k!(LIFT, 0) } else { crate::k!(SLIFT, 0) };
+        let lift = lift + if self.trial.is_some() || self.overload.is_on() || now < self.tight_until { 0.0 } else { (wait * crate::k!(LIFTK, 1)).min(extra) };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
             + self.harmless_queue;
-        let target = if now < self.tight_until { tight.min(long) } else { long };
+        let target = if now < self.tight_until { (tight + (long - tight) * self.faded(now, wait, if own { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) })).min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
             return 1.0;
@@ -231,6 +238,11 @@ impl Window {
             self.trial = Some(Trial { limit, peak_queue: peak_queue.max(queue) });
         }
         self.trial.is_some()
+    }
+
+    fn faded(&self, now: Time, wait: f32, slower: f32) -> f32 {
+        if slower == 0.0 || self.overload.is_on() && crate::k!(STAY, 1) > 0.0 { return 0.0 }
+        (((now - self.tightened.0).as_secs_f32() / AIMD_TIME + (wait - self.tightened.1).max(0.0) / AIMD_WAIT) / slower).min(1.0).powi(3)
     }
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.

@@ -11,7 +11,7 @@ use crate::express::caller::rto::{MAX_RTO, Rto};
 use crate::express::caller::session::Session;
 use crate::express::head::CHEAP_BYTES;
 use crate::units::{Grid, Time};
-use crate::wire::frame::{Frame, Gap, Says, Stamp};
+use crate::wire::frame::{Frame, Gap, Says};
 
 /// A parked call is polled in case its server has crashed, or its answer and the notice of that are both lost.
 /// It waits between half of this and all of it.
@@ -96,7 +96,7 @@ impl Flight {
         self.probed_at = now;
         (self.active_at, self.probes, self.is_overdue) = (now, self.probes + 1, false);
         shared.counters.probes_sent += 1;
-        let (channel, stamp) = (&session.channel, Stamp::of(now));
+        let (channel, stamp) = (&session.channel, self.stamp(now, session));
         match self.reply {
             Reply::Silence | Reply::Working | Reply::Expected if self.cancelled.is_some() => {
                 shared.outbox.say(channel, self.seq, Says::Cancel(stamp));

@@ -1,0 +1,49 @@
+//! One peer of many is slow for reasons of its own, as a busy VM is. Holding calls back cannot help it (rule R6).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::network::*;
+
+const PEERS: usize = 12;
+
+/// Host 0 makes a step `every_ms`, with a call to every peer. From `slow_from_ms` on, host 1's packets take `delay` each way, and
+/// those to it are lost during `lost_ms`. Returns how many calls failed, and the longest time of those in the last second.
+fn meet_a_slow_peer(every_ms: u32, slow_from_ms: u32, delay: Duration, lost_ms: Range<u32>) -> (usize, Duration) {
+    let (mut network, mut calls) = (Network::new(1 + PEERS), Vec::new());
+    for ms in (0..6_000).step_by(every_ms as usize) {
+        let (is_slow, is_lost) = (ms >= slow_from_ms, lost_ms.contains(&ms));
+        network.script = Box::new(move |packet| match [packet.from, packet.to].map(host_at) {
+            [_, 1] if is_lost => vec![],
+            [_, 1] | [1, _] if is_slow => vec![delay],
+            _ => vec![MS],
+        });
+        let step = (1..=PEERS).map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
+        let now = network.now;
+        calls.extend(network.start_step(0, step).into_iter().map(|call| (now, call)));
+        network.run(every_ms * MS);
+        network.sent.clear();
+    }
+    let failed = calls.iter().filter(|&&(_, call)| network.finish(call).is_err()).count();
+    let last_second = &calls[calls.len() * 5 / 6..];
+    (failed, last_second.iter().map(|&(at, call)| network.ended_at(call) - at).max().unwrap())
+}
+
+#[test]
+fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
+    for (from_ms, delay_ms) in [100, 400, 1_500].into_iter().flat_map(|ms| [(ms, 10), (ms, 20), (ms, 45)]) {
+        let (failed, longest) = meet_a_slow_peer(6, from_ms, delay_ms * MS, from_ms + 2 * delay_ms + 10..from_ms + 2 * delay_ms + 40);
+        print!("A {from_ms} {delay_ms}: {failed} {};", longest.as_millis()); if crate::k!(P, 0) > 0.0 { continue } // T
+        assert!(failed == 0 && longest < 3 * delay_ms * MS, "{from_ms}, {delay_ms}: {failed} failed, {longest:?}");
+    }
+}
+
+/// Its other callers keep that queue, by their usual rates. A caller that has just started has none.
+#[test]
+fn a_new_caller_is_served_by_a_peer_with_a_lasting_queue() {
+    for delay_ms in [75, 100, 150, 175] {
+        let (failed, longest) = meet_a_slow_peer(12, 20, delay_ms * MS, 0..0);
+        print!("B {delay_ms}: {failed} {};", longest.as_millis()); if crate::k!(P, 0) > 0.0 { continue } // T
+        assert!(failed == 0 && longest < 4 * delay_ms * MS, "{delay_ms}: {failed} failed, {longest:?}");
+    }
+}
