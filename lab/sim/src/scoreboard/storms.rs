@@ -34,10 +34,12 @@ pub(super) fn storms(draw: &mut Draw) {
     });
 }
 
-/// A storm in which some calls are large or long, and some handlers slow.
+/// A storm in which some calls are large or long, and some handlers slow. In half of them the calls begin amid the outages.
 pub(super) fn mixed_storms(draw: &mut Draw) {
     storms(draw);
     let Draw { rng, workload, .. } = draw;
+    let first_ns = if rng.bool() { rng.u64(..END_MS / 2) * MS } else { 0 };
+    workload.trace.retain(|row| row.start_ns >= first_ns);
     for row in &mut workload.trace {
         [row.request_bytes, row.response_bytes] = [(); 2].map(|()| match rng.u32(..20) {
             0 => rng.u32(100..40_000),

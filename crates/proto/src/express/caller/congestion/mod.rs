@@ -81,6 +81,7 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
+    overtakes: (Time, f32),
 }
 
 #[derive(Default)]
@@ -184,10 +185,11 @@ impl Controller {
 
     /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
+        if later > HELD_AFTER && let Some(it) = self.peers.get_mut(peer) { it.overtakes = (now, it.overtakes.1 / (1.0 + 4.0 * (now - it.overtakes.0).as_secs_f32()) + 4.0); }
         if later > HELD_AFTER
             && let Some(state) = self.peers.get_mut(peer).filter(|it| {
                 let is_slow = it.window.estimate.rate_at(now) < crate::k!(SLOWF, 1) * it.window.estimate.usual_rate;
-                match crate::k!(OVT, 0) as u8 { 2 => is_slow, _ => true }
+                match crate::k!(OVT, 0) as u8 { 2 => is_slow, 3 => 4.0 * it.overtakes.1 > it.window.estimate.rate_at(now), 4 => is_slow || 4.0 * it.overtakes.1 > it.window.estimate.rate_at(now), _ => true }
             })
         {
             state.reorders_until = now + REORDERS_FOR;

@@ -178,7 +178,7 @@ impl Window {
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
         }
-        if tightens { self.tightened = (now, demand.seconds()); }
+        if tightens || crate::k!(ANYLOSS, 0) > 0.0 && sample.lost > 0 { self.tightened = (now, demand.seconds()); }
         let fade = if role.usual_answers < 100.0 { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) };
         if !self.overload.is_on() && self.faded(now, demand.seconds(), fade) >= 1.0 && crate::k!(END, 1) > 0.0 { self.tight_until = self.tight_until.min(now); }
         if tightens || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
@@ -199,12 +199,12 @@ impl Window {
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
         let extra = if own { crate::k!(LIFT, 0) } else { crate::k!(SLIFT, 0) };
-        let lift = lift + if self.trial.is_some() || self.overload.is_on() || now < self.tight_until { 0.0 } else { (wait * crate::k!(LIFTK, 1)).min(extra) };
+        let lift = lift + if crate::k!(NEW, 0) > 0.0 && sample.is_new || self.limit > crate::k!(SMALL, 1e9) || self.trial.is_some() || self.overload.is_on() || now < self.tight_until { 0.0 } else { (wait * crate::k!(LIFTK, 1)).min(extra - crate::k!(ABS, 0) * path).max(0.0) };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
             + self.harmless_queue;
-        let target = if now < self.tight_until { (tight + (long - tight) * self.faded(now, wait, if own { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) })).min(long) } else { long };
+        let target = if now < self.tight_until { (tight + crate::k!(RAMP, 1) * (long - tight) * self.faded(now, wait, if own { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) })).min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
             return 1.0;
@@ -242,7 +242,7 @@ impl Window {
 
     fn faded(&self, now: Time, wait: f32, slower: f32) -> f32 {
         if slower == 0.0 || self.overload.is_on() && crate::k!(STAY, 1) > 0.0 { return 0.0 }
-        (((now - self.tightened.0).as_secs_f32() / AIMD_TIME + (wait - self.tightened.1).max(0.0) / AIMD_WAIT) / slower).min(1.0).powi(3)
+        ((crate::k!(FT, 1) * (now - self.tightened.0).as_secs_f32() / AIMD_TIME + (wait - self.tightened.1).max(0.0) / AIMD_WAIT) / slower).min(1.0).powi(3)
     }
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
