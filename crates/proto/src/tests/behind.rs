@@ -6,8 +6,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lanebreak_test_support::expect_failure;
-
 use super::network::*;
 use crate::*;
 
@@ -83,13 +81,13 @@ fn serve(seed: u64, calls_per_s: u32) -> Vec<Outcome> {
 /// The pause itself makes many calls wait over 500 ms. Those that it would hold for under 400 must not.
 #[test]
 fn no_call_is_overtaken_for_half_a_second_while_a_server_catches_up() {
-    let calls = serve(1, 800);
-    assert!(calls.iter().all(|call| call.result.is_ok()));
-    expect_failure("bug-calls-are-overtaken-while-a-server-catches-up", "waited 500 ms", || {
+    for (seed, calls_per_s) in [(1, 800), (2, 800), (3, 870), (4, 870)] {
+        let calls = serve(seed, calls_per_s);
+        assert!(calls.iter().all(|call| call.result.is_ok()));
         let owed = calls.iter().filter(|call| call.made_ms >= PAUSE_MS.end && call.wait_in_turn_ms < 400);
         let late = owed.filter(|call| call.wait_ms.is_none_or(|ms| ms >= 500)).count();
         assert!(late == 0, "{late} requests waited 500 ms or more");
-    });
+    }
 }
 
 #[test] fn zz_survey() { for rate in [800, 870, 950, 1100, 1500] { print!("R{rate}:"); for seed in 1..5 { let calls = serve(seed, rate); let late = calls.iter().filter(|call| call.made_ms >= PAUSE_MS.end && call.wait_in_turn_ms < 400 && call.wait_ms.is_none_or(|ms| ms >= 500)).count(); print!(" L{late}/F{}/U{}", calls.iter().filter(|c| c.result.is_err()).count(), calls.iter().filter(|c| matches!(c.result, Err(Failure::Unknown(_)))).count()); } print!("; "); } } // T

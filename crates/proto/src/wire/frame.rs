@@ -192,7 +192,12 @@ pub(crate) struct Echo {
 }
 
 impl Echo {
-    pub const MAX_WAITED: Duration = Duration::from_micros(u16::MAX as u64);
+    /// On the wire, a wait counts in microseconds up to `FINE_US`, and then in units of `COARSE_US`.
+    const FINE_US: u64 = 1 << 15;
+    const COARSE_US: u64 = 64;
+    /// A little over a call's life.
+    pub const MAX_WAITED: Duration =
+        Duration::from_micros(Self::FINE_US + (u16::MAX as u64 - Self::FINE_US) * Self::COARSE_US);
 }
 
 /// The part of a head from its first missing byte to its last.
@@ -262,7 +267,7 @@ struct RawPiece {
 #[repr(C)]
 struct RawEcho {
     stamp: Stamp,
-    waited_us: U16,
+    waited: U16,
     held_us: U32,
 }
 
@@ -435,16 +440,18 @@ impl From<Verdict> for RawVerdict {
 
 impl From<Echo> for RawEcho {
     fn from(Echo { stamp, waited, held }: Echo) -> Self {
-        let us = waited.as_micros() as u64;
-        let waited_us = (if crate::k!(WIRE, 0) == 0.0 || us < 32768 { us } else { 32768 + (us - 32768) / 64 }.min(65535) as u16).into();
-        Self { stamp, waited_us, held_us: to_micros(held) }
+        let us = waited.min(Echo::MAX_WAITED).as_micros() as u64;
+        let waited = ((us.min(Echo::FINE_US) + us.saturating_sub(Echo::FINE_US) / Echo::COARSE_US) as u16).into();
+        Self { stamp, waited, held_us: to_micros(held) }
     }
 }
 
 #[inline(always)]
 fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
-    let RawEcho { stamp, waited_us, held_us } = take(body)?;
-    Ok(Echo { stamp, waited: Duration::from_micros({ let v = u64::from(waited_us.get()); if crate::k!(WIRE, 0) == 0.0 || v < 32768 { v } else { 32768 + (v - 32768) * 64 } }), held: from_micros(held_us) })
+    let RawEcho { stamp, waited, held_us } = take(body)?;
+    let code = u64::from(waited.get());
+    let us = code.min(Echo::FINE_US) + code.saturating_sub(Echo::FINE_US) * Echo::COARSE_US;
+    Ok(Echo { stamp, waited: Duration::from_micros(us), held: from_micros(held_us) })
 }
 
 /// Writes a gap and then `field`, and returns their length.

@@ -695,6 +695,28 @@ fn no_hosts_trouble_costs_a_call_between_two_others() {
     assert_no_owed_call_fails((0..40).map(|seed| format!("storms:{seed}")));
 }
 
+/// Rule R6. Large calls to a peer do not hide that its path holds the packets of small ones.
+#[test]
+fn no_hosts_trouble_costs_a_call_between_two_others_amid_large_calls() {
+    assert_no_owed_call_fails((0..40).map(|seed| format!("mixed-storms:{seed}")));
+}
+
+/// Rules M3 and R6. Small requests overtake the large ones that fill a port. That is no path which holds packets.
+#[test]
+fn an_overload_of_large_requests_beside_small_ones_is_shed() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 2_000_000, ..rack(21) };
+    let steps = |span_ms, calls_per_s, request_bytes| Steps { request_bytes, ..Steps::new(span_ms, calls_per_s, 1..21, 0..1) };
+    let mut load = Load::new("mixed-overload", topology, steps(0..6_000, 2_000, 1_000));
+    load.steps.push(steps(1_000..6_000, 2_000, 6_000));
+    assert_few_end_unknown(1..3, load);
+}
+
+/// Rule S5. Answers that are 750 ms late still vouch for their session. A hello for each call would keep this server behind for good.
+#[test]
+fn a_restarted_server_with_many_rare_callers_catches_up() {
+    assert_no_owed_call_fails(["outages:737".into()]);
+}
+
 /// Rule R6. Their handshakes overflow an uplink, and jitter then keeps every round trip far over the tight target.
 #[test]
 fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Sample;
 use crate::units::Time;
-use crate::wire::frame::Echo;
+use crate::express::caller::session::LATE_THREAD;
 
 /// The present is an average over about so many answers, or over this long if answers are rare.
 const RECENT_ANSWERS: f32 = 16.0;
@@ -38,7 +38,7 @@ pub(super) struct Estimate {
     usual_queue: f32,
     /// Answers a second: lately, and while nothing waited.
     rate: f32,
-    pub usual_rate: f32,
+    usual_rate: f32,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
 }
@@ -100,6 +100,10 @@ impl Estimate {
         self.usual_rate * self.held
     }
 
+    pub fn is_slower_than_usual(&self, now: Time) -> bool {
+        self.rate_at(now) < self.usual_rate
+    }
+
     /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
     pub fn is_impaired(&self, now: Time) -> bool {
         self.silence(now) > self.rtt + RECENT_TIME || self.rate_at(now) < self.usual_rate / 2.0
@@ -108,7 +112,7 @@ impl Estimate {
     /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.
     pub fn longest_plausible(&self, now: Time) -> Duration {
         Duration::from_secs_f32(
-            self.rtt + (RECENT_ANSWERS * self.silence(now)).min(Echo::MAX_WAITED.as_secs_f32()),
+            self.rtt + (RECENT_ANSWERS * self.silence(now)).min(LATE_THREAD.as_secs_f32()),
         )
     }
 
@@ -116,7 +120,7 @@ impl Estimate {
         (now - self.answered_at).as_secs_f32()
     }
 
-    pub fn rate_at(&self, now: Time) -> f32 {
+    fn rate_at(&self, now: Time) -> f32 {
         self.rate / (1.0 + self.silence(now) / RECENT_TIME)
     }
 

@@ -81,7 +81,6 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
-    overtakes: (Time, f32),
 }
 
 #[derive(Default)]
@@ -185,12 +184,10 @@ impl Controller {
 
     /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
-        if later > HELD_AFTER && let Some(it) = self.peers.get_mut(peer) { it.overtakes = (now, it.overtakes.1 / (1.0 + 4.0 * (now - it.overtakes.0).as_secs_f32()) + 4.0); }
         if later > HELD_AFTER
-            && let Some(state) = self.peers.get_mut(peer).filter(|it| {
-                let is_slow = it.window.estimate.rate_at(now) < crate::k!(SLOWF, 1) * it.window.estimate.usual_rate;
-                match crate::k!(OVT, 0) as u8 { 2 => is_slow, 3 => 4.0 * it.overtakes.1 > it.window.estimate.rate_at(now), 4 => is_slow || 4.0 * it.overtakes.1 > it.window.estimate.rate_at(now), _ => true }
-            })
+            && let Some(state) = self.peers.get_mut(peer)
+            // An overload keeps up the rate of answers, and a few held packets must not hide it.
+            && state.window.estimate.is_slower_than_usual(now)
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
@@ -219,8 +216,9 @@ impl Controller {
         let is_mostly_long = own.wait.is_none() && 2 * used < own.calls;
         let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
+        let role = if 2 * own.calls < all.calls { window::ONE_OF_MANY } else { window::OWN };
         match is_busy && is_in_use && !reorders {
-            true => state.window.on_signal(now, signal, own, window::OWN),
+            true => state.window.on_signal(now, signal, own, role),
             false => state.window.on_progress(now, sample, own),
         }
         self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);

@@ -158,12 +158,14 @@ fn a_caller_whose_steps_have_waited_long_keeps_a_longer_queue() {
 }
 
 #[test]
-fn a_path_that_reorders_reopens_its_window_unless_priorities_may_explain_that() {
-    for is_large in [false, true] {
+fn a_path_that_reorders_reopens_its_window_unless_answers_keep_their_usual_rate() {
+    for is_slower in [false, true] {
         let mut rig = Rig::new();
+        rig.run(rig.own(), 1, 500, |_| answer(1, 0));
         rig.run(rig.own(), 20, 200, |_| answer(300, 0));
+        rig.now = rig.now + 200 * MS * u32::from(is_slower);
         rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS);
-        assert_eq!(rig.limit(rig.own()) >= 1_000, !is_large);
+        assert_eq!(rig.limit(rig.own()) >= 1_000, is_slower);
     }
 }
 

@@ -57,13 +57,33 @@ pub(super) struct Role {
     short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
+    /// Whether the tight target outlasts AIMD though no overload is proven. At a peer, one burst of loss would then shut the window for good.
+    stays_tight: bool,
+    /// The most that [`Window::extra_target`] gives.
+    extra_target: f32,
 }
 
-/// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
+/// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
 pub(super) const SHARED: Role =
-    Role { usual_answers: 1_000.0, patience: 0.08, short_queue: 0.0, starved_calls: 64 };
+    Role { usual_answers: 1_000.0, patience: 0.08, short_queue: 0.0, starved_calls: 64, stays_tight: true, extra_target: 0.0 };
 pub(super) const OWN: Role =
-    Role { usual_answers: 16.0, patience: 0.4, short_queue: 0.01, starved_calls: usize::MAX };
+    Role { usual_answers: 16.0, patience: 0.4, short_queue: 0.01, starved_calls: usize::MAX, stays_tight: false, extra_target: 0.0 };
+/// The window of a peer with under half of the caller's calls. The steps that wait for it hold up many calls to others.
+pub(super) const ONE_OF_MANY: Role = Role { extra_target: 0.3, ..OWN };
+
+/// When losses were seen, and what the wait was then.
+#[derive(Clone, Copy, Default)]
+struct LossEvent {
+    at: Time,
+    wait: f32,
+}
+
+impl LossEvent {
+    /// Grows from 0, and has reached 1 when the event no longer counts.
+    fn faded(self, now: Time, wait: f32) -> f32 {
+        (now - self.at).as_secs_f32() / AIMD_TIME + (wait - self.wait).max(0.0) / AIMD_WAIT
+    }
+}
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -78,10 +98,10 @@ pub(super) struct Window {
     pub overload: Overload,
     limit: f32,
     loss: LossDetector,
-    /// When a buffer last overflowed, and what the wait was then.
-    overflow: Option<(Time, f32)>,
+    /// The latest overflow, and the latest loss that called for the tight target.
+    overflow: Option<LossEvent>,
+    tightened: LossEvent,
     tight_until: Time,
-    tightened: (Time, f32),
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
@@ -101,7 +121,7 @@ impl Default for Window {
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
-            tightened: (Time(0), 0.0),
+            tightened: LossEvent::default(),
             cut_until: Time(0),
             trial: None,
             clean_answers: 0,
@@ -152,7 +172,7 @@ impl Window {
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
-        let headroom = self.note_delay(now, sample, wait, floor, role.usual_answers < 100.0);
+        let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
@@ -172,16 +192,18 @@ impl Window {
     fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         let loss = self.loss.on_sample(sample, self.estimate.has_queue(), self.used);
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
-        let tightens = loss == Loss::Overflow || loss == Loss::Suspicious && is_short;
+        let event = LossEvent { at: now, wait: demand.seconds() };
         if loss == Loss::Overflow {
             crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
-            (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
+            (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        if tightens || crate::k!(ANYLOSS, 0) > 0.0 && sample.lost > 0 { self.tightened = (now, demand.seconds()); }
-        let fade = if role.usual_answers < 100.0 { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) };
-        if !self.overload.is_on() && self.faded(now, demand.seconds(), fade) >= 1.0 && crate::k!(END, 1) > 0.0 { self.tight_until = self.tight_until.min(now); }
-        if tightens || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
+        let has_faded = self.tightened.faded(now, event.wait) >= 1.0 && !self.overload.is_on();
+        if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
+            (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
+        } else if has_faded && !role.stays_tight {
+            self.tight_until = self.tight_until.min(now);
+        } else if now < self.tight_until && event.wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
@@ -193,18 +215,16 @@ impl Window {
     }
 
     /// Returns the most that this answer may add to the limit, which is negative if the queue is too long.
-    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, own: bool) -> f32 {
+    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
-        let extra = if own { crate::k!(LIFT, 0) } else { crate::k!(SLIFT, 0) };
-        let lift = lift + if crate::k!(NEW, 0) > 0.0 && sample.is_new || self.limit > crate::k!(SMALL, 1e9) || self.trial.is_some() || self.overload.is_on() || now < self.tight_until { 0.0 } else { (wait * crate::k!(LIFTK, 1)).min(extra - crate::k!(ABS, 0) * path).max(0.0) };
+        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + self.extra_target(now, wait, role) };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
             + self.harmless_queue;
-        let target = if now < self.tight_until { (tight + crate::k!(RAMP, 1) * (long - tight) * self.faded(now, wait, if own { crate::k!(FADE, 0) } else { crate::k!(SFADE, 0) })).min(long) } else { long };
+        let target = if now < self.tight_until { tight.min(long) } else { long };
         if self.limit < floor {
             self.trial = None;
             return 1.0;
@@ -240,16 +260,14 @@ impl Window {
         self.trial.is_some()
     }
 
-    fn faded(&self, now: Time, wait: f32, slower: f32) -> f32 {
-        if slower == 0.0 || self.overload.is_on() && crate::k!(STAY, 1) > 0.0 { return 0.0 }
-        ((crate::k!(FT, 1) * (now - self.tightened.0).as_secs_f32() / AIMD_TIME + (wait - self.tightened.1).max(0.0) / AIMD_WAIT) / slower).min(1.0).powi(3)
+    /// A slow peer's other callers may keep a long queue by their usual rates. Before a caller sheds, it joins that queue.
+    fn extra_target(&self, now: Time, wait: f32, role: Role) -> f32 {
+        if self.overload.is_on() || now < self.tight_until { 0.0 } else { (2.0 * wait).min(role.extra_target) }
     }
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
     fn aimd_share(&self, now: Time, wait: f32) -> f32 {
-        let Some((at, wait_then)) = self.overflow else { return 0.0 };
-        let faded = (now - at).as_secs_f32() / AIMD_TIME + (wait - wait_then).max(0.0) / AIMD_WAIT;
-        1.0 - faded.min(1.0).powi(3)
+        self.overflow.map_or(0.0, |overflow| 1.0 - overflow.faded(now, wait).min(1.0).powi(3))
     }
 
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {

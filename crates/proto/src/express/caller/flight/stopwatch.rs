@@ -27,8 +27,7 @@ impl Stopwatch {
 
     /// Takes a frame that left the server no later than its answer did. It echoes ours of `sent_at`.
     pub fn on_echo(&mut self, sent_at: Time, echo: Echo, arrived_at: Time) {
-        // A wait that is too long to state dwarfs the path's delay.
-        let at = if echo.waited < Echo::MAX_WAITED { sent_at + echo.waited + echo.held } else { arrived_at };
+        let at = sent_at + echo.waited + echo.held;
         self.busy_until = self.busy_until.max(at.min(arrived_at));
         self.round_trip = arrived_at - at;
     }
