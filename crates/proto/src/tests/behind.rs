@@ -90,7 +90,6 @@ fn no_call_is_overtaken_for_half_a_second_while_a_server_catches_up() {
     }
 }
 
-#[test] fn zz_survey() { for rate in [800, 870, 950, 1100, 1500] { print!("R{rate}:"); for seed in 1..5 { let calls = serve(seed, rate); let late = calls.iter().filter(|call| call.made_ms >= PAUSE_MS.end && call.wait_in_turn_ms < 400 && call.wait_ms.is_none_or(|ms| ms >= 500)).count(); print!(" L{late}/F{}/U{}", calls.iter().filter(|c| c.result.is_err()).count(), calls.iter().filter(|c| matches!(c.result, Err(Failure::Unknown(_)))).count()); } print!("; "); } } // T
 /// The same queue is all that shows this overload, so the window must not simply ignore it.
 #[test]
 fn most_calls_that_a_slow_server_has_no_time_for_end_not_executed() {

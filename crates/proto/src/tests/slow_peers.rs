@@ -33,7 +33,6 @@ fn meet_a_slow_peer(every_ms: u32, slow_from_ms: u32, delay: Duration, lost_ms: 
 fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
     for (from_ms, delay_ms) in [100, 400, 1_500].into_iter().flat_map(|ms| [(ms, 10), (ms, 20), (ms, 45)]) {
         let (failed, longest) = meet_a_slow_peer(6, from_ms, delay_ms * MS, from_ms + 2 * delay_ms + 10..from_ms + 2 * delay_ms + 40);
-        print!("A {from_ms} {delay_ms}: {failed} {};", longest.as_millis()); if crate::k!(P, 0) > 0.0 { continue } // T
         assert!(failed == 0 && longest < 3 * delay_ms * MS, "{from_ms}, {delay_ms}: {failed} failed, {longest:?}");
     }
 }
@@ -43,7 +42,6 @@ fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
 fn a_new_caller_is_served_by_a_peer_with_a_lasting_queue() {
     for delay_ms in [75, 100, 150, 175] {
         let (failed, longest) = meet_a_slow_peer(12, 20, delay_ms * MS, 0..0);
-        print!("B {delay_ms}: {failed} {};", longest.as_millis()); if crate::k!(P, 0) > 0.0 { continue } // T
         assert!(failed == 0 && longest < 4 * delay_ms * MS, "{delay_ms}: {failed} failed, {longest:?}");
     }
 }

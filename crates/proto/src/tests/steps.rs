@@ -271,7 +271,6 @@ fn a_few_held_packets_leave_few_calls_of_an_overload_unknown() {
     }
     let unknown =
         calls.into_iter().filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_)))).count();
-    print!("C {calm_ms}: {unknown};"); if crate::k!(P, 0) > 0.0 { continue } // T
     assert!(unknown < 40, "{unknown} calls ended unknown after {calm_ms} ms of calm");
     }
 }

@@ -131,7 +131,6 @@ pub(super) fn port_overloads(draw: &mut Draw) {
     let (jitter_us, loss_percent) = (draw.between(50.0, 20e3), draw.between(loss_percent.0, loss_percent.1));
     draw.fault(Jitter, 1..hosts, THROUGHOUT, jitter_us);
     draw.fault(Loss, 0..1, THROUGHOUT, loss_percent);
-    if lanebreak_proto::k!(MIX, 0) > 0.0 { for (n, row) in draw.workload.trace.iter_mut().enumerate().filter(|x| x.1.dst == Host(0)) { row.request_bytes = if n % 4 == 0 { (request_bytes * 3).min(8000) } else { request_bytes / 3 }; } } // T
     // A backlog at a caller can be as old as a call's deadline, and the port's buffer takes up to 0.64 s to drain.
     draw.is_exposed = Box::new(|row| row.dst == Host(0) && row.start_ns < 6 * SECOND + RECOVERY_NS);
 }
@@ -145,34 +144,12 @@ pub(super) fn slow_peers(draw: &mut Draw) {
     draw.steps(Steps { width, bytes, ..Steps::new(0..5_000, calls_per_s, 0..1, 1..hosts) });
     let (least_us, most_us) = if draw.one_in(3) { (100e3, 300e3) } else { (15e3, 50e3) };
     let (from_ms, jitter_us) = (draw.millis(10, 600), draw.between(least_us, most_us));
-    let slow = lanebreak_proto::k!(SLOW, 1) as u32;
-    draw.fault(Jitter, slow..slow + 1, from_ms..THROUGHOUT.end, jitter_us);
+    draw.fault(Jitter, 1..2, from_ms..THROUGHOUT.end, jitter_us);
     for most_ms in [100, 3_000, 3_000].into_iter().take(draw.rng.usize(..4)) {
         let at_ms = from_ms + draw.millis(20, most_ms);
         let end_ms = at_ms + draw.millis(10, 60);
-        draw.fault(Isolate, slow..slow + 1, at_ms..end_ms, 0.0);
+        draw.fault(Isolate, 1..2, at_ms..end_ms, 0.0);
     }
-}
-
-/// Packets take 35 to 60% of each host's core. A third of the hosts are paused, cut off or killed.
-pub(super) fn fleets(draw: &mut Draw) {
-    let (hosts, each_per_s) = (draw.count(30, 48), draw.between(600.0, 1_000.0));
-    // Each of a call's two hosts sends a packet and receives one.
-    let packet_cost_ns = (draw.between(0.35, 0.6) * 1e9 / (4.0 * each_per_s)) as u64;
-    let delay_ns = draw.delay_ns(100.0, 5e3);
-    draw.network(Topology { host_cores: 1, packet_cost_ns, delay_ns, ..rack(hosts) });
-    draw.options.warm = true;
-    let (width, bytes) = (draw.count(4, 24), [draw.count(100, 1_200); 2]);
-    let steps = Steps::new(0..7_000, each_per_s * f64::from(hosts), 0..hosts, 0..hosts);
-    draw.steps(Steps { width, bytes, ..steps });
-    let (jitter_us, loss_percent) = (draw.between(100.0, 20e3), draw.between(0.1, 2.5));
-    draw.fault(Jitter, 0..hosts, THROUGHOUT, jitter_us);
-    draw.fault(Loss, 0..hosts, THROUGHOUT, loss_percent);
-    let (action, end_ms) = (draw.pick(&[Pause, Isolate, Kill]), 2_000 + draw.millis(800, 2_500));
-    draw.fault(action, 0..hosts / 3, 2_000..end_ms, 0.0);
-    draw.sheds_whole_steps = false;
-    draw.is_exposed =
-        Box::new(move |row| row.src.0.min(row.dst.0) < hosts / 3 && row.start_ns < end_ms * MS + RECOVERY_NS);
 }
 
 /// The late hosts need 20 to 60% of the time that is left to them.

@@ -119,7 +119,6 @@ fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
     };
     let unknown = play(true, Options::default().seed);
     assert!(matches!(unknown, (0, ..500)), "CONTROL: with no known rate, {unknown:?}");
-    if lanebreak_proto::k!(P, 0) > 0.0 { use rayon::prelude::*; panic!("{:?}", Vec::from_par_iter((0..48).into_par_iter().map(|seed| play(false, seed).1))); } // T
     for (errors, stall_ms) in (0..16).map(|seed| play(false, seed)) {
         assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
     }

@@ -90,7 +90,6 @@ fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn long_messages_that_short_calls_shut_out_stall_no_longer_than_they_once_did() {
-    if lanebreak_proto::k!(P, 0) > 0.0 { panic!("{:?}", *SHUT_OUT_STALLS); } // T
     assert_stalls_up_to([193.7, 353.3], SHUT_OUT_STALLS.0);
 }
 

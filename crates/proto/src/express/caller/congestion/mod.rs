@@ -58,7 +58,6 @@ pub(super) struct Sample {
     pub is_stale: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
-    pub age: Duration,
 }
 
 /// What the caller has to send through one window.
@@ -191,7 +190,6 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
-            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();

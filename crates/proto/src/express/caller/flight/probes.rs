@@ -38,11 +38,6 @@ impl Flight {
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
-        if crate::k!(GRID, 0) > 0.0 && !self.sending && (matches!(self.reply, Reply::Working) || crate::k!(FIRST, 0) > 0.0 && !self.is_parked() && self.may_poll(session) && session.response_time.get() > 4 * POLL_WITHIN) && (self.probes == 0 || crate::k!(GRIDP, 0) > 0.0) {
-            let slow = if crate::k!(BYAGE, 0) > 0.0 { self.age(self.active_at) } else { self.age(self.active_at).max(session.response_time.get()) };
-            let times = 1 << ((slow.as_millis() / 80).max(1).ilog2()).min(crate::k!(GRID, 0) as u32);
-            return timeout_at.max(Grid::new(POLL_WITHIN / 2 * times, self.session.0).at_or_before(self.active_at + POLL_WITHIN * times));
-        }
         if !self.is_parked() {
             return timeout_at;
         }
@@ -65,7 +60,6 @@ impl Flight {
     fn poll_within(&self, session: &Session) -> Duration {
         let stride = (session.calls().len() / WATCHFUL_CALLS).max(1) as u64;
         match self.reply {
-            Reply::Working if !self.sending && crate::k!(POLL, 0) > 0.0 => self.age(self.active_at).clamp(POLL_WITHIN, Duration::from_millis(crate::k!(POLL, 0) as u64)),
             _ if self.probes > 0 || self.seq.0.is_multiple_of(stride) => POLL_WITHIN,
             Reply::InBulk { .. } => RARE_POLL_WITHIN,
             _ if self.sending => RARE_REQUEST_POLL_WITHIN,
@@ -88,7 +82,7 @@ impl Flight {
     /// will most likely find a slow handler. Its token would be gone for a round trip, and a few thousand a second need them all.
     pub fn may_poll(&self, session: &Session) -> bool {
         self.probes == 0
-            && (self.is_parked() || crate::k!(FREE, 1) > 0.0 && session.has_slow_handlers && self.probed_at == self.started_at)
+            && (self.is_parked() || session.has_slow_handlers && self.probed_at == self.started_at)
     }
 
     /// Asks how the call stands. Once it is cancelled the question is a CANCEL, until that is known to be too late.
