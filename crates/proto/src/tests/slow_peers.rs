@@ -9,7 +9,12 @@ const PEERS: usize = 12;
 
 /// Host 0 makes a step `every_ms`, with a call to every peer. From `slow_from_ms` on, host 1's packets take `delay` each way, and
 /// those to it are lost during `lost_ms`. Returns how many calls failed, and the longest time of those in the last second.
-fn meet_a_slow_peer(every_ms: u32, slow_from_ms: u32, delay: Duration, lost_ms: Range<u32>) -> (usize, Duration) {
+fn meet_a_slow_peer(
+    every_ms: u32,
+    slow_from_ms: u32,
+    delay: Duration,
+    lost_ms: Range<u32>,
+) -> (usize, Duration) {
     let (mut network, mut calls) = (Network::new(1 + PEERS), Vec::new());
     for ms in (0..6_000).step_by(every_ms as usize) {
         let (is_slow, is_lost) = (ms >= slow_from_ms, lost_ms.contains(&ms));
@@ -32,8 +37,16 @@ fn meet_a_slow_peer(every_ms: u32, slow_from_ms: u32, delay: Duration, lost_ms: 
 #[test]
 fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
     for (from_ms, delay_ms) in [100, 400, 1_500].into_iter().flat_map(|ms| [(ms, 10), (ms, 20), (ms, 45)]) {
-        let (failed, longest) = meet_a_slow_peer(6, from_ms, delay_ms * MS, from_ms + 2 * delay_ms + 10..from_ms + 2 * delay_ms + 40);
-        assert!(failed == 0 && longest < 3 * delay_ms * MS, "{from_ms}, {delay_ms}: {failed} failed, {longest:?}");
+        let (failed, longest) = meet_a_slow_peer(
+            6,
+            from_ms,
+            delay_ms * MS,
+            from_ms + 2 * delay_ms + 10..from_ms + 2 * delay_ms + 40,
+        );
+        assert!(
+            failed == 0 && longest < 3 * delay_ms * MS,
+            "{from_ms}, {delay_ms}: {failed} failed, {longest:?}"
+        );
     }
 }
 

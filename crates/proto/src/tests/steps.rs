@@ -246,32 +246,34 @@ fn a_dead_peers_full_window_soon_holds_up_no_call_to_another() {
 #[test]
 fn a_few_held_packets_leave_few_calls_of_an_overload_unknown() {
     for calm_ms in [0, 2_000] {
-    let mut network = Network::new(2);
-    let clock = std::rc::Rc::new(std::cell::Cell::new(network.now));
-    let (now, mut chance, mut free_at) = (clock.clone(), fastrand::Rng::with_seed(6), network.now);
-    network.script = Box::new(move |packet| match free_at - now.get() {
-        _ if packet.to == address(0) => on_time(),
-        queue if queue > 25 * MS => vec![],
-        queue => {
-            free_at = now.get() + queue + 500 * US;
-            vec![queue + 500 * US + 300 * MS * u32::from(chance.f64() < 0.05)]
+        let mut network = Network::new(2);
+        let clock = std::rc::Rc::new(std::cell::Cell::new(network.now));
+        let (now, mut chance, mut free_at) = (clock.clone(), fastrand::Rng::with_seed(6), network.now);
+        network.script = Box::new(move |packet| match free_at - now.get() {
+            _ if packet.to == address(0) => on_time(),
+            queue if queue > 25 * MS => vec![],
+            queue => {
+                free_at = now.get() + queue + 500 * US;
+                vec![queue + 500 * US + 300 * MS * u32::from(chance.f64() < 0.05)]
+            }
+        });
+        for _ in 0..calm_ms {
+            network.call(0, 1, ECHO, payload(1_000));
+            network.run(MS);
+            clock.set(network.now);
         }
-    });
-    for _ in 0..calm_ms {
-        network.call(0, 1, ECHO, payload(1_000));
-        network.run(MS);
-        clock.set(network.now);
-    }
-    let mut calls = Vec::new();
-    for nth in 0..48_000 {
-        calls.extend((nth < 40_000).then(|| network.call(0, 1, ECHO, payload(1_000))));
-        network.run(250 * US);
-        clock.set(network.now);
-        network.sent.clear();
-    }
-    let unknown =
-        calls.into_iter().filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_)))).count();
-    assert!(unknown < 40, "{unknown} calls ended unknown after {calm_ms} ms of calm");
+        let mut calls = Vec::new();
+        for nth in 0..48_000 {
+            calls.extend((nth < 40_000).then(|| network.call(0, 1, ECHO, payload(1_000))));
+            network.run(250 * US);
+            clock.set(network.now);
+            network.sent.clear();
+        }
+        let unknown = calls
+            .into_iter()
+            .filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_))))
+            .count();
+        assert!(unknown < 40, "{unknown} calls ended unknown after {calm_ms} ms of calm");
     }
 }
 

@@ -441,7 +441,8 @@ impl From<Verdict> for RawVerdict {
 impl From<Echo> for RawEcho {
     fn from(Echo { stamp, waited, held }: Echo) -> Self {
         let us = waited.min(Echo::MAX_WAITED).as_micros() as u64;
-        let waited = ((us.min(Echo::FINE_US) + us.saturating_sub(Echo::FINE_US) / Echo::COARSE_US) as u16).into();
+        let waited =
+            ((us.min(Echo::FINE_US) + us.saturating_sub(Echo::FINE_US) / Echo::COARSE_US) as u16).into();
         Self { stamp, waited, held_us: to_micros(held) }
     }
 }

@@ -705,7 +705,10 @@ fn no_hosts_trouble_costs_a_call_between_two_others_amid_large_calls() {
 #[test]
 fn an_overload_of_large_requests_beside_small_ones_is_shed() {
     let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 2_000_000, ..rack(21) };
-    let steps = |span_ms, calls_per_s, request_bytes| Steps { request_bytes, ..Steps::new(span_ms, calls_per_s, 1..21, 0..1) };
+    let steps = |span_ms, calls_per_s, request_bytes| Steps {
+        request_bytes,
+        ..Steps::new(span_ms, calls_per_s, 1..21, 0..1)
+    };
     let mut load = Load::new("mixed-overload", topology, steps(0..6_000, 2_000, 1_000));
     load.steps.push(steps(1_000..6_000, 2_000, 6_000));
     assert_few_end_unknown(1..3, load);

@@ -272,12 +272,12 @@ fn calls_get_through_beside_a_neighbour_amid_jitter() {
 /// The same load with other draws.
 #[test]
 fn calls_get_through_beside_a_neighbour_amid_jitter_on_any_draw() {
-            let workload = scenarios::generate(30_020_244);
-            let breaches = |seed| {
-                let history = simulate(&workload, Options { seed, ..crate::loads::COLD }, |_| ()).unwrap();
-                [crate::loads::errors(&workload, &history, |_| true), crate::loads::stall(&history)]
-            };
-            crate::loads::assert_none((1..25).into_par_iter().flat_map_iter(breaches).flatten().collect());
+    let workload = scenarios::generate(30_020_244);
+    let breaches = |seed| {
+        let history = simulate(&workload, Options { seed, ..crate::loads::COLD }, |_| ()).unwrap();
+        [crate::loads::errors(&workload, &history, |_| true), crate::loads::stall(&history)]
+    };
+    crate::loads::assert_none((1..25).into_par_iter().flat_map_iter(breaches).flatten().collect());
 }
 
 /// Rule B6. Three messages that cannot fit share the link with those that do. They wait less only because the others'

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::Sample;
-use crate::units::Time;
 use crate::express::caller::session::LATE_THREAD;
+use crate::units::Time;
 
 /// The present is an average over about so many answers, or over this long if answers are rare.
 const RECENT_ANSWERS: f32 = 16.0;

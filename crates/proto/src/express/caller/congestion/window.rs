@@ -64,10 +64,22 @@ pub(super) struct Role {
 }
 
 /// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role =
-    Role { usual_answers: 1_000.0, patience: 0.08, short_queue: 0.0, starved_calls: 64, stays_tight: true, extra_target: 0.0 };
-pub(super) const OWN: Role =
-    Role { usual_answers: 16.0, patience: 0.4, short_queue: 0.01, starved_calls: usize::MAX, stays_tight: false, extra_target: 0.0 };
+pub(super) const SHARED: Role = Role {
+    usual_answers: 1_000.0,
+    patience: 0.08,
+    short_queue: 0.0,
+    starved_calls: 64,
+    stays_tight: true,
+    extra_target: 0.0,
+};
+pub(super) const OWN: Role = Role {
+    usual_answers: 16.0,
+    patience: 0.4,
+    short_queue: 0.01,
+    starved_calls: usize::MAX,
+    stays_tight: false,
+    extra_target: 0.0,
+};
 /// The window of a peer with under half of the caller's calls. The steps that wait for it hold up many calls to others.
 pub(super) const ONE_OF_MANY: Role = Role { extra_target: 0.3, ..OWN };
 
@@ -217,7 +229,8 @@ impl Window {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + self.extra_target(now, wait, role) };
+        let lift =
+            if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + self.extra_target(now, wait, role) };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
@@ -260,7 +273,11 @@ impl Window {
 
     /// A slow peer's other callers may keep a long queue by their usual rates. Before a caller sheds, it joins that queue.
     fn extra_target(&self, now: Time, wait: f32, role: Role) -> f32 {
-        if self.overload.is_on() || now < self.tight_until { 0.0 } else { (2.0 * wait).min(role.extra_target) }
+        if self.overload.is_on() || now < self.tight_until {
+            0.0
+        } else {
+            (2.0 * wait).min(role.extra_target)
+        }
     }
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
