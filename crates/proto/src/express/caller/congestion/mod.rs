@@ -190,6 +190,7 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
+            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();
@@ -204,6 +205,8 @@ impl Controller {
 
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
+        let is_one_of_many = self.peers.len() > BUSY_PARTS && 2 * own.calls < all.calls;
+        let role = if is_one_of_many { window::ONE_OF_MANY } else { window::OWN };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         let reorders = now < state.reorders_until;
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
@@ -214,7 +217,6 @@ impl Controller {
         let is_mostly_long = own.wait.is_none() && 2 * used < own.calls;
         let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
-        let role = if 2 * own.calls < all.calls { window::ONE_OF_MANY } else { window::OWN };
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, signal, own, role),
             false => state.window.on_progress(now, sample, own),

@@ -114,6 +114,7 @@ pub(super) struct Window {
     overflow: Option<LossEvent>,
     tightened: LossEvent,
     tight_until: Time,
+    tight_queue: f32, // T
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
@@ -133,6 +134,7 @@ impl Default for Window {
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
+    tight_queue: 0.0, // T
             tightened: LossEvent::default(),
             cut_until: Time(0),
             trial: None,
@@ -186,6 +188,7 @@ impl Window {
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
+        { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
@@ -205,13 +208,15 @@ impl Window {
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
         let event = LossEvent { at: now, wait: demand.seconds() };
         if loss == Loss::Overflow {
+            crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        let has_faded = self.tightened.faded(now, event.wait) >= 1.0 && !self.overload.is_on();
+        let has_faded = self.tightened.faded(now, event.wait) >= crate::k!(FADE, 1) && (self.estimate.queue >= crate::k!(FQ, 0) * self.tight_queue || self.tightened.wait < crate::k!(CONF, 0) || crate::k!(ORMANY, 0) * role.extra_target > 0.0) && f32::from(self.clean_answers) >= crate::k!(FCLEAN, 0) && !self.overload.is_on();
         if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
             (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
-        } else if has_faded && !role.stays_tight {
+ self.tight_queue = self.estimate.queue; // T
+        } else if has_faded && !role.stays_tight && (crate::k!(FMANY, 0) == 0.0 || role.extra_target > 0.0) {
             self.tight_until = self.tight_until.min(now);
         } else if now < self.tight_until && event.wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
@@ -276,7 +281,7 @@ impl Window {
         if self.overload.is_on() || now < self.tight_until {
             0.0
         } else {
-            (2.0 * wait).min(role.extra_target)
+            (crate::k!(LIFTK, 2) * wait).min(role.extra_target)
         }
     }
 
