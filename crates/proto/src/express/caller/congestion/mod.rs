@@ -190,7 +190,6 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
-            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();

@@ -57,9 +57,10 @@ pub(super) struct Role {
     short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
-    /// Whether the tight target outlasts AIMD though no overload is proven. At a peer, one burst of loss would then shut the window for good.
-    stays_tight: bool,
-    /// The most that [`Window::extra_target`] gives.
+    /// The tight target ends with AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
+    /// Otherwise one burst of loss could shut the window for good.
+    disproving_queue: f32,
+    /// What a caller adds to the target before it sheds. A slow peer's other callers may keep such a queue, by their usual rates.
     extra_target: f32,
 }
 
@@ -69,7 +70,7 @@ pub(super) const SHARED: Role = Role {
     patience: 0.08,
     short_queue: 0.0,
     starved_calls: 64,
-    stays_tight: true,
+    disproving_queue: f32::INFINITY,
     extra_target: 0.0,
 };
 pub(super) const OWN: Role = Role {
@@ -77,17 +78,18 @@ pub(super) const OWN: Role = Role {
     patience: 0.4,
     short_queue: 0.01,
     starved_calls: usize::MAX,
-    stays_tight: false,
+    disproving_queue: AMBIENT_TIMES,
     extra_target: 0.0,
 };
-/// The window of a peer with under half of the caller's calls. The steps that wait for it hold up many calls to others.
-pub(super) const ONE_OF_MANY: Role = Role { extra_target: 0.3, ..OWN };
+/// The window of one peer of many, with under half of the caller's calls. The steps that wait for it hold up many calls to others.
+pub(super) const ONE_OF_MANY: Role = Role { disproving_queue: 0.0, extra_target: 0.3, ..OWN };
 
-/// When losses were seen, and what the wait was then.
+/// When losses were seen, and what the wait and the queue were then.
 #[derive(Clone, Copy, Default)]
 struct LossEvent {
     at: Time,
     wait: f32,
+    queue: f32,
 }
 
 impl LossEvent {
@@ -114,7 +116,6 @@ pub(super) struct Window {
     overflow: Option<LossEvent>,
     tightened: LossEvent,
     tight_until: Time,
-    tight_queue: f32, // T
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
@@ -134,7 +135,6 @@ impl Default for Window {
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
-    tight_queue: 0.0, // T
             tightened: LossEvent::default(),
             cut_until: Time(0),
             trial: None,
@@ -188,7 +188,6 @@ impl Window {
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
-        { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
@@ -206,17 +205,17 @@ impl Window {
     fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         let loss = self.loss.on_sample(sample, self.estimate.has_queue(), self.used);
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
-        let event = LossEvent { at: now, wait: demand.seconds() };
+        let event = LossEvent { at: now, wait: demand.seconds(), queue: self.estimate.queue };
         if loss == Loss::Overflow {
-            crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        let has_faded = self.tightened.faded(now, event.wait) >= crate::k!(FADE, 1) && (self.estimate.queue >= crate::k!(FQ, 0) * self.tight_queue || self.tightened.wait < crate::k!(CONF, 0) || crate::k!(ORMANY, 0) * role.extra_target > 0.0) && f32::from(self.clean_answers) >= crate::k!(FCLEAN, 0) && !self.overload.is_on();
+        let is_disproved = self.tightened.faded(now, event.wait) >= 1.0
+            && event.queue >= role.disproving_queue * self.tightened.queue
+            && !self.overload.is_on();
         if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
             (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
- self.tight_queue = self.estimate.queue; // T
-        } else if has_faded && !role.stays_tight && (crate::k!(FMANY, 0) == 0.0 || role.extra_target > 0.0) {
+        } else if is_disproved {
             self.tight_until = self.tight_until.min(now);
         } else if now < self.tight_until && event.wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
@@ -234,8 +233,9 @@ impl Window {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
-        let lift =
-            if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + self.extra_target(now, wait, role) };
+        let tries_more = wait > 0.0 && !self.overload.is_on();
+        let extra = if tries_more { role.extra_target } else { 0.0 };
+        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
@@ -274,15 +274,6 @@ impl Window {
             self.trial = Some(Trial { limit, peak_queue: peak_queue.max(queue) });
         }
         self.trial.is_some()
-    }
-
-    /// A slow peer's other callers may keep a long queue by their usual rates. Before a caller sheds, it joins that queue.
-    fn extra_target(&self, now: Time, wait: f32, role: Role) -> f32 {
-        if self.overload.is_on() || now < self.tight_until {
-            0.0
-        } else {
-            (crate::k!(LIFTK, 2) * wait).min(role.extra_target)
-        }
     }
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
