@@ -114,7 +114,7 @@ impl Says {
     pub fn restamp(&mut self, now: Time) {
         if let Self::Request { stamp, time_left, .. } = self {
             *time_left = time_left.saturating_sub(now - stamp.before(now));
-            *stamp = Stamp::of(now).sized(stamp.is_large());
+            *stamp = Stamp::of(now);
         }
     }
 
@@ -141,18 +141,19 @@ impl Stamp {
         Self((time.0 as u32).into())
     }
 
-    /// Sets the lowest bit if the frame's request is too large for the top priority. An echo then shows that after its call has ended.
+    /// Rounds down to a lowest byte of 255 if the frame's request is too large for the top priority. An echo then shows that
+    /// after its call has ended. One other stamp in 256 looks the same, which does no harm.
     pub fn sized(self, is_large: bool) -> Self {
-        Self((self.0.get() & !1 | u32::from(is_large)).into())
+        if is_large { Self((self.0.get().wrapping_sub(0xff) | 0xff).into()) } else { self }
     }
 
     pub fn is_large(self) -> bool {
-        self.0.get() & 1 == 1
+        self.0.get() as u8 == 0xff
     }
 
     /// The latest time with this stamp that is not after `now`.
     pub fn before(self, now: Time) -> Time {
-        now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get() & !1).into())
+        now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get()).into())
     }
 }
 

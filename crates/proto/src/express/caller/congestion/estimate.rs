@@ -21,12 +21,30 @@ const PATH_PARTS: f32 = 8.0;
 pub(super) const AMBIENT_TIMES: f32 = 1.3;
 /// A round trip of under one part in this many of the recent ones has not crossed their bottleneck.
 const QUICK_PARTS: f32 = 4.0;
+/// A path holds many packets if one answer in so many has been overtaken.
+const HELD_PARTS: f32 = 4.0;
+
+/// Recent events a second.
+#[derive(Default)]
+struct EventRate {
+    per_s: f32,
+    at: Time,
+}
+
+impl EventRate {
+    fn add(&mut self, now: Time, events: f32) {
+        *self = Self { per_s: self.get(now) + events / RECENT_TIME, at: now };
+    }
+
+    fn get(&self, now: Time) -> f32 {
+        self.per_s / (1.0 + (now - self.at).as_secs_f32() / RECENT_TIME)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Estimate {
-    pub answered_at: Time,
     /// The time between the last two answers, up to [`RECENT_TIME`].
-    pub gap: f32,
+    gap: f32,
     /// The recent round trip, the part of it that is not the path's, and the time for which a slot is held.
     pub rtt: f32,
     pub queue: f32,
@@ -37,8 +55,9 @@ pub(super) struct Estimate {
     samples: f32,
     usual_queue: f32,
     /// Answers a second: lately, and while nothing waited.
-    rate: f32,
+    rate: EventRate,
     usual_rate: f32,
+    overtaken: EventRate,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
 }
@@ -46,8 +65,8 @@ pub(super) struct Estimate {
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
-        self.rate = self.rate_at(now) + f32::from(is_progress) / RECENT_TIME;
-        self.gap = (now - std::mem::replace(&mut self.answered_at, now)).as_secs_f32().min(RECENT_TIME);
+        self.gap = self.silence(now).min(RECENT_TIME);
+        self.rate.add(now, is_progress.into());
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
         }
@@ -100,13 +119,15 @@ impl Estimate {
         self.usual_rate * self.held
     }
 
-    pub fn is_slower_than_usual(&self, now: Time) -> bool {
-        self.rate_at(now) < self.usual_rate
+    /// Counts an answer that the path has held while later ones passed. Returns whether it holds so many that they explain the losses.
+    pub fn on_overtaken(&mut self, now: Time) -> bool {
+        self.overtaken.add(now, 1.0);
+        HELD_PARTS * self.overtaken.get(now) > self.rate.get(now)
     }
 
     /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
     pub fn is_impaired(&self, now: Time) -> bool {
-        self.silence(now) > self.rtt + RECENT_TIME || self.rate_at(now) < self.usual_rate / 2.0
+        self.silence(now) > self.rtt + RECENT_TIME || self.rate.get(now) < self.usual_rate / 2.0
     }
 
     /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.
@@ -117,11 +138,7 @@ impl Estimate {
     }
 
     fn silence(&self, now: Time) -> f32 {
-        (now - self.answered_at).as_secs_f32()
-    }
-
-    fn rate_at(&self, now: Time) -> f32 {
-        self.rate / (1.0 + self.silence(now) / RECENT_TIME)
+        (now - self.rate.at).as_secs_f32()
     }
 
     fn weight(&self) -> f32 {

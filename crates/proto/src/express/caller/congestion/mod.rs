@@ -185,8 +185,8 @@ impl Controller {
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
         if later > HELD_AFTER
             && let Some(state) = self.peers.get_mut(peer)
-            // An overload keeps up the rate of answers, and a few held packets must not hide it.
-            && state.window.estimate.is_slower_than_usual(now)
+            // A few held packets must not hide an overload.
+            && state.window.estimate.on_overtaken(now)
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();

@@ -158,14 +158,12 @@ fn a_caller_whose_steps_have_waited_long_keeps_a_longer_queue() {
 }
 
 #[test]
-fn a_path_that_reorders_reopens_its_window_unless_answers_keep_their_usual_rate() {
-    for is_slower in [false, true] {
+fn a_path_that_holds_many_packets_reopens_its_window_and_one_that_holds_few_does_not() {
+    for (overtaken, reopens) in [(10, false), (100, true)] {
         let mut rig = Rig::new();
-        rig.run(rig.own(), 1, 500, |_| answer(1, 0));
         rig.run(rig.own(), 20, 200, |_| answer(300, 0));
-        rig.now = rig.now + 200 * MS * u32::from(is_slower);
-        rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS);
-        assert_eq!(rig.limit(rig.own()) >= 1_000, is_slower);
+        (0..overtaken).for_each(|_| rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS));
+        assert_eq!(rig.limit(rig.own()) >= 1_000, reopens);
     }
 }
 

@@ -196,7 +196,8 @@ impl Window {
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         if demand.wait.is_none() {
             self.overload.on_empty_queue(now);
-            if self.estimate.queue.max(self.estimate.queue_in(sample)) < LONG_TARGET + self.estimate.path {
+            let queue = self.estimate.queue.max(self.estimate.queue_in(sample));
+            if queue < LONG_TARGET + self.estimate.path && !sample.is_stale {
                 self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
             }
         }
