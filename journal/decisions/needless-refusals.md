@@ -68,7 +68,7 @@ So some figures are still worse than the first release's. One or two seeds decid
 
 That audit also had 577 refusals in `tuned`, where the caller's own packets were held. **Those are not mended, and have no test.** By reading, large calls switch off the test for overtaking, and `storms` has none.
 
-The scene `behind` fails no call now. On one seed of two, 2,965 of its requests [still waited over 500 ms](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md).
+The scene `behind` fails no call now. On one seed of two, 2,965 of its requests [still waited over 500 ms](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md).
 
 ## On real processes
 

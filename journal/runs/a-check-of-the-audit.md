@@ -30,7 +30,7 @@ Fast was among those, because TCP's calls were slow before the flood. In the flo
 
 | Promises | Scene | What happened | Bug |
 |---|---|---|---|
-| P5, P21 | `behind` | 107 requests waited over 500 ms, while TCP's took under 100 | [Known](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md) |
+| P5, P21 | `behind` | 107 requests waited over 500 ms, while TCP's took under 100 | [Known](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md) |
 | P5, P21 | `busy` | One request waited 952 ms. TCP's took 99 | Not traced |
 | P23 | The relay's three floods | 21 of 30 finished under 85% of what fitted, five of them at a receiver with a stated rate | [Known](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md), but for those five |
 | P28 | `heirs` | 259 calls ended unknown, though they began over a second after their server was back | [Known](../bugs/open/bug-a-successor-without-watermarks-costs-a-call.md) |

@@ -98,7 +98,7 @@ But nothing showed any more that a push goes on after its commit was stopped. Wi
 | `a_push_whose_commit_a_close_stops_goes_on_at_the_next_server` | A close does not stop the commit |
 | `a_push_whose_commit_another_store_stops_goes_on_in_that` | A stop is a lasting error |
 
-In another change, `calls_get_through_beside_a_neighbour_amid_jitter` lost its mark. It has the same seed and assertion, and passes. [Its bug](../bugs/open/bug-jitter-beside-a-neighbour-sheds-calls.md) stays open, with a new expected failure on 24 other draws.
+In another change, `calls_get_through_beside_a_neighbour_amid_jitter` lost its mark. It has the same seed and assertion, and passes. [Its bug](../bugs/fixed/bug-jitter-beside-a-neighbour-sheds-calls.md) stays open, with a new expected failure on 24 other draws.
 
 ## From ba20095 to ad32aa6
 

@@ -73,7 +73,7 @@ The short calls' P99 in `incast` was 4.5 and 4.1 times their unloaded median. In
 
 - **In `behind`, 103 short requests of 26,305 waited 0.5 to 0.82 s** while TCP's took under 0.1. None failed. After its first pause the server was neither idle nor held up, but ran only 2,070 to 2,280 calls a second, of 1,880 offered.
   So its backlog took 4.8 s to go, and TCP's about 3. Meanwhile some requests waited up to 0.7 s longer than the median. The second pause took 3.7 s, and drew no complaint.
-  The review guessed that lost calls had waited for their retries, and that was wrong. In later runs no socket dropped a packet, and [the callers' windows let calls be overtaken](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md). That bug is open, and is part of W7.
+  The review guessed that lost calls had waited for their retries, and that was wrong. In later runs no socket dropped a packet, and [the callers' windows let calls be overtaken](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md). That bug is open, and is part of W7.
 - **In `slow`, one long call ended "unknown"**: [the tail of its request was held back](../bugs/fixed/bug-the-tail-of-a-long-request-was-held-back.md).
 
 ### A search beside it

@@ -52,7 +52,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](../bugs/fixed/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](../bugs/fixed/bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
 | [A neighbour's marks starve a sender with jitter](../bugs/fixed/bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
-| [Jitter beside a neighbour's queue sheds a host's short calls](../bugs/open/bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |
+| [Jitter beside a neighbour's queue sheds a host's short calls](../bugs/fixed/bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |
 | [An outage just after congestion passes for an overload](../bugs/fixed/bug-an-outage-after-congestion-passes-for-an-overload.md) | Found by the last audit. Of two changes, one cures it and fails six tests of overloads, and the other gains nothing |
 | [When a partition heals, a busy caller's calls end after 2 s](../bugs/fixed/bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](../bugs/open/bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
@@ -60,7 +60,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](../bugs/open/bug-lost-call-waits-for-its-retry.md) | Earlier retries, other budgets and more room for retries were built, and cured no case. In part of it the link allows no cure |
 | [A sender that keeps a small port full shuts out one with jitter](../bugs/open/bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Several cuts were built. The best cured a third of the loads that stalled, and a healthy sender could be slowed |
 | [Thousands of short messages at one instant wait 0.8 s](../bugs/open/bug-burst-of-short-messages-waits.md) | Two cures were built. One passes its test, at three times the processor time, and fails other loads |
-| [While a server catches up after a pause, some calls are overtaken for half a second](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md) | Five changes were built. The one that cures it leaves far more calls unknown at an overloaded server |
+| [While a server catches up after a pause, some calls are overtaken for half a second](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md) | Five changes were built. The one that cures it leaves far more calls unknown at an overloaded server |
 | [Thousands of long messages that wait for memory can go over 500 ms without a byte](../bugs/open/bug-a-backlog-beyond-the-memory-stalls.md) | Two constants were changed, and each harmed other loads |
 | [Grants overflow the port](../bugs/open/bug-grants-overflow-the-port.md) | Mended in part. Some hundreds of packets are still lost on idle cores, and about 2,000 on busy ones. Three more rules did not reach the aim |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](../bugs/open/bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Mended in part. A shared window was built. It fell short, or else slowed pushes to a slow disk twelvefold |
@@ -284,7 +284,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | pages-2 | holds | [Behind a bottleneck slower than the NIC, waiting messages fill it at the top priority](../bugs/fixed/bug-waiting-messages-fill-a-slower-bottleneck.md): mended |
 | pages-3 | holds: `lab incast` dropped nothing in four calm runs, and pages overflowed the kernel's rack by 43 to 300 packets on three seeds, where the aim is under 400. At 8abcd68 two seeds of three had missed it | [Grants overflow the port](../bugs/open/bug-grants-overflow-the-port.md): **open** |
 | pages-4 | holds on a calm machine, on four seeds, plain and tuned. **Fails** on a contended one | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md): **open** |
-| audit-1 | holds in the last audit, but the scene `behind` **failed** in the one before | [A server with many callers does not come back from a pause of half a second](../bugs/fixed/bug-server-does-not-come-back-from-a-pause.md): mended; [Some calls are overtaken while it catches up](../bugs/open/bug-calls-are-overtaken-while-a-server-catches-up.md): **open** |
+| audit-1 | holds in the last audit, but the scene `behind` **failed** in the one before | [A server with many callers does not come back from a pause of half a second](../bugs/fixed/bug-server-does-not-come-back-from-a-pause.md): mended; [Some calls are overtaken while it catches up](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md): **open** |
 | audit-2 | holds: the scene `heal` | [When a partition heals, a busy caller's calls end after 2 s](../bugs/fixed/bug-calls-end-late-when-a-partition-heals.md): **open** |
 | audit-3 | holds: the scene `python` | [On a busy host, a Python call that had lent a buffer ended late](../bugs/fixed/bug-lent-buffer-came-back-late.md): mended |
 | audit-4 | holds: the scene `suspect` | [A suspect that returns behind a cut path is refused for seconds](../bugs/fixed/bug-returning-suspect-is-refused.md): mended |

@@ -24,7 +24,7 @@ The server is no faster for that, since it is never idle. The same total wait is
 
 Had the server started its handlers at the same times, but in the order in which the calls were made, the 103 would have waited 282 to 470 ms, and the 8 would have waited 255 to 361.
 
-Nothing is lost, so this is not [the lost call that waits for its retry](bug-lost-call-waits-for-its-retry.md). In the five undisturbed runs, of 26,305 calls and two pauses each:
+Nothing is lost, so this is not [the lost call that waits for its retry](../open/bug-lost-call-waits-for-its-retry.md). In the five undisturbed runs, of 26,305 calls and two pauses each:
 
 | | |
 |---|---|
@@ -57,13 +57,17 @@ But that queue is all that shows an overload of a server's core, so callers then
 The others spare most callers, and those whose windows still bind then bear the whole queue. At 87% load the longest that a call was overtaken for rose from at most 0.8 s to between 1.1 and 1.7.
 With the fifth, 19 to 66 calls failed at 95% load, where none had.
 
+## Fix
+
+[A backlog that a pause has left is no queue while it drains](../../decisions/windows-that-stay-shut.md). That is the fifth change, but an echo now states the whole wait in the socket, and the excuse ends only when that wait has grown by 200 ms.
+
 ## Test
 
-An expected failure in `crates/proto/src/tests/behind.rs`, in virtual time: `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up`. 15 requests are late.
+In `crates/proto/src/tests/behind.rs`, in virtual time: `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up`.
 Beside it, `most_calls_that_a_slow_server_has_no_time_for_end_not_executed` fails with the first change.
 
     cargo test -p lanebreak-proto --lib behind::
 
 ## Cost
 
-None yet.
+Sixteen bytes for each session. Overloads of 110% and 150% leave no more calls unknown than before.

@@ -13,7 +13,7 @@ All are that host's calls, and 1,106 are short ones that end *not executed*. Wit
 
 It was the only one with errors among 307 generated loads with a neighbour. It fits by the generator's model, and was not run beside `tcp-dscp`.
 
-**Most of the failures have gone** with [the credit for whole heads](../fixed/bug-a-little-loss-sheds-calls-of-several-packets.md), and this seed now fails no call. It is open that it stalls for 1.6 s, and that 2 draws of 48 still shed about 750 calls.
+**Most of the failures have gone** with [the credit for whole heads](bug-a-little-loss-sheds-calls-of-several-packets.md), and this seed now fails no call. It still stalled for 1.6 s, and 2 draws of 48 shed about 750 calls.
 
 ## Cause
 
@@ -34,12 +34,16 @@ A session that is not yet trusted has a target of 4 ms, which is probably why th
 
 None was kept. The two that stop the shedding hide real overflows, and leave 54% and 124% more calls unknown.
 
+## Fix
+
+[A peer's tight target ends with AIMD](../../decisions/windows-that-stay-shut.md), unless an overload has been proven. None of the 24 draws stalls or fails a call.
+
 ## Test
 
-In `lab/sim/tests/sim/long_messages.rs`, beside the other generated loads with a neighbour. The seed itself fails without the credit, and 24 other draws are an expected failure.
+In `lab/sim/tests/sim/long_messages.rs`, beside the other generated loads with a neighbour. The seed itself fails without the credit, and some of 24 other draws without the fix.
 
     cargo test -p lanebreak-sim --test sim beside_a_neighbour_amid_jitter
 
 ## Cost
 
-None yet.
+An overloaded port may overflow once more before its callers begin to shed.
