@@ -135,6 +135,23 @@ pub(super) fn port_overloads(draw: &mut Draw) {
     draw.is_exposed = Box::new(|row| row.dst == Host(0) && row.start_ns < 6 * SECOND + RECOVERY_NS);
 }
 
+/// A busy VM looks so to its callers. Its trouble begins before they know what is usual, and in one seed in three it is rare.
+pub(super) fn slow_peers(draw: &mut Draw) {
+    let (hosts, delay_ns) = (draw.count(8, 30), draw.delay_ns(100.0, 5e3));
+    draw.network(Topology { delay_ns, ..rack(hosts) });
+    let (width, bytes) = (draw.count(4, 24), [draw.count(100, 2_000); 2]);
+    let calls_per_s = draw.between(50.0, 250.0) * f64::from(hosts);
+    draw.steps(Steps { width, bytes, ..Steps::new(0..5_000, calls_per_s, 0..1, 1..hosts) });
+    let (least_us, most_us) = if draw.one_in(3) { (100e3, 300e3) } else { (15e3, 50e3) };
+    let (from_ms, jitter_us) = (draw.millis(10, 600), draw.between(least_us, most_us));
+    draw.fault(Jitter, 1..2, from_ms..THROUGHOUT.end, jitter_us);
+    for most_ms in [100, 3_000, 3_000].into_iter().take(draw.rng.usize(..4)) {
+        let at_ms = from_ms + draw.millis(20, most_ms);
+        let end_ms = at_ms + draw.millis(10, 60);
+        draw.fault(Isolate, 1..2, at_ms..end_ms, 0.0);
+    }
+}
+
 /// The late hosts need 20 to 60% of the time that is left to them.
 pub(super) fn late_callers(draw: &mut Draw) {
     let (hosts, host_cores) = (draw.count(4, 24), draw.pick(&[1, 1, 2]));

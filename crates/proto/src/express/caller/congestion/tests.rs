@@ -158,12 +158,12 @@ fn a_caller_whose_steps_have_waited_long_keeps_a_longer_queue() {
 }
 
 #[test]
-fn a_path_that_reorders_reopens_its_window_unless_priorities_may_explain_that() {
-    for is_large in [false, true] {
+fn a_path_that_holds_many_packets_reopens_its_window_and_one_that_holds_few_does_not() {
+    for (overtaken, reopens) in [(10, false), (100, true)] {
         let mut rig = Rig::new();
-        rig.run(rig.own(), 20, 200, |_| Sample { is_large, ..answer(300, 0) });
-        rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS);
-        assert_eq!(rig.limit(rig.own()) >= 1_000, !is_large);
+        rig.run(rig.own(), 20, 200, |_| answer(300, 0));
+        (0..overtaken).for_each(|_| rig.controller.on_overtaken(rig.now, rig.peers[0], 200 * MS));
+        assert_eq!(rig.limit(rig.own()) >= 1_000, reopens);
     }
 }
 
