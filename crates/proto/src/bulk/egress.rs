@@ -200,9 +200,14 @@ impl Egress {
         now.0 < self.small_until.load(Relaxed)
     }
 
-    /// About how long the next burst may be. It lasts until a thread can have woken for the one after.
-    pub(super) fn burst_bytes(&self, now: Time) -> usize {
+    /// About how long the next burst may be, if its thread's queue limit `allows` so many bytes.
+    pub(super) fn burst_bytes(&self, now: Time, allows: usize) -> usize {
         let burst = if self.has_short_calls(now) { SMALL_BURST } else { BURST };
-        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(self.lead())))
+        match self.pace {
+            // A burst lasts until a thread can have woken for the one after.
+            Some(pace) => allows.min(pace.bytes_in(burst.max(self.lead()))),
+            // Threads that share a full link each have a low limit. Bursts of 5 KB would keep all of their cores busy.
+            None => allows.max(self.meter.rate().bytes_in(BURST / 2)),
+        }
     }
 }

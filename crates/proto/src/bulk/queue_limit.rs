@@ -10,7 +10,7 @@ const BURSTS: usize = 3;
 const USUAL_BYTES: usize = BURSTS * MAX_BATCH_BYTES;
 const LEAST_BYTES: usize = USUAL_BYTES / 12;
 const MOST_BYTES: usize = USUAL_BYTES * 4;
-/// It grows by one part in the first, and shrinks by one in the second. So about one waking in nine is too late.
+/// The limit grows by a quarter and shrinks by a thirty-sixth, so about one waking in nine is too late.
 const GROW_PARTS: usize = 4;
 const SHRINK_PARTS: usize = 36;
 /// It also grows after so many times its bytes have been sent without reaching it. With 4, `shuffle` had twice the P99.

@@ -5,6 +5,7 @@ use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{
     Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios,
 };
+use rayon::prelude::*;
 
 const PAGE_BYTES: u32 = 20_000;
 
@@ -119,7 +120,7 @@ fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
     };
     let unknown = play(true, Options::default().seed);
     assert!(matches!(unknown, (0, ..500)), "CONTROL: with no known rate, {unknown:?}");
-    for (errors, stall_ms) in (0..16).map(|seed| play(false, seed)) {
+    for (errors, stall_ms) in Vec::from_par_iter((0..48).into_par_iter().map(|seed| play(false, seed))) {
         assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
     }
 }

@@ -113,13 +113,15 @@ fn neighbours_without_ecn_drop_little_even_after_an_unlucky_start() {
     }
 }
 
-/// Plays `incast` at its full rates, up to 0.3 s into its first wave.
+/// Plays `incast` at its full rates, up to 0.3 s into its first wave. So short a run may be fast by chance, and has four draws.
 fn assert_an_incast_is_fast(options: Options) {
     let mut workload = scenarios::find("incast").unwrap().build(1, 1.0);
     workload.trace.retain(|row| row.start_ns < 1_800 * MS);
-    let history = simulate(&workload, Options { seed: 1, stand_ins: true, ..options }, |_| ()).unwrap();
-    let report = Report::new(&workload, &history).to_string();
-    assert!(report.contains("Fast kept"), "{report}");
+    for seed in 1..=4 {
+        let history = simulate(&workload, Options { seed, stand_ins: true, ..options }, |_| ()).unwrap();
+        let report = Report::new(&workload, &history).to_string();
+        assert!(report.contains("Fast kept"), "{report}");
+    }
 }
 
 #[test]

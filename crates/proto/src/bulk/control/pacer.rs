@@ -158,12 +158,13 @@ impl Pacer {
     }
 
     /// The most that may be granted and not have arrived: what the path and its hosts hold at the target, with room to
-    /// grow. What hosts hold goes by the rate of reading, so that a host that is behind does not fill its own sockets.
+    /// grow. What hosts and queues hold goes by the rate of reading. Otherwise a host that is behind would fill its own
+    /// sockets, and a fast link's known rate would multiply the delay of a slow bottleneck.
     pub fn cap_bytes(&self) -> usize {
         let Some((rate, unqueued)) = self.estimate().zip(self.unqueued) else { return HEADROOM_BYTES };
-        let in_network = rate.bytes_in(self.base + self.ambient());
+        let in_network = rate.bytes_in(self.base);
         let read_rate = rate.min(self.read_rate.times(STARTUP_GAIN));
-        let waiting = read_rate.bytes_in(unqueued.saturating_sub(self.base) + self.bottleneck.margin());
+        let waiting = read_rate.bytes_in(unqueued.saturating_sub(self.base) + self.target());
         HEADROOM_BYTES + (self.bottleneck.most_gain() * (in_network + waiting) as f64) as usize
     }
 

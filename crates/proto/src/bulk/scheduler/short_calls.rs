@@ -32,3 +32,7 @@ impl ShortCalls {
         now < self.until
     }
 }
+
+#[cfg(test)]
+#[path = "short_calls_tests.rs"]
+mod tests;
