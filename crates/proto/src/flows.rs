@@ -40,6 +40,8 @@ pub(crate) struct Flows {
     is_marked: AtomicBool,
     /// When a chunk last arrived.
     chunk_at: AtomicU64,
+    /// Set by the scheduler.
+    is_crowded: AtomicBool,
     by_path: Mutex<[Flow; Path::COUNT]>,
 }
 
@@ -81,6 +83,7 @@ impl Flows {
             packet_bytes,
             is_marked,
             chunk_at: 0.into(),
+            is_crowded: false.into(),
             by_path: by_path.into(),
         }
     }
@@ -103,6 +106,15 @@ impl Flows {
     pub fn has_chunks(&self, now: Time) -> bool {
         let at = Time(self.chunk_at.load(Relaxed));
         at > Time(0) && now < at + CHUNKS_WITHIN
+    }
+
+    /// Whether this host had more messages than cores for them, when one of this session last began or ended (rule R8).
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.is_crowded.store(is_crowded, Relaxed);
     }
 
     /// Where packets on `path` go, if anywhere yet.

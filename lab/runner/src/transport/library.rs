@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use lanebreak::internal::{BuilderExt, Tuning};
 use lanebreak::{Builder, CallError, Endpoint, Handler, Hedged, Key, Lane, Method, Polling, Role};
-use lanebreak_workload::{Host, Outcome};
+use lanebreak_workload::{Host, Outcome, Row};
 
 use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
@@ -84,8 +84,8 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     }
 }
 
-fn addressed(Request { row, address, backup, body, .. }: Request) -> (Hedged<SocketAddr>, Method, Bytes) {
-    (Hedged { peer: address, backup }, Method(row as u64), body)
+fn addressed(Request { row, address, backup, body, short }: Request) -> (Hedged<SocketAddr>, Method, Bytes) {
+    (Hedged { peer: address, backup }, Method(Row::method(row, short)), body)
 }
 
 fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {
@@ -119,7 +119,7 @@ fn polling(lane: &[Seat]) -> Polling {
 }
 
 fn handler(plan: &HostPlan, server: &'static Server) -> Handler {
-    let row = |request: &lanebreak::Request| request.method().0 as usize;
+    let row = |request: &lanebreak::Request| Row::called_by(request.method().0);
     if plan.tuned.is_none() {
         return Handler::tokio(move |request| {
             server.answer_in_task(row(&request), request.into_body()).map(Ok)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lanebreak_proto::{
     Answer, CallHandle, Express, Failure, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
 };
-use lanebreak_workload::Host;
+use lanebreak_workload::{Host, Row};
 
 use super::Context;
 use crate::network::address_of;
@@ -88,7 +88,7 @@ impl Application {
         let calls = rows.into_iter().map(|row| {
             let call = NewCall {
                 peer: address_of(script.workload.trace[row].dst),
-                method: Method(row as u64),
+                method: Method(Row::method(row, script.workload.trace[row].is_short())),
                 body: context.recorder.issue(issued_ns, row).into(),
                 issued: clock.read(issued_ns),
                 timeout: if let Some(Quirk::Timeout(timeout)) = script.quirk(row) {
@@ -118,7 +118,7 @@ impl Application {
 
     /// Gives a handler its first poll. Returns its answer if it is done at once. A row's number is the call's method.
     pub fn serve(&mut self, partition: usize, request: &Request, context: &mut Context) -> Option<Answer> {
-        let row = request.method.0 as usize;
+        let row = Row::called_by(request.method.0);
         if let Some(deadline_ns) = context.recorder.deadlines_ns.get(&row) {
             assert!(
                 context.clock.when(request.start_by) <= deadline_ns + ROUNDING_NS,
@@ -137,7 +137,7 @@ impl Application {
 }
 
 pub(super) fn has_handler(method: Method, context: &Context) -> bool {
-    context.script.quirk(method.0 as usize) != Some(Quirk::NoHandler)
+    context.script.quirk(Row::called_by(method.0)) != Some(Quirk::NoHandler)
 }
 
 pub(super) fn answer(row: usize, context: &Context) -> Answer {

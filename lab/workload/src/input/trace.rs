@@ -60,6 +60,17 @@ impl Row {
         self.size() <= Self::SHORT_BYTES
     }
 
+    /// The method that calls row `number`. The lower half is that number. The upper half tells short calls from the
+    /// others, as the names of an application's methods do, and as the rivals' separate connections do.
+    pub fn method(number: usize, is_short: bool) -> u64 {
+        u64::from(!is_short) << u32::BITS | number as u64
+    }
+
+    /// The row that a [`method`](Self::method) calls.
+    pub fn called_by(method: u64) -> usize {
+        method as u32 as usize
+    }
+
     /// The host that receives its longer message.
     pub fn receiver(&self) -> Host {
         if self.response_bytes > self.request_bytes { self.src } else { self.dst }

@@ -15,13 +15,14 @@ use crate::failure::{Failure, Refusal};
 use crate::units::{Method, Time};
 
 /// How the calls of a step end when it is shed.
-const SHED: Failure = Failure::NotExecuted(Refusal::Overloaded { retry_after: Duration::from_millis(100) });
+pub(super) const SHED: Failure =
+    Failure::NotExecuted(Refusal::Overloaded { retry_after: Duration::from_millis(100) });
 /// A peer is gone when it has been silent for this long and two timeouts, which congestion seldom explains.
 const GONE_AFTER: Duration = Duration::from_millis(100);
 
 impl<T> Call<T> {
     /// All the time that a call was given, if it has not left.
-    fn timeout(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         match &self.stage {
             Stage::Unsent(unsent) => unsent.timeout,
             Stage::Sent(_) => Duration::ZERO,
@@ -112,6 +113,10 @@ impl<T> Caller<T> {
         if call.is_urgent() {
             return self.send_call(now, handle, true, shared);
         }
+        if self.hold_pull(now, handle) {
+            return;
+        }
+        let call = &self.calls[handle];
         let peer = call.peer;
         // The receiver paces a long request, and short calls must not wait behind its head.
         let is_long = match (&call.stage, self.session_with(peer)) {

@@ -1,0 +1,153 @@
+//! Backpressure on **pulls**, the calls whose responses are expected to be long (rule R8).
+//!
+//! A response that waits in the bulk lane costs both hosts plans, polls and fairness grants, and its call has already cost
+//! them half of all its work. A host that lacks the cores for its pulls would spend them all on that, and move no bytes. So
+//! while its scheduler has a standing crowd of messages, further pulls wait here, unsent. They leave in batches, which share packets.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::admission::SHED;
+use super::peers::PeerKey;
+use super::{Call, CallHandle, Caller, Stage, Unsent};
+use crate::express::{NewCall, Shared};
+use crate::units::{Method, Time};
+
+/// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is.
+const STANDS_AFTER: Duration = Duration::from_millis(150);
+/// A peer may always have so many pulls out, so that a crowd from others does not starve it.
+const LEAST_WINDOW: usize = 32;
+/// Pulls leave once one part in so many of their window is free.
+const BATCH_PARTS: usize = 4;
+/// So many methods are remembered.
+const METHODS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    /// Of the peers that have pulls out or waiting.
+    windows: FxHashMap<PeerKey, Window>,
+    /// Methods that have had long responses, each with the deadline of its latest call that had a short one.
+    methods: [Option<(u32, Time)>; METHODS],
+}
+
+struct Window {
+    out: usize,
+    /// `None` unless a crowd has stood since the queue was last empty.
+    limit: Option<usize>,
+    /// A call that ends while it is here is removed only when it gets to the front.
+    queue: VecDeque<CallHandle>,
+    /// When the scheduler was last seen without a crowd.
+    uncrowded_at: Time,
+    /// When the pull that ended last had left.
+    left_at: Time,
+}
+
+/// A method's number is a hash of its name, so the upper half is enough to know it by. Returns that and its place in the table.
+fn fingerprint(Method(number): Method) -> (u32, usize) {
+    let upper = (number >> u32::BITS) as u32;
+    (upper, upper as usize % METHODS)
+}
+
+impl Pulls {
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty()
+    }
+
+    /// A method that has lately had a short response is no pull, since short calls must not wait behind pages.
+    fn is_pull(&self, now: Time, call: &NewCall) -> bool {
+        let (method, place) = fingerprint(call.method);
+        self.methods[place].is_some_and(|(known, mixed_until)| known == method && now >= mixed_until)
+    }
+
+    /// Learns whether the response to a call with this `deadline` was long.
+    fn on_response(&mut self, method: Method, is_long: bool, deadline: Time) {
+        let (method, place) = fingerprint(method);
+        match &mut self.methods[place] {
+            Some((known, _)) if *known == method && is_long => {}
+            Some((known, mixed_until)) if *known == method => *mixed_until = deadline,
+            other if is_long => *other = Some((method, Time(0))),
+            _ => {}
+        }
+    }
+}
+
+impl<T> Caller<T> {
+    fn is_crowded(&self, peer: PeerKey) -> bool {
+        let session = self.peers[peer].session.and_then(|id| self.sessions.get(&id));
+        session.and_then(|session| session.channel.flows.get()).is_some_and(|flows| flows.is_crowded())
+    }
+
+    /// Queues a call if it is a pull that has to wait, and returns whether it did.
+    pub(super) fn hold_pull(&mut self, now: Time, handle: CallHandle) -> bool {
+        let call = &self.calls[handle];
+        let Stage::Unsent(Unsent { request: Some(request), .. }) = &call.stage else { return false };
+        if call.is_pull || call.slot.is_held() || !self.pulls.is_pull(now, request) {
+            return false;
+        }
+        let is_crowded = self.is_crowded(call.peer);
+        let new = || Window { out: 0, limit: None, queue: VecDeque::new(), uncrowded_at: now, left_at: now };
+        let window = self.pulls.windows.entry(call.peer).or_insert_with(new);
+        if !is_crowded {
+            window.uncrowded_at = now;
+            window.limit.take_if(|&mut limit| limit > 2 * window.out && window.queue.is_empty());
+        } else if now >= window.uncrowded_at + STANDS_AFTER {
+            window.limit.get_or_insert(window.out.max(LEAST_WINDOW));
+        }
+        let waits = !window.queue.is_empty() || window.limit.is_some_and(|limit| window.out >= limit);
+        if waits {
+            window.queue.push_back(handle);
+            self.set_timer(handle);
+        } else {
+            window.out += 1;
+            self.calls[handle].is_pull = true;
+        }
+        waits
+    }
+
+    /// Takes a call that has ended. No other replaces a pull while there is a crowd, and two do otherwise, as in slow start.
+    pub(super) fn end_pull(&mut self, call: &Call<T>, is_ok: bool) {
+        let flight = if let Stage::Sent(flight) = &call.stage { Some(flight) } else { None };
+        if let Some(flight) = flight.filter(|flight| is_ok || flight.has_long_response()) {
+            self.pulls.on_response(flight.method, flight.has_long_response(), call.deadline);
+        }
+        if !call.is_pull {
+            return;
+        }
+        let is_crowded = self.is_crowded(call.peer);
+        let Some(window) = self.pulls.windows.get_mut(&call.peer) else { return };
+        window.out -= 1;
+        window.limit =
+            window.limit.map(|limit| if is_crowded { LEAST_WINDOW.max(limit - 1) } else { limit + 1 });
+        window.left_at = flight.and_then(|flight| flight.timing().left_at).unwrap_or(window.left_at);
+        if !window.queue.is_empty() {
+            self.unblocked.push(call.peer);
+        } else if window.out == 0 {
+            self.pulls.windows.remove(&call.peer);
+        }
+    }
+
+    /// Lets a batch of a peer's pulls go on if there is room, and sheds those that would hardly end in time.
+    pub(super) fn release_pulls(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
+        let has_room =
+            |window: &Window, parts| window.limit.is_none_or(|limit| window.out + limit / parts < limit);
+        let mut parts = BATCH_PARTS;
+        while let Some(window) = self.pulls.windows.get_mut(&peer).filter(|window| has_room(window, parts)) {
+            parts = usize::MAX;
+            let Some(handle) = window.queue.pop_front() else {
+                if window.out == 0 {
+                    self.pulls.windows.remove(&peer);
+                }
+                return;
+            };
+            let Some(call) = self.calls.get_mut(handle) else { continue };
+            if call.deadline - now < (2 * (now - window.left_at)).min(call.timeout() / 3) {
+                self.end(handle, Err(SHED), shared);
+            } else {
+                (window.out, call.is_pull) = (window.out + 1, true);
+                self.admit(now, now, handle, false, shared);
+            }
+        }
+    }
+}
