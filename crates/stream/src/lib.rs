@@ -11,6 +11,7 @@
 
 mod client;
 mod ends;
+mod joiner;
 mod parts;
 mod pipe;
 mod server;

@@ -19,7 +19,7 @@ pub(crate) struct Buffers(BufferPool);
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self(BufferPool::new(KEPT_BYTES, drop))
+        Self(BufferPool::new(KEPT_BYTES))
     }
 }
 
@@ -30,11 +30,8 @@ impl Buffers {
             let mut bytes = vec![0; length];
             return fill(&mut bytes).map(|()| bytes.into());
         }
-        let mut buffer = self.0.take(length, |capacity| {
-            // Sizes that are no longer asked for make way for this one.
-            self.0.trim();
-            allocate(capacity as u64).map(|map| Box::new(map) as Block)
-        })?;
+        let mut buffer =
+            self.0.take(length, |capacity| allocate(capacity as u64).map(|map| Box::new(map) as Block))?;
         fill(buffer.as_mut())?;
         Ok(Bytes::from_owner(buffer))
     }

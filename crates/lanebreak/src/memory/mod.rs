@@ -13,12 +13,13 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lanebreak_proto::{Buffer, Memory, Payload};
+use lanebreak_proto::{Buffer, MAX_MESSAGE_BYTES, Memory, Payload};
 use memmap2::MmapMut;
 
 pub(crate) use self::lent::Lent;
 pub use self::pool::{Block, BufferPool, Pooled};
 pub use self::receive_buffer::{ReceiveBuffer, Scatter};
+use crate::per_process::PerProcess;
 use crate::workers::Workers;
 
 /// From this size on, a buffer is mapped, so that nothing has to clear it at once, and is freed by a worker.
@@ -34,16 +35,7 @@ pub(crate) struct BulkMemory {
 impl BulkMemory {
     /// Keeps up to `limit_bytes` that are not in use.
     pub fn new(limit_bytes: usize, workers: Workers) -> Self {
-        let freers = workers.clone();
-        Self { pool: BufferPool::new(limit_bytes, move |block| freers.run(move || drop(block))), workers }
-    }
-
-    /// Has a worker free what has long been unused.
-    pub fn trim(&self) {
-        if !self.pool.is_empty() {
-            let pool = self.pool.clone();
-            self.workers.run(move || pool.trim());
-        }
+        Self { pool: BufferPool::with_workers(limit_bytes, Some(workers.clone())), workers }
     }
 }
 
@@ -58,6 +50,19 @@ impl Memory for BulkMemory {
             self.workers.run(move || drop(message));
         }
     }
+}
+
+/// A buffer from a pool that the whole process shares. It may hold anything. `None` for a `length` that `malloc` serves as well.
+pub fn recycled_buffer(length: usize) -> Option<Pooled> {
+    struct Recycled(BufferPool);
+    impl Default for Recycled {
+        fn default() -> Self {
+            Self(BufferPool::new(2 * MAX_MESSAGE_BYTES))
+        }
+    }
+    static POOL: PerProcess<Recycled> = PerProcess::new();
+    (length >= LARGE_BYTES)
+        .then(|| POOL.get().0.take(length, new_block).unwrap_or_else(|never| match never {}))
 }
 
 fn new_block(capacity: usize) -> Result<Block, Infallible> {

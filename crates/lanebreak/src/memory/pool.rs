@@ -3,9 +3,14 @@
 //! Fresh memory costs more to fault in than to fill. So a buffer goes back to the free list of its size when its
 //! message is dropped. The free lists never hold more than their limit, and nothing is freed under their lock.
 
+use std::convert::Infallible;
 use std::ops::DerefMut;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread;
 use std::time::{Duration, Instant};
+
+use crate::workers::Workers;
 
 /// A block that has not been used for this long goes back to the system.
 const KEEP_FOR: Duration = Duration::from_secs(10);
@@ -20,7 +25,8 @@ pub struct BufferPool(Arc<Shared>);
 struct Shared {
     limit_bytes: usize,
     free_lists: Mutex<FreeLists>,
-    free: Box<dyn Fn(Block) + Send + Sync>,
+    /// They do all of its freeing, if it has any.
+    workers: Option<Workers>,
 }
 
 #[derive(Default)]
@@ -28,6 +34,8 @@ struct FreeLists {
     /// A list for each power of two, with the time at which each block came back. The last is the warmest.
     by_size: [Vec<(Block, Instant)>; 32],
     bytes: usize,
+    /// Set while a thread waits to trim them. Dropping it wakes that thread.
+    trimmer: Option<Sender<Infallible>>,
 }
 
 /// A buffer that returns to its pool when it is dropped. It may hold an earlier message.
@@ -39,9 +47,13 @@ pub struct Pooled {
 }
 
 impl BufferPool {
-    /// Keeps up to `limit_bytes`, and gives `free` the blocks that come back beyond that.
-    pub fn new(limit_bytes: usize, free: impl Fn(Block) + Send + Sync + 'static) -> Self {
-        Self(Arc::new(Shared { limit_bytes, free_lists: Mutex::default(), free: Box::new(free) }))
+    /// Keeps up to `limit_bytes`, each block for ten seconds.
+    pub fn new(limit_bytes: usize) -> Self {
+        Self::with_workers(limit_bytes, None)
+    }
+
+    pub(super) fn with_workers(limit_bytes: usize, workers: Option<Workers>) -> Self {
+        Self(Arc::new(Shared { limit_bytes, free_lists: Mutex::default(), workers }))
     }
 
     /// A buffer of this `length`. If none is free, `allocate` is asked for a block of a given capacity.
@@ -55,35 +67,54 @@ impl BufferPool {
         let block = warm.map_or_else(|| allocate(capacity), Ok)?;
         Ok(Pooled { block: Some(block), length, pool: Arc::downgrade(&self.0) })
     }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.lock().bytes == 0
-    }
-
-    /// Frees, on this thread, the blocks that have long been unused.
-    pub fn trim(&self) {
-        let mut lists = self.0.lock();
-        let is_old = |(_, since): &mut (Block, Instant)| since.elapsed() > KEEP_FOR;
-        let old: Vec<_> = lists.by_size.iter_mut().flat_map(|list| list.extract_if(.., is_old)).collect();
-        lists.bytes -= old.iter().map(|(block, _)| block.len()).sum::<usize>();
-        // The blocks are unmapped as this function returns, and the lanes must not wait for the lock meanwhile.
-        drop(lists);
-    }
 }
 
 impl Shared {
-    fn put(&self, block: Block) {
+    fn put(self: Arc<Self>, block: Block) {
         let mut lists = self.lock();
         if lists.bytes + block.len() > self.limit_bytes {
             drop(lists);
-            return (self.free)(block);
+            self.workers.as_ref().inspect(|workers| workers.run(move || drop(block)));
+            return;
         }
         lists.bytes += block.len();
         lists.by_size[block.len().ilog2() as usize].push((block, Instant::now()));
+        if lists.trimmer.is_some() {
+            return;
+        }
+        let ((trimmer, dropped), pool) = (mpsc::channel(), Arc::downgrade(&self));
+        lists.trimmer = Some(trimmer);
+        drop(lists);
+        let trim = move || trim_until_empty(&pool, &dropped);
+        if let Some(workers) = &self.workers {
+            workers.run(trim);
+        } else if thread::Builder::new().name("lb-trim".into()).spawn(trim).is_err() {
+            self.lock().trimmer = None;
+        }
+    }
+
+    /// Frees the blocks that have long been unused. Returns how long until the next is, unless none is left.
+    fn trim(&self) -> Option<Duration> {
+        let mut lists = self.lock();
+        let is_old = |(_, since): &mut (Block, Instant)| since.elapsed() >= KEEP_FOR;
+        let old: Vec<_> = lists.by_size.iter_mut().flat_map(|list| list.extract_if(.., is_old)).collect();
+        lists.bytes -= old.iter().map(|(block, _)| block.len()).sum::<usize>();
+        let oldest = lists.by_size.iter().filter_map(|list| Some(list.first()?.1)).min();
+        lists.trimmer.take_if(|_| oldest.is_none());
+        // The blocks are unmapped as this function returns, and the lanes must not wait for the lock meanwhile.
+        drop(lists);
+        oldest.map(|since| KEEP_FOR.saturating_sub(since.elapsed()))
     }
 
     fn lock(&self) -> MutexGuard<'_, FreeLists> {
         self.free_lists.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// It also returns as soon as the pool is `dropped`. Blocks that fall due close together are freed together.
+fn trim_until_empty(pool: &Weak<Shared>, dropped: &Receiver<Infallible>) {
+    while let Some(wait) = pool.upgrade().and_then(|pool| pool.trim()) {
+        let _ = dropped.recv_timeout(wait.max(KEEP_FOR / 100));
     }
 }
 

@@ -1,10 +1,8 @@
-use std::convert::Infallible;
-
 use super::*;
 
 #[test]
 fn a_buffer_is_used_again_only_after_it_has_been_dropped_and_few_are_kept() {
-    let pool = BufferPool::new(16 << 17, drop);
+    let pool = BufferPool::new(16 << 17);
     let filled = |byte| {
         let Ok(mut buffer) = pool.take(100_000, |bytes| Ok::<Block, Infallible>(Box::new(vec![0; bytes])));
         buffer.as_mut().fill(byte);
@@ -16,4 +14,16 @@ fn a_buffer_is_used_again_only_after_it_has_been_dropped_and_few_are_kept() {
     drop(buffers);
     assert_eq!(pool.0.lock().by_size.iter().flatten().count(), 16);
     assert_eq!(filled(0).as_ref().as_ptr(), last_kept);
+}
+
+#[test]
+fn an_unused_block_is_freed_and_then_nothing_waits_for_the_pool() {
+    let pool = BufferPool::new(1 << 20);
+    drop(pool.take(1_000, |bytes| Ok::<Block, Infallible>(Box::new(vec![0; bytes]))));
+    let began = Instant::now();
+    while pool.0.lock().trimmer.is_some() {
+        assert!(began.elapsed() < 3 * KEEP_FOR);
+        thread::sleep(KEEP_FOR / 100);
+    }
+    assert!(pool.0.lock().bytes == 0 && began.elapsed() > KEEP_FOR / 2);
 }
