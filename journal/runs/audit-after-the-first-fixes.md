@@ -63,7 +63,7 @@ After the fix for `loss`, on "Take the loss across a distance off the known issu
 One seed does not show a cure: `behind`, `python` and `burst` each passed on some seed at 416700f. Whether a fix or the busy machine made `loss` worse was not traced.
 
 Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. No other layer of `lab/blackbox` was run.
-No scene has floods of pages, which [still fail on real processes](../bugs/open/bug-a-backlog-of-pages-feeds-itself.md).
+No scene has floods of pages, which [still fail on real processes](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md).
 
 ## `loss` on three fresh seeds
 

@@ -64,7 +64,7 @@ On 416700f, with seed 12. They were matched to the bugs by their complaints, and
 | `proxies` | 172 | [A dropped connection](../bugs/fixed/bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md), [a frozen server](../bugs/fixed/bug-a-frozen-server-behind-the-proxies-went-unnoticed.md), [a drain without end](../bugs/fixed/bug-proxy-in-never-exited-beside-a-silent-connection.md), cut uploads |
 | `generators` | 54 | [A cut stream that looked complete](../bugs/fixed/bug-python-cut-stream-looked-complete.md), [a stream to a plain handler](../bugs/fixed/bug-a-stream-ran-a-plain-handler-twice.md) |
 | `slow` | 8 | [A handler that was left no time](../bugs/fixed/bug-a-long-request-leaves-its-handler-no-time.md) |
-| `pages` | 0 | Nor with seed 11. With seed 1, on shared cores, 23 steps had pages refused. So this scene is the weakest: Python cannot make the rate at which [a backlog feeds itself](../bugs/open/bug-a-backlog-of-pages-feeds-itself.md) |
+| `pages` | 0 | Nor with seed 11. With seed 1, on shared cores, 23 steps had pages refused. So this scene is the weakest: Python cannot make the rate at which [a backlog feeds itself](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md) |
 | `narrow` | 41 | [Streams that stopped for good](../bugs/fixed/bug-streams-stopped-for-good-on-a-slow-link.md) |
 | `keys` | 1 | [A removed key after SIGHUP](../bugs/fixed/bug-removed-key-accepted-after-sighup.md) |
 

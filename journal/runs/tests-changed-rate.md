@@ -12,3 +12,9 @@ None was deleted.
 ## With invited responses
 
 No test changed. But a lone call's response of up to 40,000 bytes now needs no grant (rule M2), so in tests that echo so much alone, only the request reaches the bulk lane.
+
+## Backpressure on pulls
+
+- `a_flood_of_pages_beside_long_messages_fails_no_call` was a `may_fail`, and so could not fail. It is now `a_flood_of_pages_beside_long_messages_does_not_collapse`, with the same load. Whether that load fits depends on the machine: on four cores TCP's slowest call takes 1.5 s.
+  So it demands that no short call fails, that most pages finish, and that those which fail after leaving are under a fiftieth of those. The old code failed 13,525 after they had left. The simulator's `a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_back` demands no failure at all.
+- In the lab and the simulator, a call's method now has a bit for whether its row is short.

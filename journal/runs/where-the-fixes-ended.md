@@ -34,7 +34,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [Engines share KV across a change of weights that leaves no trace](../bugs/fixed/bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](../bugs/fixed/bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
-| [A backlog of small long messages feeds itself, until thousands fail](../bugs/open/bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
+| [A backlog of small long messages feeds itself, until thousands fail](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
 | [Streams end when their thread cannot make all their calls in time](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) | A rise that other fixes had caused is mended. Further rules were built, and gained little or left more calls unknown |
@@ -280,7 +280,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | bulk-7 | holds | [One full interface held up the long messages for all others](../bugs/fixed/bug-one-full-interface-holds-up-the-others.md): mended |
 | bulk-8 | holds | [Calls to many dead hosts of the same subnet made calls to a healthy one fail](../bugs/fixed/bug-dead-neighbours-fail-calls-to-a-live-peer.md): mended |
 | bulk-9 | holds | [An endpoint silently takes another program's port and datagrams](../bugs/fixed/bug-an-endpoint-takes-another-programs-port.md): mended |
-| pages-1 | holds | [A backlog of small long messages feeds itself, until thousands fail](../bugs/open/bug-a-backlog-of-pages-feeds-itself.md): **open** |
+| pages-1 | holds | [A backlog of small long messages feeds itself, until thousands fail](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md): **open** |
 | pages-2 | holds | [Behind a bottleneck slower than the NIC, waiting messages fill it at the top priority](../bugs/fixed/bug-waiting-messages-fill-a-slower-bottleneck.md): mended |
 | pages-3 | holds: `lab incast` dropped nothing in four calm runs, and pages overflowed the kernel's rack by 43 to 300 packets on three seeds, where the aim is under 400. At 8abcd68 two seeds of three had missed it | [Grants overflow the port](../bugs/open/bug-grants-overflow-the-port.md): **open** |
 | pages-4 | holds on a calm machine, on four seeds, plain and tuned. **Fails** on a contended one | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md): **open** |

@@ -69,6 +69,8 @@ counters! {
     cancels_early,
     /// Steps that were shed whole, before any of their calls had left.
     steps_shed,
+    /// Calls for long responses that waited unsent, because this host lacked the cores for more.
+    pulls_held,
     /// Calls that ended at once because their peer was suspect.
     fast_failures,
     /// Hellos sent to find out whether a suspect has returned.

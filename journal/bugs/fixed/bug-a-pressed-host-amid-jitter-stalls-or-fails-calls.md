@@ -45,7 +45,7 @@ Spacing all turns by the round trip, and not only repeats, was no better.
 ## The fix
 
 With [the simpler turns](../../decisions/long-paths-and-late-hosts.md), every unanswered turn is repeated ahead of the line, and loss shortens the round.
-What is left is a host with too few cores for its load, which is [another bug](../open/bug-a-backlog-of-pages-feeds-itself.md).
+What is left is a host with too few cores for its load, which is [another bug](bug-a-backlog-of-pages-feeds-itself.md).
 
 ## Test
 

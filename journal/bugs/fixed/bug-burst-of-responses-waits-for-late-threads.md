@@ -23,7 +23,7 @@ In `lab/sim/tests/sim/fitting.rs`.
 
 ## Cost
 
-See [the backlog of pages](../open/bug-a-backlog-of-pages-feeds-itself.md), whose fix this is a part of.
+See [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), whose fix this is a part of.
 
 ## Review
 

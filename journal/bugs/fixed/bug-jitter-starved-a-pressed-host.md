@@ -5,7 +5,7 @@ Found as: an independent review
 ## How it showed
 
 Simulated: bursts of thousands of messages at a host with busy cores and jitter at its port. With 1 ms of jitter the rate fell from 2.2 to 0.35 Gbit/s, and 605 calls failed.
-With 25 ms, over a thousand failed in one load, and a message waited 671 ms in another. Before [rule B5](../open/bug-a-backlog-of-pages-feeds-itself.md) those three had no error, and no wait of 500 ms.
+With 25 ms, over a thousand failed in one load, and a message waited 671 ms in another. Before [rule B5](bug-a-backlog-of-pages-feeds-itself.md) those three had no error, and no wait of 500 ms.
 
 ## Cause
 

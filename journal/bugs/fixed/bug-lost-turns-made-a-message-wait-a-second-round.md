@@ -5,7 +5,7 @@ Found as: an independent review
 ## How it showed
 
 Simulated: thousands of pages at once, with 1 to 3% of loss. In 15 of 54 random loads some message went 503 to 690 ms without a byte. 416700f had 17 such loads,
-but five of the 15 were new, since [turns are now spread over 200 ms](../open/bug-a-backlog-of-pages-feeds-itself.md). With no loss but a full port, one seed of the
+but five of the 15 were new, since [turns are now spread over 200 ms](bug-a-backlog-of-pages-feeds-itself.md). With no loss but a full port, one seed of the
 long messages that short calls shut out had come to 499.8 ms.
 
 ## Cause

@@ -9,7 +9,7 @@ A member that pushed thousands of 5 MB values at once took a cache of 16 MiB to 
 ## Cause
 
 A message that waits for its buffer keeps the chunk that each turn brings. Those chunks counted against the limit, but were not stopped by it. The mistake was old, and had been hidden:
-a session used to have [only 4,022 calls](bug-a-server-ignored-calls-beyond-four-thousand.md), and turns [were slower](../open/bug-a-backlog-of-pages-feeds-itself.md).
+a session used to have [only 4,022 calls](bug-a-server-ignored-calls-beyond-four-thousand.md), and turns [were slower](bug-a-backlog-of-pages-feeds-itself.md).
 
 ## Fix
 

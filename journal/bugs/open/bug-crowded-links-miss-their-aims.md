@@ -43,7 +43,7 @@ These, on seeds that the tests do not use. None was kept.
 | In a silence a round takes 94 ms, and not 141 | 192, 388 | The short calls wait up to a third longer |
 
 No constant was fitted to the seed. The two tests keep their limits and seeds, and two more demand the promise on twenty seeds.
-Since [turns share sends](bug-a-backlog-of-pages-feeds-itself.md) the first passes again, as much by luck as before, and is not marked.
+Since [turns share sends](../fixed/bug-a-backlog-of-pages-feeds-itself.md) the first passes again, as much by luck as before, and is not marked.
 
 ## Test
 

@@ -47,7 +47,7 @@ On 32 idle cores, `lanebreak lab incast` then dropped no packet in seven runs, w
 
 ## A second attempt
 
-Many drops were of our own making: a bulk thread that gave way was absent for milliseconds, and the cap grew to cover that. [A pressed host](bug-a-backlog-of-pages-feeds-itself.md) no longer gives way,
+Many drops were of our own making: a bulk thread that gave way was absent for milliseconds, and the cap grew to cover that. [A pressed host](../fixed/bug-a-backlog-of-pages-feeds-itself.md) no longer gives way,
 and a burst of losses now lowers the ceiling from the credit that was out, and not from the cap. On eight busy cores the pages lose 0 to 201 packets on the process rack. On the kernel's they lose 1,631 to 2,020,
 for 3,461 to 5,099, where TCP loses 16,879. That is not yet 400. There the interface reports 10 Gbit/s for a port of 3, so the first windows overflow it before anything has been measured.
 Counting any four lost chunks as an overflow, with or without a queue, still lost 1,685 to 2,148, and failed a call.

@@ -26,7 +26,7 @@ A bound on each thread's credit (rule B4) did not end that. The credit of silent
 
 | | What it did |
 |---|---|
-| The fixes for [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md) | Kept. The simulated run fails no call. [The whole scenario on 32 idle cores](#after-the-profile-of-the-backlog-of-pages) fails none on plain hosts, and some in about one tuned run of eight |
+| The fixes for [the backlog of pages](../fixed/bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md) | Kept. The simulated run fails no call. [The whole scenario on 32 idle cores](#after-the-profile-of-the-backlog-of-pages) fails none on plain hosts, and some in about one tuned run of eight |
 | [Ignoring marks while the link has room](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room) | Undone, since [it fails loads that had passed](#review-of-that-attempt) |
 | [A narrower rule](#review-of-that-attempt), by which only the ceiling ignores them | Not kept, since it showed no gain on real cores |
 
@@ -57,7 +57,7 @@ On 32 idle cores, `lanebreak lab starve` then failed no call in seven runs, wher
 
 ## After the profile of the backlog of pages
 
-[Those fixes](bug-a-backlog-of-pages-feeds-itself.md) apply to pushes too. On eight cores of a busy machine, `lab starve --seed 2` failed no call in two plain and two tuned runs, where 416700f failed 1,209 of 6,906 in one plain run.
+[Those fixes](../fixed/bug-a-backlog-of-pages-feeds-itself.md) apply to pushes too. On eight cores of a busy machine, `lab starve --seed 2` failed no call in two plain and two tuned runs, where 416700f failed 1,209 of 6,906 in one plain run.
 Pushed pages failed none, for 5,304 and 25,805.
 The whole scenario then ran on 32 idle cores, on random seeds. Plain hosts failed no call in six runs. Tuned ones failed none in 14 runs of 16, 279 in one and 4,797 in another, so this stays open.
 

@@ -13,7 +13,7 @@ On real processes with a flood of pages it is 200 to 270 ms, and a host whose co
 
 ## Cause
 
-It is the price of [the fix for pages](bug-a-backlog-of-pages-feeds-itself.md), which spaces turns out once a backlog stands, and further at a pressed host (rules G6 and B5). Turns are extra work just when a host is behind.
+It is the price of [the fix for pages](../fixed/bug-a-backlog-of-pages-feeds-itself.md), which spaces turns out once a backlog stands, and further at a pressed host (rules G6 and B5). Turns are extra work just when a host is behind.
 That fix stays, since calls that fail are worse than a wait. Even before it, a link could not keep the promise to more messages than it carries packets in 50 ms: about 4,000 for each Gbit/s.
 
 ## What was tried

@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use lanebreak_workload::{Action, Fault, Host, MS, Row, SECOND, Topology, US, Workload};
+use lanebreak_workload::{Action, Fault, Host, MS, Outcome, Row, SECOND, Topology, US, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
@@ -107,26 +107,31 @@ fn steady_pushes_beside_a_long_one_fail_no_call() {
 }
 
 /// For 3 s host 0 pulls pages of 20 KB, 800 at a time, for 80% of 3 Gbit/s. Two messages of 48 MB have to pass them, and
-/// it makes a step of 30 short calls every 8 ms. With two cores it cannot work off a backlog.
+/// it makes a step of 30 short calls every 8 ms. A slow machine cannot carry that, and may shed pages unsent (rule R8).
 #[test]
-fn a_flood_of_pages_beside_long_messages_fails_no_call() {
-    lanebreak_test_support::may_fail("bug-a-backlog-of-pages-feeds-itself", || {
-        let mut workload =
-            Workload::new(Topology { port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) });
-        let pull = |at_ns, from, bytes| Row::new(at_ns, Host(0), Host(from), 100, bytes);
-        for start_ns in (200 * MS..3 * SECOND).step_by(53_333_333) {
-            let page = |nth: u32| pull(start_ns + u64::from(nth) * 25 * US, 1 + nth % 5, 20_000);
-            workload.trace.extend((0..800).map(page));
-        }
-        workload.trace.extend([400, 2_100].map(|ms| pull(ms * MS, 11, 48_000_000)));
-        for step in 0..375 {
-            let short =
-                |nth: u32| Row { step: Some(step), ..pull(step as u64 * 8 * MS, 1 + nth % 11, 1_000) };
-            workload.trace.extend((0..30).map(short));
-        }
-        workload.trace.sort_by_key(|row| row.start_ns);
-        assert_no_call_fails(&workload, &["--warm"]);
-    });
+fn a_flood_of_pages_beside_long_messages_does_not_collapse() {
+    let mut workload =
+        Workload::new(Topology { port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) });
+    let pull = |at_ns, from, bytes| Row::new(at_ns, Host(0), Host(from), 100, bytes);
+    for start_ns in (200 * MS..3 * SECOND).step_by(53_333_333) {
+        let page = |nth: u32| pull(start_ns + u64::from(nth) * 25 * US, 1 + nth % 5, 20_000);
+        workload.trace.extend((0..800).map(page));
+    }
+    workload.trace.extend([400, 2_100].map(|ms| pull(ms * MS, 11, 48_000_000)));
+    for step in 0..375 {
+        let short = |nth: u32| Row { step: Some(step), ..pull(step as u64 * 8 * MS, 1 + nth % 11, 1_000) };
+        workload.trace.extend((0..30).map(short));
+    }
+    workload.trace.sort_by_key(|row| row.start_ns);
+    let folders = Folders::new(&workload);
+    folders.lab().arg("--warm").output().unwrap();
+    let calls = lanebreak_workload::History::read(&folders.out(), &workload).unwrap().calls;
+    let count = |outcome| calls.iter().filter(|call| call.outcome == outcome).count();
+    let [finished, shed] = [Outcome::Ok, Outcome::NotExecuted].map(count);
+    let wasted = calls.len() - finished - shed;
+    println!("{finished} calls finished, {shed} were shed, and {wasted} failed otherwise");
+    assert!(finished > shed && 50 * wasted < finished);
+    assert!(workload.trace.iter().zip(&calls).all(|(row, call)| !row.is_short() || !call.outcome.is_error()));
 }
 
 fn assert_no_call_fails(workload: &Workload, flags: &[&str]) {

@@ -1,9 +1,11 @@
 //! One host pulls shards as thousands of pages, each just too long to be a short message.
 
+use std::sync::LazyLock;
+
 use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{
-    Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios,
+    Action, Fault, History, Host, MS, Outcome, Row, SECOND, Target, Topology, US, Workload, scenarios,
 };
 
 const PAGE_BYTES: u32 = 20_000;
@@ -66,6 +68,61 @@ fn a_backlog_of_pages_does_not_feed_itself() {
             before.1
         );
     }
+}
+
+/// Host 0 has half of one core, which is too little for its pages. Beside them it makes calls with such `short_bytes`.
+fn flood_at_a_busy_caller(gbps: f64, short_bytes: u32) -> (Workload, History) {
+    let topology = Topology { host_cores: 1, port_buffer_bytes: 500_000, ..Topology::new(1, 7, 10.0, 40.0) };
+    let mut workload = pages(topology, (1, 5), gbps, 400);
+    for row in workload.trace.iter_mut().filter(|row| row.is_short()) {
+        (row.dst, row.request_bytes) = (Host(1), short_bytes);
+    }
+    workload.faults.push(Fault { value: 100.0, ..Fault::outage(0, Action::Busy, 0, 6 * SECOND) });
+    let history = run(&workload, Options { hosts: Hosts::Plain, ..Options::default() });
+    (workload, history)
+}
+
+/// About a third more than that host carries.
+const FLOOD_GBPS: f64 = 4.4;
+static FLOOD: LazyLock<(Workload, History)> = LazyLock::new(|| flood_at_a_busy_caller(FLOOD_GBPS, 1_000));
+
+/// Rule R8. The short calls go to one of the stores.
+#[test]
+fn a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_back() {
+    let (workload, history) = &*FLOOD;
+    let [page_ms, short_ms] =
+        [false, true].map(|short| times_ns(workload, history, short).last().unwrap() / MS);
+    assert!(page_ms > 600, "CONTROL: the caller keeps up, and its slowest page takes {page_ms} ms");
+    assert_eq!(errors_and_stall_ms(history).0, 0);
+    assert!(short_ms < 200, "a short call took {short_ms} ms");
+}
+
+/// Rule R8.
+#[test]
+fn a_caller_that_cannot_carry_its_pages_sheds_them_unsent_and_finishes_as_many_as_before() {
+    let count = |history: &History, outcome| history.calls.iter().filter(|it| it.outcome == outcome).count();
+    let (_, history) = flood_at_a_busy_caller(2.0 * FLOOD_GBPS, 1_000);
+    let [finished, shed] = [Outcome::Ok, Outcome::NotExecuted].map(|outcome| count(&history, outcome));
+    let wasted = history.calls.len() - finished - shed;
+    let told = format!("{finished} finished, {shed} were shed, and {wasted} failed otherwise");
+    assert!(finished >= count(&FLOOD.1, Outcome::Ok) && 20 * wasted < shed, "{told}");
+}
+
+#[test]
+fn no_page_waits_half_a_second_at_a_caller_that_is_behind() {
+    let stall_ms = errors_and_stall_ms(&FLOOD.1).1;
+    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "a stall of", || {
+        assert!(stall_ms < 500, "a stall of {stall_ms} ms");
+    });
+}
+
+/// A call of over 2 KB has the pages' method.
+#[test]
+fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
+    let errors = errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0;
+    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "calls failed", || {
+        assert!(errors == 0, "{errors} calls failed");
+    });
 }
 
 /// Rules B5, G6 and R3. Fairness grants and polls are work that only a backlog brings. This one lasts a second.

@@ -113,7 +113,7 @@ impl<T> Caller<T> {
         if call.is_urgent() {
             return self.send_call(now, handle, true, shared);
         }
-        if self.hold_pull(now, handle) {
+        if self.hold_pull(now, handle, shared) {
             return;
         }
         let call = &self.calls[handle];

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::admission::SHED;
 use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
+use crate::config::Config;
 use crate::express::{NewCall, Shared};
 use crate::units::{Method, Time};
 
@@ -55,10 +56,14 @@ impl Pulls {
         self.windows.is_empty()
     }
 
-    /// A method that has lately had a short response is no pull, since short calls must not wait behind pages.
-    fn is_pull(&self, now: Time, call: &NewCall) -> bool {
+    /// It goes by a call's buffer, or else by its method. One short response counts for more than any number of long ones,
+    /// since short calls must not wait behind pages.
+    fn is_pull(&self, now: Time, call: &NewCall, config: &Config) -> bool {
         let (method, place) = fingerprint(call.method);
-        self.methods[place].is_some_and(|(known, mixed_until)| known == method && now >= mixed_until)
+        let Some((_, mixed_until)) = self.methods[place].filter(|&(known, _)| known == method) else {
+            return false;
+        };
+        call.into.as_ref().map_or(now >= mixed_until, |buffer| buffer.capacity() > config.tuning.short_bytes)
     }
 
     /// Learns whether the response to a call with this `deadline` was long.
@@ -80,10 +85,10 @@ impl<T> Caller<T> {
     }
 
     /// Queues a call if it is a pull that has to wait, and returns whether it did.
-    pub(super) fn hold_pull(&mut self, now: Time, handle: CallHandle) -> bool {
+    pub(super) fn hold_pull(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
         let call = &self.calls[handle];
         let Stage::Unsent(Unsent { request: Some(request), .. }) = &call.stage else { return false };
-        if call.is_pull || call.slot.is_held() || !self.pulls.is_pull(now, request) {
+        if call.is_pull || call.slot.is_held() || !self.pulls.is_pull(now, request, &shared.config) {
             return false;
         }
         let is_crowded = self.is_crowded(call.peer);
@@ -98,6 +103,7 @@ impl<T> Caller<T> {
         let waits = !window.queue.is_empty() || window.limit.is_some_and(|limit| window.out >= limit);
         if waits {
             window.queue.push_back(handle);
+            shared.counters.pulls_held += 1;
             self.set_timer(handle);
         } else {
             window.out += 1;

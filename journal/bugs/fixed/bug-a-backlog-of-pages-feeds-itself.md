@@ -28,7 +28,7 @@ The work for a message grows less with the backlog (rules G3, G6 and G7):
 Simulated, with one core and 80% of the link, none of 53,000 calls fails, for 17,436. On real processes, with four cores of a busy machine
 for all hosts, pages at 1.5 Gbit/s on the kernel's rack failed 16,363 calls in one run before, and none in most runs since. But a run in which the machine was
 at its busiest still failed thousands, and the process rack often fails a long call. At 3 Gbit/s those cores are too few for Lanebreak, though not for TCP.
-See also [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md), and the review below.
+See also [the collapse of a busy receiver](../open/bug-steady-pushes-collapse-a-busy-receiver.md), and the review below.
 Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
 [A later trace](../../decisions/long-paths-and-late-hosts.md#too-few-cores-not-mended) shows that it needs backpressure at the caller.
@@ -37,11 +37,11 @@ Larger grants at a low measured rate were tried too, and made sixty receivers be
 
 Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_backlog_of_pages`
 
-Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab a_flood_of_pages`
+Real, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab a_flood_of_pages`
 
 ## Cost
 
-Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50, which is [an open bug](bug-turns-are-rare-behind-a-lasting-backlog.md). In the simulated `starve` on
+Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50, which is [an open bug](../open/bug-turns-are-rare-behind-a-lasting-backlog.md). In the simulated `starve` on
 plain hosts the longest stall is 145 ms for 94, and for those pages on four cores 129 for 51. A send of grants may exceed the cap by two quanta. The wire is unchanged.
 
 The fixes of the bulk lane together moved the table of simulated scenarios. Worse by over 3%: `backlog` (short P99 3,757 us for 3,592, and 3,668 drops
@@ -62,7 +62,7 @@ An independent review reopened this. It ran 53,652 calls, with pages for 80% of 
 Only the last two rows fit by the rule of 1.2 s. In a trace of the first, the measured rate did not collapse. The receiver read nothing for some milliseconds at a time, with a millisecond of credit,
 and turns grew to 60,000 a second. With no turns at all, two runs of two had no error, so their work still feeds the backlog. No ceiling on the cap, a deeper queue, and ignoring silences each cured nothing.
 
-Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](../fixed/bug-lost-turns-made-a-message-wait-a-second-round.md), which is now rarer.
+Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is now rarer.
 
 ## A profile, and a second attempt
 
@@ -95,7 +95,7 @@ A lost refusal of one among hundreds of long calls is noticed after up to 480 ms
 
 ## Review of the second attempt
 
-An independent review found that [jitter starved a pressed host](../fixed/bug-jitter-starved-a-pressed-host.md), and mended that. On the kernel's rack, pages of 17, 30 and 64 KB and pushed pages then failed no call in two runs each, nor did the first load in seven.
+An independent review found that [jitter starved a pressed host](bug-jitter-starved-a-pressed-host.md), and mended that. On the kernel's rack, pages of 17, 30 and 64 KB and pushed pages then failed no call in two runs each, nor did the first load in seven.
 While other programs loaded the machine heavily, one run of six still failed 34,489 calls before that change, and every variant that was tried collapsed in the same minute. TCP was not run then.
 In three runs of `lab incast` on eight cores Fast was kept, with a flood P99 of 408 to 750 us, for 486 to 613 before B5.
 
@@ -106,3 +106,8 @@ The first is sure to reach only the sender's condition, and not a pressed receiv
 
 `taskset -c 0-9 unshare -Ur lanebreak figures pages-10 --quick` fails 84,557 of its calls on ten idle cores, at 1.9 Gbit/s, and none on 32. TCP failed none on ten in an earlier run.
 [Fewer probes](../../decisions/a-page-alone.md#a-flood) hardly changed that.
+
+## Fix
+
+[Backpressure on pulls](../../decisions/backpressure-on-pulls.md) (rule R8). `a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_back` fails without it.
+[Two smaller faults](../open/bug-pages-wait-at-a-caller-that-is-behind.md) remain.

@@ -1,0 +1,23 @@
+# Pages wait for long at a caller that is behind, or are not held back at all
+
+Found as: what [backpressure on pulls](../../decisions/backpressure-on-pulls.md) left of [the collapse](../fixed/bug-a-backlog-of-pages-feeds-itself.md)
+
+Kind: Waits of over 500 ms, and queues
+
+Users see: A caller that lacks the cores for a lasting flood of pages keeps some unsent for over 500 ms. If their method also gives short responses, and they have no buffer of the caller's, thousands can fail instead.
+
+## How it showed
+
+In the simulator a busy host with one core pulls more pages of 20 KB than it can take, for 3 s. None fails, but the last wait for over 500 ms before they leave. With a short response to the same method every millisecond, thousands fail.
+
+## Cause
+
+A host can give every waiting message a byte each 500 ms only by work that grows with its backlog, and that work made it collapse. TCP's waiting calls get no byte either.
+
+A caller knows a pull only by its buffer, or by its method's latest responses. It holds back no call that may be short.
+
+## Test
+
+`no_page_waits_half_a_second_at_a_caller_that_is_behind` and `a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too`, in `lab/sim/tests/sim/pages.rs`, are expected failures.
+
+    cargo test -p lanebreak-sim --test sim pages::
