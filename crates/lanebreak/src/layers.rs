@@ -8,7 +8,7 @@
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
-//! | Reuse large buffers | [`BufferPool`], [`recycled_buffer`] |
+//! | Reuse large buffers | [`BufferPool`] |
 
 use std::any::Any;
 use std::net::SocketAddr;
@@ -18,7 +18,7 @@ use std::time::Instant;
 
 pub use lanebreak_proto::{CallerId, Tally as BulkCounters};
 
-pub use crate::memory::{Block, BufferPool, Pooled, recycled_buffer};
+pub use crate::memory::{Block, BufferPool, Pooled};
 use crate::{Bytes, Endpoint, Handler, HandlerError, Request};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).

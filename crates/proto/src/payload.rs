@@ -99,7 +99,7 @@ impl Payload {
     }
 
     /// Fills `out` with the bytes from `offset` on, which must exist.
-    pub fn read(&self, offset: usize, out: &mut [u8]) {
+    pub(crate) fn read(&self, offset: usize, out: &mut [u8]) {
         let mut filled = 0;
         for run in self.runs(offset..offset + out.len()) {
             out[filled..][..run.len()].copy_from_slice(run);

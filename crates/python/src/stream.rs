@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use lanebreak::layers::recycled_buffer;
 use lanebreak::{Bytes, CallError, Handler, HandlerError, MAX_MESSAGE_BYTES, Status, WorkTracker};
 use lanebreak_stream::{Client, Exchange, Sender, Server};
 use pyo3::IntoPyObjectExt;
@@ -122,13 +121,7 @@ fn stream_timeout(seconds: f64) -> PyResult<Duration> {
 pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
     let mut loans = Loans::of([message]);
     let payload = Some(loans.payload(message)?).filter(|payload| payload.len() <= MAX_MESSAGE_BYTES);
-    let copy = payload.map(|payload| match recycled_buffer(payload.len()) {
-        Some(mut buffer) => {
-            payload.read(0, buffer.as_mut());
-            Bytes::from_owner(buffer)
-        }
-        None => payload.pieces().concat().into(),
-    });
+    let copy = payload.map(|payload| payload.pieces().concat().into());
     Held::returned(&loans.0).end(message.py());
     Ok(copy)
 }

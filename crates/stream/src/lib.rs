@@ -11,7 +11,6 @@
 
 mod client;
 mod ends;
-mod joiner;
 mod parts;
 mod pipe;
 mod server;

@@ -13,13 +13,12 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lanebreak_proto::{Buffer, MAX_MESSAGE_BYTES, Memory, Payload};
+use lanebreak_proto::{Buffer, Memory, Payload};
 use memmap2::MmapMut;
 
 pub(crate) use self::lent::Lent;
 pub use self::pool::{Block, BufferPool, Pooled};
 pub use self::receive_buffer::{ReceiveBuffer, Scatter};
-use crate::per_process::PerProcess;
 use crate::workers::Workers;
 
 /// From this size on, a buffer is mapped, so that nothing has to clear it at once, and is freed by a worker.
@@ -50,19 +49,6 @@ impl Memory for BulkMemory {
             self.workers.run(move || drop(message));
         }
     }
-}
-
-/// A buffer from a pool that the whole process shares. It may hold anything. `None` for a `length` that `malloc` serves as well.
-pub fn recycled_buffer(length: usize) -> Option<Pooled> {
-    struct Recycled(BufferPool);
-    impl Default for Recycled {
-        fn default() -> Self {
-            Self(BufferPool::new(2 * MAX_MESSAGE_BYTES))
-        }
-    }
-    static POOL: PerProcess<Recycled> = PerProcess::new();
-    (length >= LARGE_BYTES)
-        .then(|| POOL.get().0.take(length, new_block).unwrap_or_else(|never| match never {}))
 }
 
 fn new_block(capacity: usize) -> Result<Block, Infallible> {
