@@ -44,12 +44,33 @@ so compare only within a table, and ignore differences under 15%. Runs of eight 
 | **Eight stripes** | 17.9 |
 | Eight, and no path ever rests | 19.7 |
 
-So there are eight stripes up to 25 Gbit/s, and one for each thread above that. Why a second path for each thread costs so much was not found.
+So there were eight stripes up to 25 Gbit/s, and one for each thread above that. Why a second path for each thread costs so much was not found.
 Choosing by the thread's credit before the stripe's did not mend it.
 
 **That rule costs the policed case.** The finished code had medians of 10.1 and 10.7 behind the limit, and 16.1 and 11.7 with eight stripes at any rate. Single runs range from 6 to 23.
 The guess was that the policer's burst passes for a fast link. But taking all eight after a loss (fc0fba81) gave 8.7, and going by the plan's slower measure too (05060e82) gave 11.1. Both also rested
 a lossy path later, which failed `uplink-path-loss`, and both were taken back. Four connections of TLS get 18.3, each with a window of its own. Here one path's loss cuts the window of all.
+
+## The policer, traced
+
+A trace of each stripe's losses showed the cause, and it was neither guess. A path that rested gave its stripe to the settled path, which was policed too. That one then lost more, and the stripe that was left alone lost least.
+So every other path counted as bad beside it, and three stripes of four ended up on one flow. Runs of up to 1 MB also overflowed the policer's queue of 128 KB.
+
+One call of 64 MB on an idle machine, in Gbit/s. Medians of three runs in turn, and of five with no policer.
+
+| | Behind 5 Gbit/s a flow | No policer |
+|---|---|---|
+| Before | 10.7 | 34.0 |
+| (a) A path is compared with the settled one, and not with the soundest | 12.5 | |
+| (b) Eight stripes at any rate | | 30.4 |
+| (c) A run is half of its stripe's part of the window, and not half of all | | 35.8 |
+| a and b | 12.5 | |
+| a and c | 16.1 | |
+| b and c | 16.1 | 35.8 |
+| **All three** | 26.8 | |
+| a and c, and eight stripes after a loss | 25.0 | |
+
+With (c) a second path for each thread costs nothing, so the rule for 25 Gbit/s is gone. Letting a stripe sit out while its path rests was worse: 12.9 for 20.4, on a busy machine.
 
 ## What went wrong
 

@@ -18,12 +18,10 @@ const LEAST_GBPS: f64 = 2.5;
 const SLOW_LINK_GBPS: f64 = 10.0;
 /// So many senders at once bring threads and flows enough.
 const MANY_SENDERS: usize = 4;
-/// Above this there is only a stripe for each thread, and at least so many. A second path for each cost a sixth of the rate.
-const FAST_GBPS: f64 = 25.0;
-const LEAST_STRIPES: usize = 4;
 /// A stripe has a run at least this often, or once a round trip. Nothing else overtakes the chunks that it has lost.
 const LONGEST_REST: Duration = Duration::from_micros(500);
-/// A path is bad if its stripe has had so many losses beyond twice those of the soundest. Congestion strikes all alike.
+/// A path is bad if its stripe has had so many losses beyond twice those of the first, whose path it would share instead.
+/// Congestion strikes all alike.
 const LOSSES_OF_A_BAD_PATH: u32 = 3;
 /// It must also have had a loss for every so many runs. A policer takes far fewer, and resting would only load the others.
 const RUNS_A_LOSS: u32 = 8;
@@ -46,9 +44,8 @@ impl Stripes {
 
     pub fn on_loss(&mut self, now: Time, stripe: Stripe, flows: &Flows) {
         self.losses[stripe.index()] += 1;
-        let others = Stripe::all().filter(|&other| other != stripe && self.chosen[other.index()].0 > Time(0));
-        let fewest = others.map(|other| self.losses[other.index()]).min().unwrap_or(0);
-        let least = (2 * fewest + LOSSES_OF_A_BAD_PATH).max(self.runs[stripe.index()] / RUNS_A_LOSS);
+        let of_first = self.losses[Stripe::FIRST.index()];
+        let least = (2 * of_first + LOSSES_OF_A_BAD_PATH).max(self.runs[stripe.index()] / RUNS_A_LOSS);
         let is_bad = self.losses[stripe.index()] >= least;
         if let Some(path) = self.chosen[stripe.index()].1.filter(|_| is_bad) {
             flows.rest(now, path);
@@ -63,15 +60,13 @@ impl Scheduler {
         let (gains, threads) = (self.gains_by_stripes(), self.readers.len());
         // Threads that all have a flow gain nothing by sharing them. Each flow then only takes a path of its own.
         let is_wide = gains && (self.always_stripes || self.candidates.len() < threads.max(2));
-        let is_fast = self.controller.estimate().rate > Some(Rate::from_gbps(FAST_GBPS));
-        let count = if is_fast { threads.max(LEAST_STRIPES) } else { Stripe::COUNT };
         let message = self.messages.get_mut(&tag)?;
         let (flow, Stripes { chosen, settled, runs, .. }) =
             (self.flows.get_mut(&message.flow)?, message.stripes.as_deref_mut()?);
         *settled = flow.steering.settled();
         let (credit, rested_by) =
             (message.board.in_flight_by_stripe(), now - flow.rtt.upper().max(LONGEST_REST));
-        let stripe = Stripe::all().take(if is_wide { count } else { 1 }).min_by_key(|stripe| {
+        let stripe = Stripe::all().take(if is_wide { Stripe::COUNT } else { 1 }).min_by_key(|stripe| {
             let of_thread =
                 Stripe::all().filter(|other| other.partition(tag, threads) == stripe.partition(tag, threads));
             let (of_thread, (at, _)) =
