@@ -94,6 +94,7 @@ fn a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_b
         [false, true].map(|short| times_ns(workload, history, short).last().unwrap() / MS);
     assert!(page_ms > 600, "CONTROL: the caller keeps up, and its slowest page takes {page_ms} ms");
     assert_eq!(errors_and_stall_ms(history).0, 0);
+    assert!(history.counters.details["pulls_held"] > 0);
     assert!(short_ms < 200, "a short call took {short_ms} ms");
 }
 

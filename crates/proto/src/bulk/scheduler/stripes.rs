@@ -18,6 +18,10 @@ const LEAST_GBPS: f64 = 2.5;
 const SLOW_LINK_GBPS: f64 = 10.0;
 /// So many senders at once bring threads and flows enough.
 const MANY_SENDERS: usize = 4;
+/// Above this there is only a stripe for each thread, and at least so many, since a second path for each costs processor time.
+/// A loss brings in the rest: a policer's burst passes for such a rate.
+const FAST_GBPS: f64 = 25.0;
+const LEAST_STRIPES: usize = 4;
 /// A stripe has a run at least this often, or once a round trip. Nothing else overtakes the chunks that it has lost.
 const LONGEST_REST: Duration = Duration::from_micros(500);
 /// A path is bad if its stripe has had so many losses beyond twice those of the first, whose path it would share instead.
@@ -60,13 +64,18 @@ impl Scheduler {
         let (gains, threads) = (self.gains_by_stripes(), self.readers.len());
         // Threads that all have a flow gain nothing by sharing them. Each flow then only takes a path of its own.
         let is_wide = gains && (self.always_stripes || self.candidates.len() < threads.max(2));
+        let is_fast = self.controller.estimate().rate > Some(Rate::from_gbps(FAST_GBPS));
         let message = self.messages.get_mut(&tag)?;
-        let (flow, Stripes { chosen, settled, runs, .. }) =
+        let (flow, Stripes { chosen, settled, runs, losses }) =
             (self.flows.get_mut(&message.flow)?, message.stripes.as_deref_mut()?);
-        *settled = flow.steering.settled();
+        let count =
+            if is_fast && *losses == [0; Stripe::COUNT] { threads.max(LEAST_STRIPES) } else { Stripe::COUNT };
+        if std::mem::replace(settled, flow.steering.settled()) != *settled {
+            losses[Stripe::FIRST.index()] = 0;
+        }
         let (credit, rested_by) =
             (message.board.in_flight_by_stripe(), now - flow.rtt.upper().max(LONGEST_REST));
-        let stripe = Stripe::all().take(if is_wide { Stripe::COUNT } else { 1 }).min_by_key(|stripe| {
+        let stripe = Stripe::all().take(if is_wide { count } else { 1 }).min_by_key(|stripe| {
             let of_thread =
                 Stripe::all().filter(|other| other.partition(tag, threads) == stripe.partition(tag, threads));
             let (of_thread, (at, _)) =
