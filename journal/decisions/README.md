@@ -42,6 +42,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [A wide cipher](a-wide-cipher.md) | Sealing out of place, and why sessions agree on AEGIS-128X4 | |
 | [Stripes](stripes.md) | One message on all threads, and on several paths | |
 | [A page alone](a-page-alone.md) | Invited responses, whole grants and vigils; why a flood of pages stays dear | |
+| [Backpressure on pulls](backpressure-on-pulls.md) | Why a flood of pages collapsed a host with few cores, and why the cure is at the caller | |
 | [Cheaper pages](cheaper-pages.md) | What calls of 8 to 500 KB share, and what stops them | |
 | [A grant names its chunks](grants-name-chunks.md) | Why a grant is a set of chunks, and not an offset | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [Four trade-offs, each built both ways](four-trade-offs.md) | Two lanes, the prefix, a learned budget and the system calls, each measured against its rival | in part, [one scheduler](one-scheduler-for-bulk.md) |
