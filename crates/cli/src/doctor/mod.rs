@@ -17,8 +17,8 @@ use lanebreak::{Builder, CallError, Endpoint};
 
 use crate::network::{ClientArguments, resolve};
 
-/// A call that has not come back in this time is taken for blocked.
-const TIMEOUT: Duration = Duration::from_millis(700);
+/// A path on which a long ping takes less than this can also carry one ten times as long, which shows batches better.
+const FAST_PING: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,8 +34,13 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut patient =
-            Patient { peer: resolve(&self.peer)?, client: &self.client, mtu: None, broken: false };
+        let mut patient = Patient {
+            peer: resolve(&self.peer)?,
+            client: &self.client,
+            mtu: None,
+            ping_time: Duration::ZERO,
+            broken: false,
+        };
         patient.examine(self.gentle)?;
         Ok(if patient.broken { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
@@ -46,6 +51,8 @@ struct Patient<'a> {
     client: &'a ClientArguments,
     /// The largest packet known to get through.
     mtu: Option<usize>,
+    /// What a long ping has taken.
+    ping_time: Duration,
     broken: bool,
 }
 
@@ -54,7 +61,8 @@ impl Patient<'_> {
         let settings = self.inspect(|builder| builder, 0)?;
         self.say("key", path::key(&settings, self.client.network.has_keys()));
         let Ok(settings) = settings else { return Ok(()) };
-        self.say("ports", path::ports(self)?);
+        let finding = path::ports(self)?;
+        self.say("ports", finding);
         if self.broken {
             return Ok(());
         }
@@ -63,7 +71,8 @@ impl Patient<'_> {
         self.mtu = Some(mtu);
         self.say("paths", path::source_ports(self)?);
 
-        let seen = self.inspect(|builder| builder, 500_000)??;
+        let bytes = path::LONG_BYTES * if self.ping_time < FAST_PING { 10 } else { 1 };
+        let seen = self.inspect(|builder| builder, bytes)??;
         self.say("DSCP out", priorities::marks_out(self, settings.ours.dscp)?);
         self.say("DSCP back", priorities::marks_back(&seen));
         self.say("ECN out", ecn::judge(&seen.theirs));

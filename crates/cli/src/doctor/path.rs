@@ -1,12 +1,12 @@
 //! Whether calls get through at all: the key, both ports, full packets, and the other source ports.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanebreak::diagnosis::{Inspection, inspect, paths};
 use lanebreak::{CallError, Failure, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor};
-use super::{Patient, TIMEOUT};
+use super::Patient;
 
 /// The least that Lanebreak allows, and that every path carries.
 const MIN_MTU: usize = 576;
@@ -15,13 +15,19 @@ pub const LONG_BYTES: usize = 50_000;
 /// A search for the packet size takes some twenty round trips.
 const SETTLE_TIME: Duration = Duration::from_millis(50);
 const MAX_PINGS_TO_SETTLE: usize = 10;
-/// The timeout for one of several paths.
+/// The least timeout for one of several paths.
 const PATH_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Finding {
     match first_contact {
         Ok(_) if has_keys => Good("The peer holds our key, and speaks our wire version.".into()),
         Ok(_) => Poor("Neither end uses a key, so anyone can call. Make one with `lanebreak keygen`.".into()),
+        Err(CallError { failure: Failure::NotExecuted(Refusal::Forbidden), .. }) => Broken(
+            "The peer holds our key, but its policy must allow our role the method lanebreak.doctor.".into(),
+        ),
+        Err(CallError { failure: Failure::NotExecuted(Refusal::KeyMismatch), .. }) if !has_keys => Broken(
+            "The peer needs a key. Leave out --no-key, and name the key's file in LANEBREAK_KEY_FILE.".into(),
+        ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::KeyMismatch), .. }) => Broken(
             "The peer does not hold our key. Put the first line of our LANEBREAK_KEY_FILE in its file too, \
              and send it SIGHUP."
@@ -34,11 +40,13 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
     }
 }
 
-pub fn ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
+pub fn ports(patient: &mut Patient<'_>) -> anyhow::Result<Finding> {
     let (express, bulk) = (patient.peer.port(), patient.peer.port() + 1);
     let endpoint = patient.endpoint(|builder| builder.mtu(MIN_MTU))?;
     endpoint.connect(patient.peer).wait()?;
-    Ok(if endpoint.with_timeout(TIMEOUT).ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok() {
+    let began = Instant::now();
+    Ok(if endpoint.ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok() {
+        patient.ping_time = began.elapsed();
         Good(format!("UDP passes both ways on {express} and {bulk}."))
     } else {
         Broken(format!(
@@ -50,7 +58,7 @@ pub fn ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
 
 /// The size that a session settles on, in IP bytes.
 pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
-    let (endpoint, peer) = (patient.endpoint(|builder| builder)?.with_timeout(TIMEOUT), patient.peer);
+    let (endpoint, peer) = (patient.endpoint(|builder| builder)?, patient.peer);
     let ping = || endpoint.ping(peer, vec![0; LONG_BYTES]).wait().map(drop);
     let changes = || [endpoint.stats().counters].map(|it| (it.mtu_lowered, it.mtu_raised))[0];
     for _ in 0..MAX_PINGS_TO_SETTLE {
@@ -76,7 +84,7 @@ pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
 pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
     let mut working = 1;
     for on_path in paths().skip(1) {
-        let endpoint = patient.endpoint(on_path)?.with_timeout(PATH_TIMEOUT);
+        let endpoint = patient.endpoint(on_path)?.with_timeout(PATH_TIMEOUT.max(3 * patient.ping_time));
         working += usize::from(endpoint.ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok());
     }
     let count = paths().count();

@@ -72,6 +72,22 @@ fn a_wrong_key_and_a_dead_peer_are_told_apart() {
 }
 
 #[test]
+fn a_missing_right_and_a_missing_key_are_named() {
+    let site = Site::new();
+    let server = bind(site.builder().allow("other", ["echo"]));
+    assert_says(&examine(&site, server.address(), 1), "lanebreak.doctor");
+    assert_says(&site.run(&format!("doctor {} --no-key", server.address()), 1), "Leave out --no-key");
+}
+
+#[test]
+fn a_slow_link_is_not_taken_for_a_firewall() {
+    let fabric = Fabric { hosts_per_rack: 1, uplink_bits_per_second: 1_200_000, ..Fabric::default() };
+    let said = across(Racks::start(fabric), " --gentle", 0);
+    assert_says(&said, "ports     ok");
+    assert_says(&said, "paths     ok");
+}
+
+#[test]
 fn a_hop_that_clears_dscp_is_found_in_both_directions() {
     let said = through_bad_hop(1_500, 2, 0);
     assert_says(&said, "56 arrives as 0");
