@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use lanebreak::{Builder, Key, Keys, Lane, Polling};
 use pyo3::prelude::*;
@@ -12,20 +11,7 @@ use crate::fork::ThisProcess;
 use crate::transfer::Path;
 
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Settings {
-    /// `None` for those of a file.
-    keys: Option<Keys>,
-    key_file: Option<PathBuf>,
-    polling: Polling,
-    mtu: Option<usize>,
-    link_gbps: Option<f64>,
-    dscp: Option<[u8; 8]>,
-    memory_bytes: Option<usize>,
-    handler_queue: Option<usize>,
-    aliases: Vec<SocketAddr>,
-    allow: Option<BTreeMap<String, Vec<String>>>,
-    admin: Option<SocketAddr>,
-}
+pub struct Settings(Box<dyn Fn() -> Builder + Send + Sync>);
 
 #[pymethods]
 impl Settings {
@@ -65,51 +51,38 @@ impl Settings {
         let parse = |alias: &String| {
             alias.parse().map_err(|_| error::setup(format!("the alias {alias:?} is no IP:PORT")))
         };
-        let aliases = aliases.iter().map(parse).collect::<PyResult<_>>()?;
-        let parse = |admin: &str| {
-            admin
-                .parse()
-                .map_err(|_| error::setup(format!("admin={admin:?} is no IP:PORT, such as 0.0.0.0:9400")))
-        };
-        let admin = admin.map(parse).transpose()?;
+        let aliases: Vec<SocketAddr> = aliases.iter().map(parse).collect::<PyResult<_>>()?;
+        let mistake = |admin| error::setup(format!("admin={admin:?} is no IP:PORT, such as 0.0.0.0:9400"));
+        let admin = admin.map(|admin| admin.parse().map_err(|_| mistake(admin))).transpose()?;
         let key_file = key_file.map(|path| path.0);
-        Ok(Self {
-            keys,
-            key_file,
-            polling,
-            mtu,
-            link_gbps,
-            dscp,
-            memory_bytes,
-            handler_queue,
-            aliases,
-            allow,
-            admin,
-        })
+        Ok(Self(Box::new(move || {
+            let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, polling);
+            builder = given(builder, keys.clone(), Builder::keys);
+            builder = given(builder, key_file.clone(), Builder::key_file);
+            builder = given(builder, mtu, Builder::mtu);
+            builder = given(builder, link_gbps, Builder::link_gbps);
+            builder = given(builder, dscp, Builder::dscp);
+            builder = given(builder, memory_bytes, Builder::memory_bytes);
+            builder = aliases.iter().copied().fold(builder, Builder::alias);
+            builder = given(builder, admin, Builder::admin);
+            if let Some(rules) = &allow {
+                // An empty policy is a policy too, and denies all.
+                builder = builder.allow("*", Vec::<String>::new());
+                builder = rules.iter().fold(builder, |builder, (role, methods)| builder.allow(role, methods));
+            }
+            given(builder, handler_queue, Builder::handler_queue)
+        })))
     }
 }
 
 impl Settings {
     pub fn builder(&self) -> Builder {
-        fn given<T>(builder: Builder, value: Option<T>, set: fn(Builder, T) -> Builder) -> Builder {
-            value.into_iter().fold(builder, set)
-        }
-        let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, self.polling);
-        builder = given(builder, self.keys.clone(), Builder::keys);
-        builder = given(builder, self.key_file.clone(), Builder::key_file);
-        builder = given(builder, self.mtu, Builder::mtu);
-        builder = given(builder, self.link_gbps, Builder::link_gbps);
-        builder = given(builder, self.dscp, Builder::dscp);
-        builder = given(builder, self.memory_bytes, Builder::memory_bytes);
-        builder = self.aliases.iter().copied().fold(builder, Builder::alias);
-        builder = given(builder, self.admin, Builder::admin);
-        if let Some(rules) = &self.allow {
-            // An empty policy is a policy too, and denies all.
-            builder = builder.allow("*", Vec::<String>::new());
-            builder = rules.iter().fold(builder, |builder, (role, methods)| builder.allow(role, methods));
-        }
-        given(builder, self.handler_queue, Builder::handler_queue)
+        self.0()
     }
+}
+
+fn given<T>(builder: Builder, value: Option<T>, set: fn(Builder, T) -> Builder) -> Builder {
+    value.into_iter().fold(builder, set)
 }
 
 /// Keeps an endpoint calling some peers as a role.
