@@ -1,10 +1,10 @@
-# A resume copies its draft, unless that is on ext4, XFS or tmpfs
+# A resume on a network file system copies its draft
 
 Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: On a network file system, btrfs, ZFS or an overlay, a resume first copies its draft. It stalls for that long, unless the file system can clone a file, and gets no further if its receiver restarts sooner each time.
+Users see: On a network file system or FUSE, or on btrfs, ZFS or an overlay that has been mounted anew, a resume first copies its draft. It stalls for that long, unless the file system can clone a file, and gets no further if its receiver restarts sooner each time.
 
 ## How it showed
 
@@ -35,6 +35,9 @@ Both were undone.
 
 With [one commit protocol](../../decisions/one-commit-protocol.md) the copy is made wherever a free lock does not prove that the writer has gone: on all but ext4, XFS and tmpfs. That adds btrfs, ZFS and overlays.
 The second attempt above is now the fallback when the disk is full, so a resume needs no room for two drafts: `a_draft_in_a_shared_folder_is_resumed_without_room_for_a_second` passes.
+
+On btrfs, ZFS and overlays a draft of the same mount is now resumed in place again (`a_draft_on_an_overlay_is_resumed_without_being_copied`; the other two are untested).
+They are recognized by the table of mounts, since 9P's `statfs` reports its server's type. A new mount may have another device number, and its draft is then copied once.
 
 ## Test
 
