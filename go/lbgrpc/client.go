@@ -43,7 +43,7 @@ const (
 	// A call that was not executed waits at most this long before it tries again.
 	maxBackoff = 256 * time.Millisecond
 	// A call that may have begun stops asking once its server has been silent for so long.
-	maxSilence = 8 * time.Second
+	maxSilence = 9 * time.Second
 )
 
 // shared is the endpoint of every connection that NewClient makes. It lasts as long as the process.

@@ -44,7 +44,7 @@ func inAnotherProcess(t *testing.T, address string) (*os.Process, func() string)
 	}
 }
 
-func TestACallThatHasBegunOutlastsAPauseOfItsServer(t *testing.T) {
+func TestACallThatHasBegunOutlastsAPauseOfItsServerAndEndsAfterItsDeath(t *testing.T) {
 	if address := os.Getenv("SERVER_ADDRESS"); address != "" {
 		serve(t, lbgrpc.NewServer(), address, func(context.Context) error {
 			fmt.Println("began")
@@ -57,7 +57,7 @@ func TestACallThatHasBegunOutlastsAPauseOfItsServer(t *testing.T) {
 	server, nextLine := inAnotherProcess(t, address)
 	client := connect(t, lbgrpc.NewClient, address)
 	// One pause meets the first call. The other meets a later one, and is longer than a server waits for a silent client.
-	for after, length := range map[time.Duration]time.Duration{100 * time.Millisecond: 2500 * time.Millisecond, 700 * time.Millisecond: 5 * time.Second} {
+	for after, length := range map[time.Duration]time.Duration{100 * time.Millisecond: 2500 * time.Millisecond, 700 * time.Millisecond: 8 * time.Second} {
 		var call sync.WaitGroup
 		call.Go(func() { expect(t.Context(), t, client, codes.OK, "", grpc.WaitForReady(true)) })
 		nextLine()
@@ -67,6 +67,28 @@ func TestACallThatHasBegunOutlastsAPauseOfItsServer(t *testing.T) {
 		must(0, server.Signal(syscall.SIGCONT))
 		call.Wait()
 	}
+	go func() {
+		nextLine()
+		must(0, server.Kill())
+	}()
+	expect(t.Context(), t, client, codes.Unknown, "unknown", grpc.WaitForReady(true))
+}
+
+func TestAHandlerIsCancelledAfterItsClientHasDied(t *testing.T) {
+	if address := os.Getenv("SERVER_ADDRESS"); address != "" {
+		expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.OK, "")
+		return
+	}
+	address, began := freeAddress(t), make(chan context.Context)
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		began <- ctx
+		<-t.Context().Done()
+		return nil
+	})
+	client, _ := inAnotherProcess(t, address)
+	ctx := <-began
+	must(0, client.Kill())
+	<-ctx.Done()
 }
 
 // The client is paused while it is told to ask again, so no open call can carry its cancellation.

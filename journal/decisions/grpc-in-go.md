@@ -29,3 +29,12 @@ They repeat a little of what streams know, and had two of the same faults, both 
 
 - A server that is stopping must still take calls for its tickets, so it refuses new ones in a response. A service then preferred that member, as the least loaded. Clients now report it (`lb_service_report_draining`).
 - A handler that passed on the trailer `lanebreak-outcome` of a call of its own could have been run twice under `WaitForReady`. The server drops those trailers.
+
+## Pauses and stops
+
+A server's pause of 1.8 s failed a call with a longer deadline, since a ticket could be used only once and a timeout might have spent it. Now the client chooses one ticket for the whole call, and may ask as often as it likes.
+The server keeps a slow handler's response until the client releases it, or has not asked for 4 s of the server's own running time. The release also lets `GracefulStop` end as soon as a client has left.
+
+- **The cost.** Nothing tells a pause from a death, so a call with no deadline whose server is killed and not replaced now fails after 9 to 12 s, and not 2. A stop or a restart ends it at once.
+- A quick handler's response is not kept, or every call would cost a release. So a call whose request meets a pause of 1.9 s, or whose only answer is lost for that long, still ends unknown.
+- `GracefulStop` still waits 4 s for a client that was killed between two calls.

@@ -34,7 +34,7 @@ One run each, with seed 9417. At 0efd78c4 `calls` and `tuned` held, `rust` had 2
 
 ## C and Go
 
-An independent review found these. None is known to be mended, and none has a test.
+An independent review found these. All have since been mended, with tests in `crates/c/tests/api.c` and `go/lbgrpc`.
 
 - `lb_together` from `atexit`, or from a static destructor, fails and skips its work.
 - The library's threads block no signals, so a daemon that blocks SIGTERM only after `lb_open` is killed by it. `lb_poll` does not return for a signal.
