@@ -34,16 +34,7 @@ pub(crate) struct BulkMemory {
 impl BulkMemory {
     /// Keeps up to `limit_bytes` that are not in use.
     pub fn new(limit_bytes: usize, workers: Workers) -> Self {
-        let freers = workers.clone();
-        Self { pool: BufferPool::new(limit_bytes, move |block| freers.run(move || drop(block))), workers }
-    }
-
-    /// Has a worker free what has long been unused.
-    pub fn trim(&self) {
-        if !self.pool.is_empty() {
-            let pool = self.pool.clone();
-            self.workers.run(move || pool.trim());
-        }
+        Self { pool: BufferPool::with_workers(limit_bytes, Some(workers.clone())), workers }
     }
 }
 
