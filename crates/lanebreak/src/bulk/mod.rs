@@ -178,8 +178,7 @@ impl BulkLane {
             })
         };
         let config = settings.config.clone();
-        // Linux doubles this for overhead, but frees what has been read only a quarter at a time. Fairness chunks need room too.
-        let socket_bytes = sockets[0][0].receive_buffer_bytes();
+        let socket_bytes = capacity_bytes(&sockets[0][0]);
         let egress = Arc::new(Egress::new(&config));
         let shared = Arc::new(Shared {
             settings: settings.clone(),
@@ -331,6 +330,12 @@ impl BulkLane {
     }
 }
 
+/// The credit that a socket can take. Linux doubles its buffer for overhead, of which batches have little. But it frees
+/// what has been read only a quarter of that at a time, and an eighth is left for headers and fairness chunks.
+fn capacity_bytes(socket: &Socket) -> usize {
+    2 * socket.receive_buffer_bytes() * 5 / 8
+}
+
 impl Drop for BulkLane {
     fn drop(&mut self) {
         if self.has_this_thread() { self.ask_to_stop() } else { self.stop() }
@@ -396,5 +401,4 @@ impl Shared {
 }
 
 #[cfg(test)]
-#[path = "stats_tests.rs"]
 mod tests;

@@ -16,7 +16,6 @@ use super::plan::{PLAN_EVERY, SharedPlans};
 use super::reassembler::SharedMessage;
 use super::registry::Registry;
 use super::source::Source;
-use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
 use crate::wire::Transmit;
