@@ -69,3 +69,4 @@ mod timings;
 mod trickling;
 #[cfg(test)]
 mod wire;
+mod zz; // T

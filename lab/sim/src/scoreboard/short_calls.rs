@@ -152,6 +152,27 @@ pub(super) fn slow_peers(draw: &mut Draw) {
     }
 }
 
+/// Packets take 35 to 60% of each host's core. A third of the hosts are paused, cut off or killed.
+pub(super) fn fleets(draw: &mut Draw) {
+    let (hosts, each_per_s) = (draw.count(30, 48), draw.between(600.0, 1_000.0) * f64::from(lanebreak_proto::k!(FS, 1)));
+    // Each of a call's two hosts sends a packet and receives one.
+    let packet_cost_ns = (draw.between(0.35, 0.6) * 1e9 / (4.0 * each_per_s)) as u64;
+    let delay_ns = draw.delay_ns(100.0, 5e3);
+    draw.network(Topology { host_cores: 1, packet_cost_ns, delay_ns, ..rack(hosts) });
+    draw.options.warm = true;
+    let (width, bytes) = (draw.count(4, 24), [draw.count(100, 1_200); 2]);
+    let steps = Steps::new(0..7_000, each_per_s * f64::from(hosts), 0..hosts, 0..hosts);
+    draw.steps(Steps { width, bytes, ..steps });
+    let (jitter_us, loss_percent) = (draw.between(100.0, 20e3), draw.between(0.1, 2.5));
+    draw.fault(Jitter, 0..hosts, THROUGHOUT, jitter_us);
+    draw.fault(Loss, 0..hosts, THROUGHOUT, loss_percent);
+    let (action, end_ms) = (draw.pick(&[Pause, Isolate, Kill]), 2_000 + draw.millis(800, 2_500));
+    draw.fault(action, 0..hosts / 3, 2_000..end_ms, 0.0);
+    draw.sheds_whole_steps = false;
+    draw.is_exposed =
+        Box::new(move |row| row.src.0.min(row.dst.0) < hosts / 3 && row.start_ns < end_ms * MS + RECOVERY_NS);
+}
+
 /// The late hosts need 20 to 60% of the time that is left to them.
 pub(super) fn late_callers(draw: &mut Draw) {
     let (hosts, host_cores) = (draw.count(4, 24), draw.pick(&[1, 1, 2]));

@@ -37,6 +37,10 @@ impl SocketQueue {
         if sent_at < self.sent_at {
             return sent_at;
         }
+        if crate::k!(QHOLD, 0) > 0.0 && sent_at < self.lapses_at {
+            let twice = self.lapses_at - self.read_at;
+            return (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at).max(sent_at + (twice * 3 / 4).min(std::time::Duration::from_millis(crate::k!(QHOLD, 0) as u64)));
+        }
         (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at)
     }
 }

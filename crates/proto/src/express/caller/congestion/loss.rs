@@ -33,7 +33,7 @@ pub(super) struct LossDetector {
 impl LossDetector {
     /// Takes an answer's counts.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, used: u32) -> Loss {
-        let most = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
+        let most = if has_queue { QUEUED_TOLERANCE } else { crate::k!(CALM, 0.35) };
         let tolerance = (REPAIR_TIME / sample.rtt.as_secs_f32()).clamp(QUEUED_TOLERANCE, most);
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
