@@ -29,7 +29,7 @@ fn brk_overload_with_held_packets() {
         });
         let mut calls = Vec::new();
         for nth in 0..40_000 {
-            calls.push((network.now, network.call(0, 1 + nth % peers, ECHO, payload(1_000))));
+            calls.push((network.now, network.call(0, 1 + fastrand::Rng::with_seed(nth).usize(..peers), ECHO, payload(1_000))));
             network.run(250 * US);
             clock.set(network.now);
             network.sent.clear();

@@ -32,6 +32,7 @@ impl SocketQueue {
         }
     }
 
+    pub fn wait(&self) -> Duration { (self.lapses_at - self.read_at) / 2 }
     /// Until when this queue explains that a try which left at `sent_at` has had no answer.
     pub fn holds_until(&self, sent_at: Time) -> Time {
         if sent_at < self.sent_at {
