@@ -69,4 +69,3 @@ mod timings;
 mod trickling;
 #[cfg(test)]
 mod wire;
-mod zz; // T

@@ -80,7 +80,6 @@ pub const FAMILIES: &[Family] = &[
     drawn("meshes", EXPRESS, 36, short_calls::meshes, "all call all across busy uplinks, through an outage"),
     drawn("storms", EXPRESS, 30, storms::storms, "all call all, while each host has outages and weather of its own"),
     drawn("mixed-storms", EXPRESS, 30, storms::mixed_storms, "those with calls of up to 40 KB, and slow handlers"),
-    drawn("fleets", EXPRESS, 15, short_calls::fleets, "all call all on busy hosts of one core, and a third of those fail"),
     drawn("slow-peers", EXPRESS, 60, short_calls::slow_peers, "a new caller's steps meet one peer with jitter and bursts of loss"),
     drawn("late-callers", EXPRESS, 60, short_calls::late_callers, "a mesh on busy cores, or with a CPU quota"),
     drawn("port-overloads", EXPRESS, 75, short_calls::port_overloads, "up to four times what one port carries, beside bystanders"),
@@ -194,7 +193,7 @@ pub struct Load {
     /// How to run it.
     pub options: Options,
     /// By row: whether the call meets an overload or a dead peer, and so may fail.
-    pub exposed: Vec<bool>,
+    exposed: Vec<bool>,
     /// Whether the rest of such a call's step may fail with it.
     sheds_whole_steps: bool,
     /// These two are faults that a workload's files cannot express.
@@ -205,7 +204,6 @@ pub struct Load {
 impl Load {
     /// Simulates the load.
     pub fn play(&self) -> Result<History, ConfigError> {
-        if std::env::var("K_T").is_ok() { for h in &self.holds { println!("hold {:?} {:?}", h.host, h.span_ns); } } // T
         let (one_way_cuts, holds) = (self.one_way_cuts.clone(), self.holds.clone());
         crate::play(&Script { one_way_cuts, holds, ..Script::new(&self.workload, self.options) }, |_| ())
     }

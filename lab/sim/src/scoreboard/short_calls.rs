@@ -85,13 +85,11 @@ fn mesh(draw: &mut Draw, share: f64, most_calls_per_s: f64, span_ms: std::ops::R
 
 pub(super) fn meshes(draw: &mut Draw) {
     let share = draw.between(0.5, 0.8);
-    let share = if lanebreak_proto::k!(HARD, 0) > 0.0 { 0.8 } else { share }; // T
     let steps = mesh(draw, share, 20_000.0, 0..4_500);
     let hosts = steps.callers.end;
     draw.steps(steps);
     let (action, targets) = draw.pick(&[(KillSwitch, 1), (Pause, hosts / 3), (Isolate, hosts / 4)]);
     let end_ms = 1_000 + draw.millis(300, 800);
-    let end_ms = if lanebreak_proto::k!(HARD, 0) > 0.0 { 1_800 } else { end_ms }; // T
     draw.fault(action, 0..targets, 1_000..end_ms, 0.0);
 }
 
@@ -152,27 +150,6 @@ pub(super) fn slow_peers(draw: &mut Draw) {
         let end_ms = at_ms + draw.millis(10, 60);
         draw.fault(Isolate, 1..2, at_ms..end_ms, 0.0);
     }
-}
-
-/// Packets take 35 to 60% of each host's core. A third of the hosts are paused, cut off or killed.
-pub(super) fn fleets(draw: &mut Draw) {
-    let (hosts, each_per_s) = (draw.count(30, 48), draw.between(600.0, 1_000.0) * f64::from(lanebreak_proto::k!(FS, 1)));
-    // Each of a call's two hosts sends a packet and receives one.
-    let packet_cost_ns = (draw.between(0.35, 0.6) * 1e9 / (4.0 * each_per_s * f64::from(lanebreak_proto::k!(FC, 1)))) as u64;
-    let delay_ns = draw.delay_ns(100.0, 5e3);
-    draw.network(Topology { host_cores: 1, packet_cost_ns, delay_ns, ..rack(hosts) });
-    draw.options.warm = true;
-    let (width, bytes) = (draw.count(4, 24), [draw.count(100, 1_200); 2]);
-    let steps = Steps::new(0..7_000, each_per_s * f64::from(hosts), 0..hosts, 0..hosts);
-    draw.steps(Steps { width, bytes, ..steps });
-    let (jitter_us, loss_percent) = (draw.between(100.0, 20e3), draw.between(0.1, 2.5).max(lanebreak_proto::k!(FL, 0).into()));
-    draw.fault(Jitter, 0..hosts, THROUGHOUT, jitter_us);
-    draw.fault(Loss, 0..hosts, THROUGHOUT, loss_percent);
-    let (action, end_ms) = (draw.pick(&[Pause, Isolate, Kill]), 2_000 + draw.millis(800, 2_500));
-    draw.fault(action, 0..hosts / 3, 2_000..end_ms, 0.0);
-    draw.sheds_whole_steps = false;
-    draw.is_exposed =
-        Box::new(move |row| row.src.0.min(row.dst.0) < hosts / 3 && row.start_ns < end_ms * MS + RECOVERY_NS);
 }
 
 /// The late hosts need 20 to 60% of the time that is left to them.

@@ -153,7 +153,7 @@ impl<T> Caller<T> {
             Front::Call(handle) => {
                 // A step that has begun to leave should end whole, so near its deadline it has the room that retries have.
                 let hurries = self.calls.get(handle).is_some_and(|call| {
-                    gate == Gate::Shared && crate::k!(xHURRY, 0) == 0.0
+                    gate == Gate::Shared
                         && call.has_siblings()
                         && self.congestion.has_room_to_retry()
                         && self.is_too_late(now, gate, call, false)
@@ -164,7 +164,6 @@ impl<T> Caller<T> {
                 });
                 if may_go {
                     self.backlog.pop(gate, front);
-                    if self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) { crate::tally(now, if gate == Gate::Shared { "SHEDCALL.s" } else { "SHEDCALL.o" }, 1.0); } // T
                     match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
                         false => self.admit(now, now - waited, handle, hurries, shared),
@@ -194,7 +193,7 @@ impl<T> Caller<T> {
                 let mut calls = step.calls.iter().filter_map(|&call| self.calls.get(call));
                 // Only an overload is a reason to refuse the calls to other peers.
                 self.is_faulty(now, peer)
-                    || crate::k!(xIMP, 0) == 0.0 && now > step.since + GONE_AFTER
+                    || now > step.since + GONE_AFTER
                         && self.congestion.is_impaired(now, gate)
                         && calls.any(|call| call.peer != peer)
             }
@@ -239,7 +238,6 @@ impl<T> Caller<T> {
         let Some(timeout) = self.first_open(&step).map(Call::timeout) else { return };
         self.congestion.on_shed(now, step.gate, now - step.since, timeout);
         shared.counters.steps_shed += 1;
-        crate::tally(now, if step.gate == Gate::Shared { "SHED.s" } else { "SHED.o" }, step.calls.len() as f32); // T
         step.calls.into_iter().for_each(|call| self.end(call, Err(SHED), shared));
     }
 }

@@ -32,15 +32,10 @@ impl SocketQueue {
         }
     }
 
-    pub fn wait(&self) -> Duration { (self.lapses_at - self.read_at) / 2 }
     /// Until when this queue explains that a try which left at `sent_at` has had no answer.
     pub fn holds_until(&self, sent_at: Time) -> Time {
         if sent_at < self.sent_at {
             return sent_at;
-        }
-        if crate::k!(QHOLD, 0) > 0.0 && sent_at < self.lapses_at {
-            let twice = self.lapses_at - self.read_at;
-            return (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at).max(sent_at + (twice * 3 / 4).min(std::time::Duration::from_millis(crate::k!(QHOLD, 0) as u64)));
         }
         (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at)
     }

@@ -77,7 +77,7 @@ impl Estimate {
         let (rtt, least_rtt, weight) =
             (sample.rtt.as_secs_f32(), sample.least_rtt.as_secs_f32(), self.weight());
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
-        self.path = if sample.is_new && crate::k!(xNEW, 0) == 0.0 { nearest } else { least_rtt };
+        self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += 1.0;
         self.rtt += (rtt - self.rtt) * weight;
         self.queue += (self.queue_in(sample) - self.queue) * weight;
@@ -103,7 +103,7 @@ impl Estimate {
 
     /// The longest queue that says nothing of congestion.
     pub fn ambient(&self) -> f32 {
-        AMBIENT_TIMES * self.usual_queue + self.path / PATH_PARTS * (1.0 - crate::k!(xPATH, 0))
+        AMBIENT_TIMES * self.usual_queue + self.path / PATH_PARTS
     }
 
     pub fn has_queue(&self) -> bool {

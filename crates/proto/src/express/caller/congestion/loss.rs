@@ -28,24 +28,17 @@ pub(super) struct LossDetector {
     sum: f32,
     /// The losses that may yet be forgiven.
     credit: f32,
-    pub ambient: f32,
-    seen: f32,
 }
 
 impl LossDetector {
     /// Takes an answer's counts.
     pub fn on_sample(&mut self, sample: Sample, has_queue: bool, used: u32) -> Loss {
-        if !has_queue && sample.packets > 0 {
-            let packets = f32::from(sample.packets).min(32.0);
-            self.seen = (self.seen.max(64.0) + packets).min(crate::k!(AMBN, 512));
-            self.ambient = (self.ambient + (f32::from(sample.lost.min(1)) - packets * self.ambient) / self.seen).min(crate::k!(AMBCAP, 0.06));
-        }
-        let most = if has_queue { QUEUED_TOLERANCE + crate::k!(AMB, 0) * self.ambient } else { CALM_TOLERANCE };
+        let most = if has_queue { QUEUED_TOLERANCE } else { CALM_TOLERANCE };
         let tolerance = (REPAIR_TIME / sample.rtt.as_secs_f32()).clamp(QUEUED_TOLERANCE, most);
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + 1.0);
         self.sum = (self.sum + lost - tolerance * f32::from(sample.packets)).max(0.0);
-        if self.sum > OVERFLOW_SUM + crate::k!(AMBS, 0) * self.ambient + used as f32 / SLOTS_PER_LOSS {
+        if self.sum > OVERFLOW_SUM + used as f32 / SLOTS_PER_LOSS {
             self.sum = 0.0;
             Loss::Overflow
         } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {
@@ -58,7 +51,7 @@ impl LossDetector {
     /// Takes the same counts, and returns the losses beyond a `forgiven` share of packets.
     pub fn excess(&mut self, sample: Sample, forgiven: f32) -> f32 {
         let credit =
-            self.credit + (forgiven + crate::k!(AMBF, 0) * self.ambient) * f32::from(sample.packets) - f32::from(sample.lost).min(OVERFLOW_SUM);
+            self.credit + forgiven * f32::from(sample.packets) - f32::from(sample.lost).min(OVERFLOW_SUM);
         self.credit = credit.clamp(0.0, OVERFLOW_SUM);
         (-credit).max(0.0)
     }

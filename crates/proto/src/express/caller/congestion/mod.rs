@@ -140,7 +140,6 @@ impl Controller {
             || is_behind_shared && self.shared.overload.sheds(waited, timeout)
     }
 
-    pub fn shared_used(&self) -> u32 { self.shared.used }
     /// Whether no slot is held.
     pub fn is_idle(&self) -> bool {
         self.shared.used == 0 && self.peers.values().all(|peer| peer.window.used == 0)
@@ -191,9 +190,8 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
-            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
-            if crate::k!(xREO2, 0) == 0.0 && other != peer && self.reorders(now, other) {
+            if other != peer && self.reorders(now, other) {
                 self.shared.reopen();
             }
         }
@@ -215,7 +213,7 @@ impl Controller {
         state.window.estimate.on_sample(sample);
         let used = state.window.used as usize;
         // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
-        let is_mostly_long = crate::k!(xMOSTLY, 0) == 0.0 && own.wait.is_none() && 2 * used < own.calls;
+        let is_mostly_long = own.wait.is_none() && 2 * used < own.calls;
         let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
@@ -227,7 +225,7 @@ impl Controller {
 
     /// Gives the shared window an answer, whose delay and losses count if it has a `witness`.
     fn tell_shared(&mut self, now: Time, witness: Option<PeerKey>, mut sample: Sample, demand: Demand) {
-        if sample.is_stale && crate::k!(xPLAUS, 0) == 0.0 {
+        if sample.is_stale {
             sample.rtt = sample.rtt.min(self.shared.estimate.longest_plausible(now));
         }
         let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
@@ -235,7 +233,7 @@ impl Controller {
         let Some(peer) = witness else { return self.shared.on_progress(now, sample, demand) };
         if !is_quick {
             self.slow_until = now + sample.rtt;
-        } else if crate::k!(xSLOWU, 0) == 0.0 && now < self.slow_until && sample.lost == 0 && demand.wait.is_some() {
+        } else if now < self.slow_until && sample.lost == 0 && demand.wait.is_some() {
             // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
             return;
         }

@@ -188,7 +188,6 @@ impl Window {
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
-        { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
@@ -199,7 +198,7 @@ impl Window {
             self.overload.on_empty_queue(now);
             let queue = self.estimate.queue.max(self.estimate.queue_in(sample));
             if queue < LONG_TARGET + self.estimate.path && !sample.is_stale {
-                self.estimate.on_calm(sample.is_progress, 1.0 / if crate::k!(xUA, 0) > 0.0 { 16.0 } else { role.usual_answers });
+                self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
             }
         }
     }
@@ -209,24 +208,23 @@ impl Window {
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
         let event = LossEvent { at: now, wait: demand.seconds(), queue: self.estimate.queue };
         if loss == Loss::Overflow {
-            crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
         let is_disproved = self.tightened.faded(now, event.wait) >= 1.0
             && event.queue >= role.disproving_queue * self.tightened.queue
             && !self.overload.is_on();
-        if loss == Loss::Overflow || loss == Loss::Suspicious && is_short && crate::k!(xSUSP, 0) == 0.0 {
+        if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
             (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
         } else if is_disproved {
             self.tight_until = self.tight_until.min(now);
-        } else if now < self.tight_until && event.wait > TIGHT_WAIT && crate::k!(xRENEW, 0) == 0.0 {
+        } else if now < self.tight_until && event.wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
         let is_starved =
             self.limit < 2.0 && demand.calls >= role.starved_calls && demand.seconds() > self.estimate.rtt;
-        if crate::k!(xSTARVE, 0) == 0.0 && is_starved && !self.overload.is_on() && self.clean_answers >= STARVED_ANSWERS {
+        if is_starved && !self.overload.is_on() && self.clean_answers >= STARVED_ANSWERS {
             self.harmless_queue = AMBIENT_TIMES * self.estimate.queue;
         }
     }
@@ -241,7 +239,7 @@ impl Window {
         let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
-            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2] * (1.0 - crate::k!(xT2, 0)))
+            + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
             + self.harmless_queue;
         let target = if now < self.tight_until { tight.min(long) } else { long };
         if self.limit < floor {
@@ -250,7 +248,7 @@ impl Window {
         }
         if queue.min(mean_queue) > target {
             self.limit = self.limit.min(floor.max(self.used as f32));
-            if crate::k!(xTRIAL, 0) == 0.0 && !self.is_congested(now) && self.limit >= TRIAL_SLOTS {
+            if !self.is_congested(now) && self.limit >= TRIAL_SLOTS {
                 self.trial = Some(Trial { limit: self.limit, peak_queue: mean_queue });
             }
             if wait > 0.0 || self.trial.is_some() {
@@ -287,9 +285,9 @@ impl Window {
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {
         let gain = match self.used as f32 {
             used if self.limit < INITIAL_LIMIT.max(used + 1.0) => {
-                1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait * (1.0 - crate::k!(xINC, 0))) / self.limit.max(1.0)
+                1.0 - aimd_share + (INCREASE[0] + INCREASE[1] * wait) / self.limit.max(1.0)
             }
-            used if self.limit > 2.0 * used => -UNUSED_CUT * (1.0 - crate::k!(xUNUSED, 0)),
+            used if self.limit > 2.0 * used => -UNUSED_CUT,
             _ => 0.0,
         };
         if sample.is_progress {

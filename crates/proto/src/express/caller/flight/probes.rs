@@ -38,11 +38,6 @@ impl Flight {
         // A call with a short deadline still has time for one retry.
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
-        if crate::k!(GRID, 0) > 0.0 && session.queue.wait().as_micros() as f32 >= crate::k!(LATE, 0) && !self.sending && (matches!(self.reply, Reply::Working) || crate::k!(FIRST, 0) > 0.0 && !self.is_parked() && self.may_poll(session) && session.response_time.get() > 4 * POLL_WITHIN) && (self.probes == 0 || crate::k!(GRIDP, 0) > 0.0) {
-            let slow = if crate::k!(BYAGE, 0) > 0.0 { self.age(self.active_at) } else { self.age(self.active_at).max(session.response_time.get()) };
-            let times = 1 << ((slow.as_millis() / 80).max(1).ilog2()).min(crate::k!(GRID, 0) as u32);
-            return timeout_at.max(Grid::new(POLL_WITHIN / 2 * times, self.session.0).at_or_before(self.active_at + POLL_WITHIN * times));
-        }
         if !self.is_parked() {
             return timeout_at;
         }
