@@ -29,6 +29,7 @@ All figures are simulated. Commits 9c43c3b6 and 6beeb5a5 have a switch for each 
 | The tight target ends | One burst of loss, then 20 ms of delay: a call's time 5 s later | 533 ms | 20 ms |
 | ... | Ordinary `slow-peers`: step P99 | 118 ms | 93 ms |
 | 300 ms more | A new caller, whose one peer has 200 ms of queue: errors of 6,000 | 4,315 | 0 |
+| Polls are up to four times rarer while a server is behind | Ten of thirty busy hosts restart, three seeds: errors from 1.2 s later on | 7,116 | 794 |
 
 ## What failed
 

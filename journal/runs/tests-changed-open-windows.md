@@ -7,3 +7,4 @@
 | `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up` | No longer an expected failure, and has three more loads | Mended |
 | `a_few_held_packets_leave_few_calls_of_an_overload_unknown` | No longer an expected failure, and also runs after two seconds of calm | Mended |
 | `calls_get_through_beside_a_neighbour_amid_jitter_on_any_draw` | No longer an expected failure | Mended |
+| `short_calls_beside_long_requests_that_have_no_time_to_wait_are_served` | No longer an expected failure | Mended |

@@ -51,7 +51,7 @@ impl Sub for Time {
 }
 
 /// A [`Duration`] in half the room, for what is kept of every peer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Span(u64);
 
 impl Span {

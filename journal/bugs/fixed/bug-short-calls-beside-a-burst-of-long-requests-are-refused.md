@@ -30,6 +30,6 @@ An independent review found that the test lost its mark of expected failure and 
 On the same virtual network, no call failed with 20,000 or 40,000 long requests, nor when three more callers added 5,000 each.
 
 It also found that long requests with 0.7 s or less left did not wait, and so still took that room: with a timeout of 0.8 s, 3 short calls were refused.
-[They now wait too](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md), and that load fails no call with timeouts from 0.3 s up. Long requests that do not fit their timeouts are [an open bug](../open/bug-hasty-long-requests-take-short-calls-room.md).
+[They now wait too](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md), and that load fails no call with timeouts from 0.3 s up. Long requests that do not fit their timeouts are [an open bug](bug-hasty-long-requests-take-short-calls-room.md).
 
 From reading the code: the room kept is a thirtieth of what other sessions leave free, so "2 MiB or more" holds only for a session that is alone.

@@ -2,7 +2,7 @@
 
 Found as: reading the code
 
-Kind: Calls that fail though their load fits
+Kind: Limits: loads that TCP cannot finish in 1.2 s either
 
 Users see: After an outage, switches near their limit shed some steps, and hold others for over a second.
 
@@ -15,7 +15,7 @@ These switches are limited in packets, and [challenges, path tests and unmarked 
 
 ## Cause
 
-The load does not fit: in the lab TCP failed 6,194 calls of one seed. Steps wait at their callers for well over a second, and it is chance whether one expires.
+The load does not fit: [TCP fails 10,058 calls](../../runs/overloads-and-open-bugs-beside-tcp.md) of the test's seed, where we fail 17. So its refusals break no promise. Its stalls and few unknown outcomes are [not excused](bug-lost-call-waits-for-its-retry.md). Steps wait at their callers for well over a second, and it is chance whether one expires.
 
 The rise was not chance: seeds 21 to 80 went from 2,991 to 5,376. Most of it was the price of [the handshake for a peer that seems clear of the bottleneck](../fixed/bug-restart-costs-a-congested-caller-a-call.md).
 Without that handshake, 1,469 fail on the twenty seeds and 3,651 on the sixty. Without the backoff from silent peers, 2,698 fail on the twenty.

@@ -12,7 +12,7 @@ Users see: Of 14,000 short messages that go to one host at one instant, some wai
 
 ## Cause
 
-They need no grant, so nothing gives them turns, and the link needs 0.73 s for them all.
+They need no grant, so nothing gives them turns, and the link needs 0.73 s for them all. [TCP's slowest call](../../runs/overloads-and-open-bugs-beside-tcp.md) takes 0.72 s.
 
 ## What was tried
 

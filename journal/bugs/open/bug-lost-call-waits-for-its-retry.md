@@ -18,6 +18,8 @@ These five cases break the rule on stalls in `lanebreak recovery --seeds 11`, at
 
 On that seed `shallow-800`, an outage of 0.8 s, stalls for 1.9 s and fails ten calls.
 
+[TCP fails half of the first load's calls](../../runs/overloads-and-open-bugs-beside-tcp.md), which does not excuse a stall. The experiment `thrice` stalls too, for 769 ms in simulation.
+
 ## Cause
 
 By reading: two losses at the longest timeout and a full queue take 250 + 250 + 213 ms. The 1.9 s is probably the retry budget's trickle, which is 68% of that smaller link, and goes to the calls nearest their deadline.

@@ -412,14 +412,7 @@ fn short_calls_beside_long_requests_that_have_no_time_to_wait_are_served() {
         network.call(1, 0, ECHO, payload(10))
     }));
     let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
-    assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
-    lanebreak_test_support::expect_failure(
-        "bug-hasty-long-requests-take-short-calls-room",
-        "refused",
-        || {
-            assert!(failures.is_empty(), "{} short calls were refused", failures.len());
-        },
-    );
+    assert!(failures.is_empty(), "{} short calls were refused", failures.len());
 }
 
 /// Rule O7. The link needs 0.1 s for all.

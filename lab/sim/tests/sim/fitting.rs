@@ -720,6 +720,38 @@ fn a_restarted_server_with_many_rare_callers_catches_up() {
     assert_no_owed_call_fails(["outages:737".into()]);
 }
 
+/// Thirty hosts of one core all call all, which takes 56% of their time. Ten of them are out for so long.
+fn busy_fleet(name: &'static str, action: Action, out_ms: u64) -> Load {
+    let topology = Topology { host_cores: 1, packet_cost_ns: 630_000, ..rack(30) };
+    let load = Load::new(name, topology, Steps::new(0..8_000, 6_700, 0..30, 0..30).of(4));
+    Load { is_owed: |row| row.start_ns > 5 * SECOND, ..load.with(action, 0..10, 2_000..2_000 + out_ms, 0.0) }
+}
+
+/// Rule R3. Every call to a host that is behind is parked. With a poll every 80 ms, over 1,400 calls fail on each seed.
+#[test]
+fn polls_cost_restarted_hosts_few_calls() {
+    assert_each(&[busy_fleet("restarted-fleet", Action::Kill, 1_800)], |load, workload, history| {
+        let owed = workload.trace.iter().zip(&history.calls).filter(|(row, _)| (load.is_owed)(row));
+        let failed = owed.filter(|(_, call)| call.outcome.is_error()).count();
+        (failed > 1_000).then(|| format!("{failed} calls failed"))
+    });
+}
+
+#[test]
+fn busy_hosts_catch_up_after_a_pause() {
+    expect_failure("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", || {
+        assert_no_errors(&[busy_fleet("paused-fleet", Action::Pause, 1_000)]);
+    });
+}
+
+/// One rack's switch is down for 0.8 s, and the uplinks are busy.
+#[test]
+fn a_busy_mesh_repairs_all_that_an_outage_has_lost() {
+    expect_failure("bug-a-busy-mesh-repairs-an-outage-too-slowly", "errors", || {
+        assert_no_owed_call_fails(["meshes:733".into()]);
+    });
+}
+
 /// Rule R6. Their handshakes overflow an uplink, and jitter then keeps every round trip far over the tight target.
 #[test]
 fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {

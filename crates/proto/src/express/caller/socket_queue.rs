@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::rto::MAX_RTO;
+use super::rto::{MAX_RTO, MIN_RTO};
 use crate::units::{Span, Time};
 use crate::wire::frame::Echo;
 
@@ -19,8 +19,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct SocketQueue {
     sent_at: Time,
     read_at: Time,
-    /// After that, twice as long as it lay in the socket.
-    lapses_at: Time,
+    waited: Span,
 }
 
 impl SocketQueue {
@@ -28,8 +27,13 @@ impl SocketQueue {
     pub fn on_echo(&mut self, arrived_at: Time, echo: Echo) {
         let (sent_at, read_at) = (echo.stamp.before(arrived_at), arrived_at - echo.held);
         if sent_at >= self.sent_at {
-            *self = Self { sent_at, read_at, lapses_at: read_at + 2 * echo.waited };
+            *self = Self { sent_at, read_at, waited: echo.waited.into() };
         }
+    }
+
+    /// Whether that try lay in the socket for longer than a thread is now and then late.
+    pub fn is_behind(&self) -> bool {
+        self.waited.get() >= MIN_RTO
     }
 
     /// Until when this queue explains that a try which left at `sent_at` has had no answer.
@@ -37,7 +41,7 @@ impl SocketQueue {
         if sent_at < self.sent_at {
             return sent_at;
         }
-        (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at)
+        (sent_at.max(self.read_at) + MAX_RTO).min(self.read_at + 2 * self.waited.get())
     }
 }
 

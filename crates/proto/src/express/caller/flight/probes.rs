@@ -42,8 +42,20 @@ impl Flight {
             return timeout_at;
         }
         // Thousands of long messages may be waiting, so the polls of one session share packets.
-        let within = self.poll_within(session);
-        timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + within))
+        let times = self.poll_backoff(session);
+        let (grid, within) =
+            (Grid::new(times * POLL_WITHIN / 2, self.session.0), times * self.poll_within(session));
+        timeout_at.max(grid.at_or_before(self.active_at + within))
+    }
+
+    /// A server that is behind has every call parked, and their polls would keep it behind. So those become up to four times rarer.
+    fn poll_backoff(&self, session: &Session) -> u32 {
+        let awaits_handler = matches!(self.reply, Reply::Working) && !self.sending && self.probes == 0;
+        if !awaits_handler || !session.queue.is_behind() {
+            return 1;
+        }
+        let expected = self.age(self.active_at).max(session.response_time.get());
+        [4, 2].into_iter().find(|&times| expected >= times * POLL_WITHIN).unwrap_or(1)
     }
 
     /// When to work [`Self::probe_at`] out again. A timeout of over [`MAX_RTO`] may fall long before it has passed.

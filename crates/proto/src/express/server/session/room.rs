@@ -24,8 +24,11 @@ impl Session {
         self.tally.committed() * PARTS_OF_FREE < free_bytes(cx)
     }
 
-    pub(super) fn may_start_call<T>(&self, cx: &Context<'_, T>) -> bool {
-        self.tally.committed() * PARTS_OF_FREE_FOR_CALLS < free_bytes(cx)
+    /// A long request that has no time to wait may take most of the room that is kept for short ones, but not the last of it.
+    pub(super) fn may_start_call<T>(&self, is_long: bool, cx: &Context<'_, T>) -> bool {
+        let held = self.tally.committed();
+        let kept = if is_long { held / PARTS_OF_FREE_FOR_CALLS } else { 0 };
+        held * PARTS_OF_FREE_FOR_CALLS + kept < free_bytes(cx)
     }
 
     pub(super) fn may_start_long_call<T>(&self, cx: &Context<'_, T>) -> bool {

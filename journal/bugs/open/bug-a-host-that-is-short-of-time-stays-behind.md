@@ -1,0 +1,27 @@
+# A host that pays dearly for each packet stays behind after an outage
+
+Found as: a simulated fleet
+
+Kind: Restarts, failover and the rest
+
+Users see: In simulation, a host whose packets take over half of its only core may not catch up after a pause of a second. A tenth of a fleet's calls then fail for seconds. Real VMs at 70% of their limit did catch up.
+
+## How it showed
+
+Thirty hosts of one core all call all, at 56% of their time, and ten are paused for 1 s. Of some 20,000 calls that begin two seconds after that or later, 1,800 to 3,200 fail.
+TCP cannot be run on such hosts in the lab. [Among 200 VMs](../../runs/the-third-version-on-separate-machines.md), a like pause was over in 0.8 s.
+
+## Cause
+
+The background thread reads what the workers cannot, so requests wait for their handlers and not in the socket. Each such call then draws a probe, a WORKING, its polls and a notice: seven packets or more, for two.
+A parked call holds no slot in a window, so no caller slows down. The library's driver answers a backlog peer by peer, which the simulator's does not, so the simulator probably overstates this.
+
+## What was tried
+
+[Polls are now rarer](../../decisions/windows-that-stay-shut.md) while a server is behind, which halves the failures. On twelve such loads, putting off a call's first probe too took 5,518 to 4,952. Holding retries for as long as the server's queue gained nothing.
+
+## Test
+
+An expected failure in `lab/sim/tests/sim/fitting.rs`.
+
+    cargo test -p lanebreak-sim --test sim busy_hosts_catch_up
