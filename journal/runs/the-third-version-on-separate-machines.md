@@ -135,3 +135,8 @@ Every finished copy had the source's checksum. That is 2.2 times one copy's time
 
 `lanebreak sim fleet-peak --warm --hosts tuned --no-priorities`, with the same library: 2.6 million calls in 20 ms at 100 Gbit/s, ten incasts on machines with eight endpoints, a hot host, and a rack that dies as the rate doubles.
 Whole, Ends, Once and Moves held, and no call failed between healthy hosts. No packet was dropped, though one port reached 954 KB of its 1,000.
+
+## Two last questions
+
+5. **Why do calls between healthy hosts fail while a third of the fleet is frozen, cut off or killed?** Neither the simulator nor one machine shows it. 51 VMs at 70% of their limit should, with the windows' states printed.
+6. **What does the final code carry among 256**, with the faults, the main job from 50 of them, and a checkpoint during steps?
