@@ -5,6 +5,7 @@ mod failover;
 mod fast_links;
 mod fitting;
 mod loads;
+mod lone_calls;
 mod long_messages;
 mod model;
 mod overload;
