@@ -218,7 +218,7 @@ impl Bottleneck {
 
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
-        if knob!("RS", 1.0) > 0.0 && sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+        if sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
         self.ambient_age += 1;
@@ -238,8 +238,8 @@ impl Bottleneck {
         if let Phase::Startup { rate, flat_intervals, .. } = &mut self.phase {
             if rate.is_none_or(|rate| sample.host_rate() >= rate.times(MAX_GAIN)) {
                 // The link had room, so the delay before was no queue of ours.
-                self.set_ambient(self.ambient.max(sample.delay.min(earlier_delay).mul_f64(knob!("SA", 1.0))));
-                self.phase = Phase::startup(Some(highest.max(sample.host_rate())), sample.delay.mul_f64(knob!("SA", 1.0)));
+                self.set_ambient(self.ambient.max(sample.delay.min(earlier_delay)));
+                self.phase = Phase::startup(Some(highest.max(sample.host_rate())), sample.delay);
             } else {
                 *flat_intervals += u32::from(!sample.was_idle);
                 if *flat_intervals == STARTUP_INTERVALS {
@@ -283,7 +283,7 @@ impl Bottleneck {
             self.phase = Phase::Draining { rate, host_rate, delay: sample.delay, kept: 1.0 };
         } else if gain >= 1.0 && (kept >= 1.0 || sample.delay < delay.mul_f64(RELIEF)) {
             self.phase = Phase::Steady;
-        } else if kept <= RELIEF * knob!("VAIN", 1.0)
+        } else if kept <= RELIEF
             && sample.delay.mul_f64(MAX_GAIN) >= earlier_delay
             && !sample.is_hosts_queue(host_rate, before)
         {

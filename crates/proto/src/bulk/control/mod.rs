@@ -6,7 +6,6 @@
 //! Delay steers the [`pacer`], and loss and marks steer the [`window`]s. `journal/decisions/the-bulk-controller.md` has
 //! the experiments that chose the constants.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($d, |it| it.parse().unwrap())); *K }}; }
 mod bottleneck;
 mod host_link;
 mod pacer;
@@ -114,7 +113,7 @@ impl Controller {
     /// The most credit that all flows together may hold.
     pub fn cap_bytes(&self) -> usize {
         let learned =
-            || self.pacer.cap_bytes().min(knob!("CAP", 1e9) as usize * 1000).min(self.window.bytes()).min(self.room_bytes(self.socket_bytes[1]));
+            || self.pacer.cap_bytes().min(self.window.bytes()).min(self.room_bytes(self.socket_bytes[1]));
         self.fixed_cap_bytes.unwrap_or_else(learned)
     }
 
@@ -236,14 +235,6 @@ impl Controller {
         let marked = if fate.queued > fate.base { marked } else { 0 };
         window.on_arrival(now, fate.granted, marked, unqueued, of_flow.least_bytes);
         self.window.grow(fate.granted, of_all);
-        if knob!("FQ", 0.0) > 0.0 {
-            let target = pacer.target().mul_f64(knob!("FQ", 0.0)) + MAX_CUSHION;
-            let part = if pacer.is_laxity_low && knob!("FH", 1.0) > 0.0 { 1.0 } else { (fate.base + target).div_duration_f64(fate.base + fate.queued) };
-            window.on_delay(now, fate.granted.issued, part);
-            if part < 1.0 {
-                return;
-            }
-        }
         // A sender that holds its grants for long has credit enough.
         if held < MAX_CUSHION + fate.base || pacer.is_laxity_low || window.bytes() < INITIAL_BYTES {
             window.grow(fate.granted, of_flow);

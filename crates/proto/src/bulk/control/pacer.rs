@@ -100,7 +100,6 @@ struct Interval {
     round_trips: (RoundTrip, u32),
     was_idle: bool,
     longest_absence: Duration,
-    all: Vec<u32>,
 }
 
 impl Pacer {
@@ -194,7 +193,7 @@ impl Pacer {
 
     /// When the next grant is due. The link is booked ahead for as long as this host's threads tend to be away.
     pub fn due(&self) -> Time {
-        self.timetable.empty_at() - self.lateness.min(MAX_IN_HOSTS.mul_f64(knob!("AHEAD", 3.0)))
+        self.timetable.empty_at() - self.lateness.min(3 * MAX_IN_HOSTS)
     }
 
     /// A thread that is awake anyway grants a little early, which spares it a timer.
@@ -237,8 +236,7 @@ impl Pacer {
             (self.jitter * (JITTER_GRANTS - 1) + self.delays[1].abs_diff(latest.queued)) / JITTER_GRANTS;
         self.delays = [self.delays[1], latest.queued];
         let queued = self.delay();
-        if let Some(Interval { round_trips: (sum, count), all, .. }) = &mut self.interval {
-            all.push(latest.queued.as_micros() as u32);
+        if let Some(Interval { round_trips: (sum, count), .. }) = &mut self.interval {
             (sum.whole, sum.base, sum.queued) =
                 (sum.whole + latest.whole, sum.base + latest.base, sum.queued + queued);
             *count += 1;
@@ -274,9 +272,6 @@ impl Pacer {
     fn learn(&mut self, now: Time, interval: &Interval, length: Duration, link: &mut HostLink) {
         let &Interval { bytes, marked_bytes, round_trips: (sum, count), was_idle, .. } = interval;
         let (rate, base, delay) = (Rate::of(bytes, length), sum.base / count, sum.queued / count);
-        let mut all = interval.all.clone();
-        all.sort();
-        let q = |p: f64| all[((all.len() - 1) as f64 * p) as usize];
         self.lateness =
             ((MEMORY_INTERVALS - 1) * self.lateness + interval.longest_absence) / MEMORY_INTERVALS;
         let faded = self.read_rate.times(1.0 - 1.0 / f64::from(MEMORY_INTERVALS));
@@ -287,12 +282,11 @@ impl Pacer {
         let others = link.measure();
         // A margin within the jitter would swing the pace between its limits. Between near and prompt hosts the jitter
         // is only our own bursts.
-        let slowness = base.max(self.lateness.mul_f64(knob!("JL", 1.0)));
+        let slowness = base.max(self.lateness);
         let for_jitter =
-            if slowness > MAX_CUSHION { self.jitter.mul_f64(knob!("J", 2.0)).min(slowness.mul_f64(knob!("JB", 4.0))) } else { Duration::ZERO };
+            if slowness > MAX_CUSHION { (2 * self.jitter).min(4 * slowness) } else { Duration::ZERO };
         let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_cpu_limited) = (self.is_laxity_low, self.is_cpu_limited);
-        let delay = if knob!("Q", 0.0) > 0.0 { Duration::from_micros(q(knob!("Q", 0.0)).into()) } else { delay };
         self.bottleneck.on_sample(Sample {
             rate,
             others,
@@ -302,12 +296,6 @@ impl Pacer {
             delay,
             was_idle,
         });
-        if knob!("TRACE", 0.0) > 0.0 {
-            let t = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64() % 100.0;
-            let ms = |it: Duration| it.as_secs_f64() * 1e3;
-            eprintln!("{t:.3} got {:.2} est {:.2} n {count} d {:.1} [{:.1} {:.1} {:.1} {:.1}] base {:.1} unq {:.1} amb {:.1} mar {:.1} jit {:.1} late {:.1} cap {} {}{}{}{}", rate.gbps(), self.estimate().unwrap().gbps(), ms(delay), q(0.0) as f64/1e3, q(0.25) as f64/1e3, q(0.5) as f64/1e3, q(1.0) as f64/1e3, ms(base), ms(self.unqueued.unwrap()), ms(self.ambient()), ms(self.bottleneck.margin()), ms(self.jitter), ms(self.lateness), self.cap_bytes() / 1000,
-              if self.bottleneck.is_starting() { "S" } else { "" }, if is_laxity_low { "L" } else { "" }, if is_cpu_limited { "C" } else { "" }, if was_idle { "i" } else { "" });
-        }
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             // Marks that hold the window at one chunk make intervals long, so a long one counts for more.

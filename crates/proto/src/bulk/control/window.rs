@@ -40,8 +40,6 @@ pub(super) struct Window {
     cut_at: Option<Time>,
     /// Of the latest chunks: those that were lost, and all.
     recent: (usize, usize),
-    /// Since then every chunk has met a queue.
-    queued_since: Option<Time>,
 }
 
 /// Chunks of one grant that have arrived or have been lost.
@@ -55,7 +53,7 @@ pub(in crate::bulk) struct Granted {
 impl Window {
     pub fn new(bytes: usize) -> Self {
         let (used_bytes, round, cut_at, recent) = Default::default();
-        Self { bytes: bytes as f64, used_bytes, marking: 1.0, round, cut_at, recent, queued_since: None }
+        Self { bytes: bytes as f64, used_bytes, marking: 1.0, round, cut_at, recent }
     }
 
     pub fn bytes(&self) -> usize {
@@ -90,15 +88,6 @@ impl Window {
         // Any cut forfeits a round trip's growth, so a queue that is smaller than that causes none.
         if marked > 0 && least_part < 1.0 - LEAST_GROWTH {
             self.cut(now, granted.issued, least_part.max(1.0 - self.marking / 2.0), least_bytes);
-        }
-    }
-
-    /// Takes the `part` of a round trip that is not a needless queue. One that stands for a whole round trip cuts the
-    /// window, as in CoDel, so that jitter does not.
-    pub fn on_delay(&mut self, now: Time, issued: Time, part: f64) {
-        self.queued_since = self.queued_since.or(Some(now)).filter(|_| part < 1.0);
-        if self.queued_since.is_some_and(|since| issued > since) {
-            self.cut(now, issued, part.max(0.5), knob!("FL", 64.0) as usize * 1024);
         }
     }
 
