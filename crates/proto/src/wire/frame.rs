@@ -141,6 +141,16 @@ impl Stamp {
         Self((time.0 as u32).into())
     }
 
+    /// Rounds down to a lowest byte of 255 if the frame's request is too large for the top priority. An echo then shows that
+    /// after its call has ended. One other stamp in 256 looks the same, which does no harm.
+    pub fn sized(self, is_large: bool) -> Self {
+        if is_large { Self((self.0.get().wrapping_sub(0xff) | 0xff).into()) } else { self }
+    }
+
+    pub fn is_large(self) -> bool {
+        self.0.get() as u8 == 0xff
+    }
+
     /// The latest time with this stamp that is not after `now`.
     pub fn before(self, now: Time) -> Time {
         now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get()).into())
@@ -183,7 +193,12 @@ pub(crate) struct Echo {
 }
 
 impl Echo {
-    pub const MAX_WAITED: Duration = Duration::from_micros(u16::MAX as u64);
+    /// On the wire, a wait counts in microseconds up to `FINE_US`, and then in units of `COARSE_US`.
+    const FINE_US: u64 = 1 << 15;
+    const COARSE_US: u64 = 64;
+    /// A little over a call's life.
+    pub const MAX_WAITED: Duration =
+        Duration::from_micros(Self::FINE_US + (u16::MAX as u64 - Self::FINE_US) * Self::COARSE_US);
 }
 
 /// The part of a head from its first missing byte to its last.
@@ -253,7 +268,7 @@ struct RawPiece {
 #[repr(C)]
 struct RawEcho {
     stamp: Stamp,
-    waited_us: U16,
+    waited: U16,
     held_us: U32,
 }
 
@@ -426,15 +441,19 @@ impl From<Verdict> for RawVerdict {
 
 impl From<Echo> for RawEcho {
     fn from(Echo { stamp, waited, held }: Echo) -> Self {
-        let waited_us = (waited.min(Echo::MAX_WAITED).as_micros() as u16).into();
-        Self { stamp, waited_us, held_us: to_micros(held) }
+        let us = waited.min(Echo::MAX_WAITED).as_micros() as u64;
+        let waited =
+            ((us.min(Echo::FINE_US) + us.saturating_sub(Echo::FINE_US) / Echo::COARSE_US) as u16).into();
+        Self { stamp, waited, held_us: to_micros(held) }
     }
 }
 
 #[inline(always)]
 fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
-    let RawEcho { stamp, waited_us, held_us } = take(body)?;
-    Ok(Echo { stamp, waited: Duration::from_micros(waited_us.get().into()), held: from_micros(held_us) })
+    let RawEcho { stamp, waited, held_us } = take(body)?;
+    let code = u64::from(waited.get());
+    let us = code.min(Echo::FINE_US) + code.saturating_sub(Echo::FINE_US) * Echo::COARSE_US;
+    Ok(Echo { stamp, waited: Duration::from_micros(us), held: from_micros(held_us) })
 }
 
 /// Writes a gap and then `field`, and returns their length.
