@@ -55,9 +55,17 @@ impl Report {
         let verdicts =
             self.verdicts.iter().map(|verdict| format!("{} {}", verdict.promise, verdict.status.words()));
         writeln!(f, "Promises: {}", Vec::from_iter(verdicts).join(" | "))?;
-        let mut failures =
-            self.verdicts.iter().filter(|verdict| matches!(verdict.status, Status::Broken | Status::Missed));
-        failures.try_for_each(|verdict| writeln!(f, "  {}: {}", verdict.promise, verdict.detail))
+        let failures = Vec::from_iter(
+            self.verdicts.iter().filter(|verdict| matches!(verdict.status, Status::Broken | Status::Missed)),
+        );
+        failures.iter().try_for_each(|verdict| writeln!(f, "  {}: {}", verdict.promise, verdict.detail))?;
+        if !failures.is_empty() && !self.facts.setup.warnings.is_empty() {
+            writeln!(
+                f,
+                "  The warnings above may explain slow or failed calls. Whole and Once must hold even so."
+            )?;
+        }
+        Ok(())
     }
 
     fn write_steps(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -35,6 +35,16 @@ fn the_summary_opens_with_the_warning_and_then_the_main_figure() {
 }
 
 #[test]
+fn a_failure_on_a_machine_with_warnings_says_what_they_can_explain() {
+    let dir = concluded();
+    let explains = || check(dir.path()).unwrap().to_string().contains("The warnings above may explain");
+    assert!(!explains());
+    let path = dir.path().join("calls.csv");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("ok", "unknown")).unwrap();
+    assert!(explains());
+}
+
+#[test]
 fn the_json_has_the_agreed_keys_at_its_top() {
     let text = fs::read_to_string(concluded().path().join("report.json")).unwrap();
     let json: serde_json::Value = serde_json::from_str(&text).unwrap();
