@@ -695,6 +695,63 @@ fn no_hosts_trouble_costs_a_call_between_two_others() {
     assert_no_owed_call_fails((0..40).map(|seed| format!("storms:{seed}")));
 }
 
+/// Rule R6. Large calls to a peer do not hide that its path holds the packets of small ones.
+#[test]
+fn no_hosts_trouble_costs_a_call_between_two_others_amid_large_calls() {
+    assert_no_owed_call_fails((0..40).map(|seed| format!("mixed-storms:{seed}")));
+}
+
+/// Rules M3 and R6. Small requests overtake the large ones that fill a port. That is no path which holds packets.
+#[test]
+fn an_overload_of_large_requests_beside_small_ones_is_shed() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 2_000_000, ..rack(21) };
+    let steps = |span_ms, calls_per_s, request_bytes| Steps {
+        request_bytes,
+        ..Steps::new(span_ms, calls_per_s, 1..21, 0..1)
+    };
+    let mut load = Load::new("mixed-overload", topology, steps(0..6_000, 2_000, 1_000));
+    load.steps.push(steps(1_000..6_000, 2_000, 6_000));
+    assert_few_end_unknown(1..3, load);
+}
+
+/// Rule S5. Answers that are 750 ms late still vouch for their session. A hello for each call would keep this server behind for good.
+#[test]
+fn a_restarted_server_with_many_rare_callers_catches_up() {
+    assert_no_owed_call_fails(["outages:737".into()]);
+}
+
+/// Thirty hosts of one core all call all, which takes 56% of their time. Ten of them are out for so long.
+fn busy_fleet(name: &'static str, action: Action, out_ms: u64) -> Load {
+    let topology = Topology { host_cores: 1, packet_cost_ns: 630_000, ..rack(30) };
+    let load = Load::new(name, topology, Steps::new(0..8_000, 6_700, 0..30, 0..30).of(4));
+    Load { is_owed: |row| row.start_ns > 5 * SECOND, ..load.with(action, 0..10, 2_000..2_000 + out_ms, 0.0) }
+}
+
+/// Rule R3. Every call to a host that is behind is parked. With a poll every 80 ms, over 1,400 calls fail on each seed.
+#[test]
+fn polls_cost_restarted_hosts_few_calls() {
+    assert_each(&[busy_fleet("restarted-fleet", Action::Kill, 1_800)], |load, workload, history| {
+        let owed = workload.trace.iter().zip(&history.calls).filter(|(row, _)| (load.is_owed)(row));
+        let failed = owed.filter(|(_, call)| call.outcome.is_error()).count();
+        (failed > 1_000).then(|| format!("{failed} calls failed"))
+    });
+}
+
+#[test]
+fn busy_hosts_catch_up_after_a_pause() {
+    expect_failure("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", || {
+        assert_no_errors(&[busy_fleet("paused-fleet", Action::Pause, 1_000)]);
+    });
+}
+
+/// One rack's switch is down for 0.8 s, and the uplinks are busy.
+#[test]
+fn a_busy_mesh_repairs_all_that_an_outage_has_lost() {
+    expect_failure("bug-a-busy-mesh-repairs-an-outage-too-slowly", "errors", || {
+        assert_no_owed_call_fails(["meshes:733".into()]);
+    });
+}
+
 /// Rule R6. Their handshakes overflow an uplink, and jitter then keeps every round trip far over the tight target.
 #[test]
 fn jitter_after_an_overflow_does_not_shut_the_windows_of_a_mesh() {

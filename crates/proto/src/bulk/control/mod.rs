@@ -189,8 +189,8 @@ impl Controller {
     }
 
     /// Takes what a plan for so many `messages` has found.
-    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize) {
-        self.pacer.on_plan(is_laxity_low, messages);
+    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize, has_short_calls: bool) {
+        self.pacer.on_plan(is_laxity_low, messages, has_short_calls);
     }
 
     /// No message is left.

@@ -57,13 +57,47 @@ pub(super) struct Role {
     short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
+    /// The tight target ends with AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
+    /// Otherwise one burst of loss could shut the window for good.
+    disproving_queue: f32,
+    /// What a caller adds to the target before it sheds. A slow peer's other callers may keep such a queue, by their usual rates.
+    extra_target: f32,
 }
 
-/// Its callers may be many and quiet, and what they lose may already have used another bottleneck.
-pub(super) const SHARED: Role =
-    Role { usual_answers: 1_000.0, patience: 0.08, short_queue: 0.0, starved_calls: 64 };
-pub(super) const OWN: Role =
-    Role { usual_answers: 16.0, patience: 0.4, short_queue: 0.01, starved_calls: usize::MAX };
+/// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
+pub(super) const SHARED: Role = Role {
+    usual_answers: 1_000.0,
+    patience: 0.08,
+    short_queue: 0.0,
+    starved_calls: 64,
+    disproving_queue: f32::INFINITY,
+    extra_target: 0.0,
+};
+pub(super) const OWN: Role = Role {
+    usual_answers: 16.0,
+    patience: 0.4,
+    short_queue: 0.01,
+    starved_calls: usize::MAX,
+    disproving_queue: AMBIENT_TIMES,
+    extra_target: 0.0,
+};
+/// The window of one peer of many, with under half of the caller's calls. The steps that wait for it hold up many calls to others.
+pub(super) const ONE_OF_MANY: Role = Role { disproving_queue: 0.0, extra_target: 0.3, ..OWN };
+
+/// When losses were seen, and what the wait and the queue were then.
+#[derive(Clone, Copy, Default)]
+struct LossEvent {
+    at: Time,
+    wait: f32,
+    queue: f32,
+}
+
+impl LossEvent {
+    /// Grows from 0, and has reached 1 when the event no longer counts.
+    fn faded(self, now: Time, wait: f32) -> f32 {
+        (now - self.at).as_secs_f32() / AIMD_TIME + (wait - self.wait).max(0.0) / AIMD_WAIT
+    }
+}
 
 /// A first cut for delay, which shows whether the delay depends on what is sent.
 #[derive(Clone, Copy)]
@@ -78,8 +112,9 @@ pub(super) struct Window {
     pub overload: Overload,
     limit: f32,
     loss: LossDetector,
-    /// When a buffer last overflowed, and what the wait was then.
-    overflow: Option<(Time, f32)>,
+    /// The latest overflow, and the latest loss that called for the tight target.
+    overflow: Option<LossEvent>,
+    tightened: LossEvent,
     tight_until: Time,
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
@@ -100,6 +135,7 @@ impl Default for Window {
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
+            tightened: LossEvent::default(),
             cut_until: Time(0),
             trial: None,
             clean_answers: 0,
@@ -150,7 +186,7 @@ impl Window {
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
-        let headroom = self.note_delay(now, sample, wait, floor);
+        let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
@@ -160,7 +196,8 @@ impl Window {
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         if demand.wait.is_none() {
             self.overload.on_empty_queue(now);
-            if self.estimate.queue.max(self.estimate.queue_in(sample)) < LONG_TARGET + self.estimate.path {
+            let queue = self.estimate.queue.max(self.estimate.queue_in(sample));
+            if queue < LONG_TARGET + self.estimate.path && !sample.is_stale {
                 self.estimate.on_calm(sample.is_progress, 1.0 / role.usual_answers);
             }
         }
@@ -169,12 +206,19 @@ impl Window {
     fn note_losses(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         let loss = self.loss.on_sample(sample, self.estimate.has_queue(), self.used);
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
-        let tightens = loss == Loss::Overflow || loss == Loss::Suspicious && is_short;
+        let event = LossEvent { at: now, wait: demand.seconds(), queue: self.estimate.queue };
         if loss == Loss::Overflow {
             (self.trial, self.harmless_queue) = (None, 0.0);
-            (self.overflow, self.limit) = (Some((now, demand.seconds())), self.limit.min(self.used as f32));
+            (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        if tightens || now < self.tight_until && demand.seconds() > TIGHT_WAIT {
+        let is_disproved = self.tightened.faded(now, event.wait) >= 1.0
+            && event.queue >= role.disproving_queue * self.tightened.queue
+            && !self.overload.is_on();
+        if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
+            (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
+        } else if is_disproved {
+            self.tight_until = self.tight_until.min(now);
+        } else if now < self.tight_until && event.wait > TIGHT_WAIT {
             self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
@@ -186,11 +230,13 @@ impl Window {
     }
 
     /// Returns the most that this answer may add to the limit, which is negative if the queue is too long.
-    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32) -> f32 {
+    fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let claim = wait.max(self.overload.claim(now).as_secs_f32());
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS };
+        let tries_more = wait > 0.0 && !self.overload.is_on();
+        let extra = if tries_more { role.extra_target } else { 0.0 };
+        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
@@ -233,9 +279,7 @@ impl Window {
 
     /// How far the window follows AIMD, from 0 to 1. That fades as a cube, as CUBIC leaves its plateau.
     fn aimd_share(&self, now: Time, wait: f32) -> f32 {
-        let Some((at, wait_then)) = self.overflow else { return 0.0 };
-        let faded = (now - at).as_secs_f32() / AIMD_TIME + (wait - wait_then).max(0.0) / AIMD_WAIT;
-        1.0 - faded.min(1.0).powi(3)
+        self.overflow.map_or(0.0, |overflow| 1.0 - overflow.faded(now, wait).min(1.0).powi(3))
     }
 
     fn grow(&mut self, sample: Sample, headroom: f32, aimd_share: f32, wait: f32) {

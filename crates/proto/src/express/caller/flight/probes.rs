@@ -11,7 +11,7 @@ use crate::express::caller::rto::{MAX_RTO, Rto};
 use crate::express::caller::session::Session;
 use crate::express::head::CHEAP_BYTES;
 use crate::units::{Grid, Time};
-use crate::wire::frame::{Frame, Gap, Says, Stamp};
+use crate::wire::frame::{Frame, Gap, Says};
 
 /// A parked call is polled in case its server has crashed, or its answer and the notice of that are both lost.
 /// It waits between half of this and all of it.
@@ -42,8 +42,20 @@ impl Flight {
             return timeout_at;
         }
         // Thousands of long messages may be waiting, so the polls of one session share packets.
-        let within = self.poll_within(session);
-        timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + within))
+        let times = self.poll_backoff(session);
+        let (grid, within) =
+            (Grid::new(times * POLL_WITHIN / 2, self.session.0), times * self.poll_within(session));
+        timeout_at.max(grid.at_or_before(self.active_at + within))
+    }
+
+    /// A server that is behind has every call parked, and their polls would keep it behind. So those become up to four times rarer.
+    fn poll_backoff(&self, session: &Session) -> u32 {
+        let awaits_handler = matches!(self.reply, Reply::Working) && !self.sending && self.probes == 0;
+        if !awaits_handler || !session.queue.is_behind() {
+            return 1;
+        }
+        let expected = self.age(self.active_at).max(session.response_time.get());
+        [4, 2].into_iter().find(|&times| expected >= times * POLL_WITHIN).unwrap_or(1)
     }
 
     /// When to work [`Self::probe_at`] out again. A timeout of over [`MAX_RTO`] may fall long before it has passed.
@@ -90,7 +102,7 @@ impl Flight {
         self.probed_at = now;
         (self.active_at, self.probes, self.is_overdue) = (now, self.probes + 1, false);
         shared.counters.probes_sent += 1;
-        let (channel, stamp) = (&session.channel, Stamp::of(now));
+        let (channel, stamp) = (&session.channel, self.stamp(now, session));
         match self.reply {
             Reply::Silence | Reply::Working | Reply::Expected if self.cancelled.is_some() => {
                 shared.outbox.say(channel, self.seq, Says::Cancel(stamp));
