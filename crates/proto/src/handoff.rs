@@ -88,6 +88,11 @@ pub struct ToExpress {
 }
 
 impl ToExpress {
+    /// Whether it brings a whole message, so that a moment's delay holds up nothing but that message's call.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.report, Report::Received(_))
+    }
+
     /// The caller sends requests and receives responses. The other two cases are the server's.
     pub fn destination(&self) -> Destination {
         let we_sent_it = matches!(self.report, Report::Sent | Report::Withdrawn { .. } | Report::CutShort);

@@ -9,6 +9,7 @@ mod mailbox;
 mod moderation;
 mod outlets;
 mod parking;
+mod reports;
 mod spin;
 mod thread;
 
@@ -31,6 +32,7 @@ use self::links::Links;
 use self::mailbox::{Command, Mailbox};
 use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
+use self::reports::Reports;
 use self::spin::Seat;
 use self::thread::Thread;
 use crate::callbacks::{self, Deferral};
@@ -43,8 +45,6 @@ use crate::settings::Settings;
 use crate::source_ports::{MAX_OUTLETS, SourcePorts};
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
-
-type Report = Arc<dyn Fn(Vec<ToExpress>) + Send + Sync>;
 
 /// What arrives while a thread waits for a core has to fit in its sockets. So where their buffers are small, there are
 /// so many that most of the eight messages that move at once have one to themselves, as a TCP connection has.
@@ -216,7 +216,7 @@ impl BulkLane {
         shared.publish(&shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner));
         let (mut lane, report) = (
             Self { shared: shared.clone(), handles: Mutex::default(), threads: Vec::new() },
-            Arc::new(report),
+            Arc::new(Reports::new(report)),
         );
         for (index, sockets) in sockets.into_iter().zip(data_sockets).enumerate() {
             let thread = Thread::new(shared.clone(), report.clone(), index, sockets, control.clone());

@@ -1,0 +1,39 @@
+//! How the bulk threads' reports reach the express lane: at once, unless messages are ending one right after another.
+//!
+//! Each report wakes a chain of threads, at this host and, through the call that follows, at its peer. So in a flood whole
+//! messages are handed over together, as a NIC moderates its interrupts (`journal/decisions/a-page-alone.md`).
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use lanebreak_proto::{Time, ToExpress};
+
+/// The least time between two hand-overs in a flood.
+const GAP: Duration = Duration::from_micros(500);
+
+pub(super) struct Reports {
+    hand_over: Box<dyn Fn(Vec<ToExpress>) + Send + Sync>,
+    /// Those that wait, and until when.
+    held: Mutex<(Vec<ToExpress>, Time)>,
+}
+
+impl Reports {
+    pub fn new(hand_over: impl Fn(Vec<ToExpress>) + Send + Sync + 'static) -> Self {
+        Self { hand_over: Box::new(hand_over), held: Mutex::default() }
+    }
+
+    /// Takes `new` reports, and hands over all that are due. If it returns a time, the thread must call again by then.
+    pub fn add(&self, now: Time, new: Vec<ToExpress>, is_flood: bool) -> Option<Time> {
+        let can_wait = is_flood && new.iter().all(ToExpress::can_wait);
+        let mut guard = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        let (held, until) = &mut *guard;
+        held.extend(new);
+        if held.is_empty() || can_wait && now < *until {
+            return (!held.is_empty()).then_some(*until);
+        }
+        let (due, _) = std::mem::replace(&mut *guard, (Vec::new(), now + GAP));
+        drop(guard);
+        (self.hand_over)(due);
+        None
+    }
+}
