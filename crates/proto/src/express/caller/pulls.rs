@@ -79,9 +79,8 @@ impl Pulls {
 }
 
 impl<T> Caller<T> {
-    fn is_crowded(&self, peer: PeerKey) -> bool {
-        let session = self.peers[peer].session.and_then(|id| self.sessions.get(&id));
-        session.and_then(|session| session.channel.flows.get()).is_some_and(|flows| flows.is_crowded())
+    fn flows_with(&self, peer: PeerKey) -> Option<&Flows> {
+        Some(self.sessions.get(&self.peers[peer].session?)?.channel.flows.get()?)
     }
 
     /// Queues a call if it is a pull that has to wait, and returns whether it did.
@@ -91,7 +90,12 @@ impl<T> Caller<T> {
         if call.is_pull || call.slot.is_held() || !self.pulls.is_pull(now, request, &shared.config) {
             return false;
         }
-        let is_crowded = self.is_crowded(call.peer);
+        let flows = self.flows_with(call.peer);
+        if let Some(flows) = flows.filter(|_| !self.pulls.windows.contains_key(&call.peer)) {
+            // The scheduler last spoke when this peer's previous pull ended, which may be long ago.
+            flows.set_crowded(false);
+        }
+        let is_crowded = flows.is_some_and(Flows::is_crowded);
         let new = || Window { out: 0, limit: None, queue: VecDeque::new(), uncrowded_at: now, left_at: now };
         let window = self.pulls.windows.entry(call.peer).or_insert_with(new);
         if !is_crowded {
@@ -121,7 +125,7 @@ impl<T> Caller<T> {
         if !call.is_pull {
             return;
         }
-        let is_crowded = self.is_crowded(call.peer);
+        let is_crowded = self.flows_with(call.peer).is_some_and(Flows::is_crowded);
         let Some(window) = self.pulls.windows.get_mut(&call.peer) else { return };
         window.out -= 1;
         window.limit =
