@@ -40,8 +40,10 @@ A request has nobody to invite it, so a lone push of 16 KB is still granted.
 
 All in the simulator, but for the last.
 
-- **Whole grants at any rate** stalled a message on 8 seeds of 160, for 3 before, where jitter began on a link of 1 Gbit/s. Three of the stalls lasted 1.7 s, and their cause was not found.
+- **Whole grants at any rate** stalled a message on 8 seeds of 160, for 3 before, where jitter began on a link of 1 Gbit/s. Three of the stalls lasted 1.7 s.
   Such grants now need a pace at which a batch is a burst, and a path under 1 ms. That load then runs as before.
+  The cause was found later, and was not in the bulk lane. The load is generated load 30,000,003. At 785388fb without that limit, 4 seeds of 480 had such a stall. In each a caller's congestion window
+  held its calls unsent for 1.67 s and shed 420 steps, with no packet dropped. Since [those windows were mended](windows-that-stay-shut.md), none of the 480 has a stall of over 550 ms. The limit stays, since a slow link gains little by whole grants.
 - **Inviting on any path.** A head is repaired from its first gap to its last, once a round trip. Amid 5% loss and 30 ms of jitter, 20 of 200 calls of 39 KB failed, for none.
   With the limit of 1 ms, 288 runs amid loss of 5 or 20% fail 1,386 calls, for 1,094 with no invitations. Nearly all are in two loads that fail either way.
   A call that was out when such weather began was still at risk: behind a port of 10 KB, 3 to 18 of 200 failed. See the next section.

@@ -26,6 +26,9 @@ One run each, on VMs with an EPYC of family 25. Each cell is Gbit/s, and in brac
 The aims in Gbit/s were set on Zen 5, where the encrypted prototype reached 116, and 136 from five cores into three. On this processor it misses both 70 and 100 itself.
 On Zen 5 only a busy machine was to be had. Calls of 16 MB ranged from 21 to 88 Gbit/s there. The best was beside 91 for TLS and 111 for the prototype.
 
+Calls of 16 MB once read 50 Gbit/s at 785388fb and 33 at aaf40943, on two such VMs. That was no regression. In five runs of each in turn on one VM, they had 41 (38 to 49) and 40 (36 to 47).
+Pinned bulk threads had 53 (42 to 68) there, and threads that moved themselves off a shared core 50 (40 to 71). Neither helped one call of 64 MB.
+
 ## The gap to the prototype
 
 The prototype has no recovery, congestion control or short calls. These are CPU-milliseconds a GB for calls of 16 MB, from `perf record` of one run each, which gave 47 Gbit/s for the prototype's 54.
@@ -71,30 +74,34 @@ The prototype's bare encrypted UDP, with no recovery or congestion control, reac
 
 ## With a bottleneck
 
-- **One shard behind 5 Gbit/s a flow** (`scripts/bench-bulk 4 4 1500 1000 5`): 9.9 Gbit/s, 2.1 times TLS's one connection. The aim of 15 was missed; see [stripes](../decisions/stripes.md).
+- **One shard behind 5 Gbit/s a flow** (`scripts/bench-bulk 4 4 1500 1000 5`): 9.9 Gbit/s, 2.1 times TLS's one connection. It has [since](../decisions/stripes.md#the-policer-traced) reached the aim of 15.
 - **`lanebreak figures fifo --quick --scale 2.5`**, a port of 25 on ten cores: 7.9 Gbit/s, and 62,241 of 341,956 calls failed. `tcp-careful` had 16.8 and no failure, and `tcp-dscp` failed 169,067.
   At 40 it was 10.6 Gbit/s for 19.2, and 38 calls failed. The scale multiplies the steps too, and every run warned that the machine was short of cores. In another run at 25, the first release had 7.1 Gbit/s for 10.8.
 - **`lanebreak figures pages-10 --quick`**, on the same ten cores: 122,005 of 151,252 calls failed, and none over TCP. The first release fails as badly there: 136,844 for 137,795 in another run. Neither failed a call of `pages-3`.
-  On ten idle cores 84,557 still fail with the later probes of rule G5, for 91,330 without. On 32 none does.
+  On ten idle cores 84,557 still fail with the later probes of rule G5, for 91,330 without. On 32 none does. [Backpressure](../decisions/backpressure-on-pulls.md) has since ended that collapse.
 - **A simulated incast** takes 92% of 100 Gbit/s and 86% of 400 at a round trip of 10 us. At 2 ms it takes [11% and 3%](../bugs/fixed/bug-a-distant-incast-leaves-a-fast-link-idle.md).
 
 ## From Python
 
     python crates/python/bench/rates.py
 
-The aim is 0.7 of Rust's rate, and **it has not been shown**. The one run that came near its end was on ten cores of a machine with a load of 66, where Rust's own rate for large calls swung from 10 to 44 Gbit/s.
+On loopback, on 16 cores of an idle EPYC of family 25. One run of aaf40943. Each cell is Gbit/s, and in brackets the share of Rust's rate. The aim is 0.7.
 
-| Gbit/s on loopback | Rust | `call_into` | The cache | Streams |
+| | Rust | `call_into` | The cache | Streams |
 |---|---|---|---|---|
-| 64 MB alone | 43.9 | 22.4 | 10.6 | 2.2 |
-| 16 MB, 16 at a time | 9.9 | 48.7 | 34.5 | 7.1 |
-| 256 KB, 64 at a time | 24.6 | 25.3 | 14.2 | 13.2 |
-| 16 KB, 256 at a time | 5.9 | 1.8 | 1.5 | 5.6 |
+| 64 MB alone | 54.1 | 32.4 (0.60) | 36.9 (0.68) | 3.8 (0.07) |
+| 16 MB, 16 at a time | 67.5 | 57.3 (**0.85**) | 44.3 (0.66) | 6.4 (0.09) |
+| 256 KB, 64 at a time | 52.5 | 30.4 (0.58) | 10.1 (0.19) | 19.1 (0.36) |
+| 16 KB, 256 at a time | 15.6 | 2.7 (0.17) | 1.3 (0.08) | 8.9 (0.57) |
 
-These limits were found by reading, and not by a profile.
+In the same run `kv.py loopback` gave the vLLM connector 40.3 and 41.3 Gbit/s for 64 MiB, or **0.75** of Rust's rate. Tuned NIXL had 19.9 and 14.4.
 
-- **`call_into`** copies nothing, but every call passes through one event loop at each end. That bounds small pages.
+The first two limits below were found by reading, and the third by a profile.
+
+- **`call_into`** copies nothing, but every call passes through one event loop at each end. That allows 15,000 to 20,000 calls a second.
 - **The cache** looks a batch's lengths up before it loads any value, and has at most 64 values under way. The script also waits for each batch before the next.
-- **A stream** has one call of at most 1 MiB under way, so it gets a lone call's rate at best. A large item is also copied when it is yielded, and again when it is joined.
+- **A stream** has one call of at most 1 MiB under way, so a lone one gets a lone call's rate at best. That was 11.5 Gbit/s on a busy Zen 5, with items of 256 KB, and 7.2 with items of 64 MB. A large item is copied five times: when it is yielded, into its call, out of that, when it is
+  joined, and by the script. `memmove` is the largest part of all four threads that do so. An item that is larger than the stream's window is also copied, carried and used in turn, and not all at once.
 
-`kv.py loopback` gave the vLLM connector 7.3 Gbit/s and tuned NIXL 9.4, at a load of 140, which shows only that both still run.
+**A wrong guess** was that fresh memory for each item cost most of that. Recycled buffers at both ends (a38060e0) gave 9.2 Gbit/s for 7.4 with items of 16 MB, and 4.8 for 4.0 with 64 MB, in three runs of each on a busy machine.
+That did not pay for a pool of 512 MiB, and was taken back. The aim needs several calls of a stream under way at once. Until then large objects belong in `call_into` or a transfer.
