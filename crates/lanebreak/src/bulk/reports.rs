@@ -8,8 +8,12 @@ use std::time::Duration;
 
 use lanebreak_proto::{Time, ToExpress};
 
-/// The least time between two hand-overs in a flood.
-const GAP: Duration = Duration::from_micros(500);
+use super::BACKLOG_MESSAGES;
+
+/// The longest that a report waits. Half of this gained a third as much.
+const GAP: Duration = Duration::from_millis(1);
+/// Reports wait only while so many times more messages are still arriving. Their callers can then ask for more in time.
+const ARRIVING_A_REPORT: usize = 3;
 
 pub(super) struct Reports {
     hand_over: Box<dyn Fn(Vec<ToExpress>) + Send + Sync>,
@@ -22,13 +26,14 @@ impl Reports {
         Self { hand_over: Box::new(hand_over), held: Mutex::default() }
     }
 
-    /// Takes `new` reports, and hands over all that are due. If it returns a time, the thread must call again by then.
-    pub fn add(&self, now: Time, new: Vec<ToExpress>, is_flood: bool) -> Option<Time> {
-        let can_wait = is_flood && new.iter().all(ToExpress::can_wait);
+    /// Takes `new` reports while so many messages are `arriving`, and hands over all that are due.
+    /// If it returns a time, the thread must call again by then.
+    pub fn add(&self, now: Time, new: Vec<ToExpress>, arriving: usize) -> Option<Time> {
+        let can_wait = arriving >= BACKLOG_MESSAGES && new.iter().all(ToExpress::can_wait);
         let mut guard = self.held.lock().unwrap_or_else(PoisonError::into_inner);
         let (held, until) = &mut *guard;
         held.extend(new);
-        if held.is_empty() || can_wait && now < *until {
+        if held.is_empty() || can_wait && now < *until && ARRIVING_A_REPORT * held.len() < arriving {
             return (!held.is_empty()).then_some(*until);
         }
         let (due, _) = std::mem::replace(&mut *guard, (Vec::new(), now + GAP));

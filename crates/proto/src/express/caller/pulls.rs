@@ -14,6 +14,7 @@ use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
 use crate::config::Config;
 use crate::express::{NewCall, Shared};
+use crate::flows::Flows;
 use crate::units::{Method, Time};
 
 /// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is.
