@@ -60,3 +60,7 @@ Links were capped at 100 Mbit/s, and each host made five steps a second from ano
 
 No setting came near the aim of 1.5 times the quiet P99. At this rate the least credit of one receiver, 64 KB, is 5 ms of a sender's link, each host has several receivers, and a step waits for the worst of 12 hosts' queues.
 So we give the main job its narrow margin, at the price of about an eighth of a checkpoint's time on such links.
+
+## A second cluster
+
+Two questions were left for another 51 VMs. Do the two windows' mends hold there? And do longer waits for company (rule W9) raise the mesh's limit? One machine cannot judge that, since its calls cost cache misses, and a VM's cost packets.

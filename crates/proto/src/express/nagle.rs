@@ -18,8 +18,9 @@ const MAX_GAP: Duration = Duration::from_millis(50);
 
 /// Whether a frame is a message that could share its packet with another like it. Only such a request waits, and
 /// only such a response shows a queue. Longer messages queue for their bytes, which no waiting makes fewer.
+pub(super) fn may_wait(says: Says, packet_bytes: usize) -> bool { is_small(says, packet_bytes.max(2 * k!("NW", 0) as usize)) }
 pub(super) fn is_small(says: Says, packet_bytes: usize) -> bool {
-    matches!(says, Says::Request { piece, .. } | Says::Response { piece, .. } if piece.length <= packet_bytes / 2)
+    matches!(says, Says::Request { piece, .. } | Says::Response { piece, .. } if piece.length <= (packet_bytes / 2).max(k!("NS", 0) as usize))
 }
 
 /// One session's.
@@ -45,6 +46,6 @@ impl Nagle {
     /// When the session may send again.
     pub fn until(&self) -> Time {
         let queue = self.drained_at - self.answered_at;
-        (self.sent_at + (queue / SENDS_PER_QUEUE).min(MAX_GAP)).min(self.drained_at)
+        (self.sent_at + (queue / k!("ND", SENDS_PER_QUEUE) as u32).min(MAX_GAP * k!("NG", 1) as u32)).min(self.drained_at)
     }
 }

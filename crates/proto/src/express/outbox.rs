@@ -201,7 +201,7 @@ impl Outbox {
     /// Puts the next frame aside until its `channel` may send. One that is not small ends the wait of all.
     pub fn hold_frame(&mut self, now: Time, channel: &mut Channel) {
         let Some((priority, waiting)) = self.take_next() else { return };
-        if !nagle::is_small(waiting.frame.says, channel.packet_bytes()) {
+        if !nagle::may_wait(waiting.frame.says, channel.packet_bytes()) {
             channel.nagle = Nagle::default();
         }
         let held =

@@ -93,6 +93,8 @@ pub(super) struct Controller {
     /// Only a second peer shows that a loss, or reordering, is on the path that all share.
     last_to_lose: PeerKey,
     last_to_reorder: PeerKey,
+    traced: [Time; 3],
+    sums: [u32; 4],
 }
 
 impl Controller {
@@ -174,6 +176,10 @@ impl Controller {
     }
 
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
+        if now > self.traced[2] {
+            self.traced[2] = now + Duration::from_millis(100);
+            self.window(gate).inspect(|it| it.trace(now, &format!("SHED {gate:?} waited {}", waited.as_millis())));
+        }
         if !self.is_impaired(now, gate)
             && let Some(window) = self.window_mut(gate)
         {
@@ -219,6 +225,15 @@ impl Controller {
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, signal, own, role),
             false => state.window.on_progress(now, sample, own),
+        }
+        for (sum, it) in self.sums.iter_mut().zip([1, sample.packets, sample.lost, is_busy as u16]) { *sum += it as u32; }
+        if now > self.traced[0] {
+            self.traced[0] = now + Duration::from_millis(200);
+            self.shared.trace(now, &format!("all wait {:.0} calls {} ans/pk/lost/busy {:?}", all.seconds() * 1e3, all.calls, std::mem::take(&mut self.sums)));
+        }
+        if now > self.traced[1] && own.seconds() > 0.1 {
+            self.traced[1] = now + Duration::from_millis(200);
+            state.window.trace(now, &format!("{peer:?} wait {:.0} calls {}", own.seconds() * 1e3, own.calls));
         }
         self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);
     }

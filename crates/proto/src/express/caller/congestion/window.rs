@@ -145,6 +145,12 @@ impl Default for Window {
 }
 
 impl Window {
+    pub fn trace(&self, now: Time, what: &str) {
+        let t = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64();
+        let e = &self.estimate;
+        eprintln!("T {t:.2} {what} lim {:.0} used {} tight {} ovf {:?} rtt {:.0} q {:.0} held {:.0} usual {:.0} amb {:.0} ovl {}", self.limit, self.used, (now < self.tight_until) as u8, self.overflow.map(|it| (now - it.at).as_millis()), e.rtt * 1e3, e.queue * 1e3, e.held * 1e3, e.usual_slots(), e.ambient() * 1e3, self.overload.is_on() as u8);
+    }
+
     pub fn has_room(&self) -> bool {
         self.used < self.limit as u32
     }
