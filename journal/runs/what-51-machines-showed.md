@@ -64,3 +64,18 @@ So we give the main job its narrow margin, at the price of about an eighth of a 
 ## A second cluster
 
 Two questions were left for another 51 VMs. Do the two windows' mends hold there? And do longer waits for company (rule W9) raise the mesh's limit? One machine cannot judge that, since its calls cost cache misses, and a VM's cost packets.
+
+The mesh had 4,500 calls a second a host, three times in turn. 1087274c has the mends and the switches.
+
+| | Failed | Step P50, ms | Packets a call |
+|---|---|---|---|
+| Before the mends | 1,049; 53,101; 936 | 110, 104, 84 | 1.56 |
+| **With them** | 0; 0; 23,432 | 67, 76, 86 | 1.59 |
+| Requests of up to 2,800 B wait too | 12,565; 0; 8 | 117, 94, 89 | 1.56 |
+| That, for twice as long | 10; 2,621; 742 | 75, 115, 110 | 1.55 |
+| TCP | 106; 578; 5,624 | 178, 236, 277 | 6.2 |
+
+Longer waits spare 2% of the packets and lengthen the median, so they were not kept. The gain that they seemed to bring among 200 VMs may have been drift.
+Counts of failures are very noisy here. By mistake we first ran the unmended build eight times at 5,000 under different names, and it failed from 0 to 76,508 calls. So these runs do not prove the mends, whose tests do.
+
+Nearly all of the 23,432 were shed by two VMs that the hypervisor stopped for 200 to 700 ms at a time. Early in the run a few delayed answers cut their shared windows from 1,024 to about 50, and thousands of calls then queued.
