@@ -35,7 +35,7 @@ Fast was among those, because TCP's calls were slow before the flood. In the flo
 | P23 | The relay's three floods | 21 of 30 finished under 85% of what fitted, five of them at a receiver with a stated rate | [Known](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md), but for those five |
 | P28 | `heirs` | 259 calls ended unknown, though they began over a second after their server was back | [Known](../bugs/open/bug-a-successor-without-watermarks-costs-a-call.md) |
 
-In those floods the relay carried 66 to 104% of what it had gauged, and no flood spent much more than one shard on messages that did not finish.
+In those floods the relay carried 66 to 104% of the lower of its two gauges, and no flood spent much more than one shard on messages that did not finish.
 
 **P28 is a regression, and `heirs` is within its conditions.** The promise has none, in the list or in the guide of 694d3396. That release's only exception was a congested caller, which it listed as a bug.
 These callers were nearly idle, and 694d3396 would have repeated their handshakes. A host loses its watermarks at every reboot, so deleting them is a fair fault.
@@ -48,7 +48,9 @@ The rule gave no verdict if TCP's P99 before the flood was over 1 ms. Idle cores
 |---|---|
 | Always judge | With other programs on the machine, the software switch stood still for 6 to 22% of the floods. TCP's calls and ours then both took 8 to 28 ms, also at 694d3396 |
 | Leave out the calls that met a stall | Their P99 was still 4 to 7 ms, since a stall leaves a queue behind it |
-| **Judge unless the switch stood still for 0.5% of the floods, and TCP's calls were slow too** | Chosen. A pass needs no control, but its limit may not be over 5 ms |
+| **Judge unless the switch stood still for 0.5% of the floods, and TCP's calls were at least half as slow** | Chosen. A pass needs no control, but its limit may not be over 5 ms |
+
+The planted bug `invert-the-priorities` breaks the rule, with a P99 of 0.47 s.
 
 `gather` and `fifo` are new: the same incast as responses, and without priorities. **`fifo` found a regression.** Four runs in turn, calls to the flooded host:
 
@@ -61,7 +63,8 @@ The switch stood still for 0.02 to 1.6% of those floods. The unloaded median was
 
 ## New scenes
 
-`quarters` was written from the guide to services, without reading the scene of their author. Four of sixteen members restart at once, in nine waves.
+`quarters` was written from the guide to services, without reading the scene of their author. Four of sixteen members restart at once, in nine waves, and no call failed for it at d6b6849f.
+It catches the planted bugs `give-up-at-a-drain` and `resend-an-unknown-call`.
 `shed` and `cases` judge promises that had only the project's own tests. [Other tests](../../lab/audit/other-tests.md) hold what no scene reaches.
 
 These were changed after a failure. No limit changed.
