@@ -34,6 +34,22 @@ pub(super) fn storms(draw: &mut Draw) {
     });
 }
 
+/// A storm in which some calls are large or long, and some handlers slow. In half of them the calls begin amid the outages.
+pub(super) fn mixed_storms(draw: &mut Draw) {
+    storms(draw);
+    let Draw { rng, workload, .. } = draw;
+    let first_ns = if rng.bool() { rng.u64(..END_MS / 2) * MS } else { 0 };
+    workload.trace.retain(|row| row.start_ns >= first_ns);
+    for row in &mut workload.trace {
+        [row.request_bytes, row.response_bytes] = [(); 2].map(|()| match rng.u32(..20) {
+            0 => rng.u32(100..40_000),
+            1 => 8_000,
+            _ => rng.u32(100..2_048),
+        });
+        row.service_ns = if rng.u32(..30) == 0 { rng.u64(1..200) * MS } else { 0 };
+    }
+}
+
 /// Gives a host one outage, and returns when its calls are made if that excuses their failure.
 fn outage(draw: &mut Draw, host: u32) -> Range<u64> {
     let start_ms = draw.rng.u64(500..END_MS - 2_000);

@@ -54,8 +54,6 @@ pub(super) struct Sample {
     /// The session's packets since its last sample, both ways, and how many of them were lost.
     pub packets: u16,
     pub lost: u16,
-    /// The request or the response has less than the top priority, so others may pass the queue that it meets.
-    pub is_large: bool,
     /// A packet lay in a socket for longer than an echo can say, so the round trip may include a host's pause.
     pub is_stale: bool,
     /// Whether the call has got further.
@@ -82,8 +80,6 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
-    /// It has had large calls. Smaller ones pass those by their priority, which is no reordering by the path.
-    has_large_calls: bool,
 }
 
 #[derive(Default)]
@@ -188,7 +184,9 @@ impl Controller {
     /// Takes an answer that came so much `later` than one to a later try. A queue keeps order.
     pub fn on_overtaken(&mut self, now: Time, peer: PeerKey, later: Duration) {
         if later > HELD_AFTER
-            && let Some(state) = self.peers.get_mut(peer).filter(|it| !it.has_large_calls)
+            && let Some(state) = self.peers.get_mut(peer)
+            // A few held packets must not hide an overload.
+            && state.window.estimate.on_overtaken(now)
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
@@ -206,8 +204,9 @@ impl Controller {
 
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
+        let is_one_of_many = self.peers.len() > BUSY_PARTS && 2 * own.calls < all.calls;
+        let role = if is_one_of_many { window::ONE_OF_MANY } else { window::OWN };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
-        state.has_large_calls |= sample.is_large;
         let reorders = now < state.reorders_until;
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
@@ -218,7 +217,7 @@ impl Controller {
         let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
-            true => state.window.on_signal(now, signal, own, window::OWN),
+            true => state.window.on_signal(now, signal, own, role),
             false => state.window.on_progress(now, sample, own),
         }
         self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);
