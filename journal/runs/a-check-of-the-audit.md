@@ -67,13 +67,14 @@ The switch stood still for 0.02 to 1.6% of those floods. The unloaded median was
 It catches the planted bugs `give-up-at-a-drain` and `resend-an-unknown-call`.
 `shed` and `cases` judge promises that had only the project's own tests. [Other tests](../../lab/audit/other-tests.md) hold what no scene reaches.
 
-These were changed after a failure. No limit changed.
+These were changed after a failure, and another review has checked them and the rule for Fast. No limit changed.
 
 | Scene | Mistake | Evidence | Now |
 |---|---|---|---|
 | `quarters` | A new member's handlers each read 64 MB of test data, so calls timed out | The record showed handlers of up to 1.37 s | They compute their bytes, and take 0.2 s at most |
-| `cases` | It expected jumbo frames to a loopback address | The library keeps to 1,500 bytes there on purpose | The server has another address |
 | `cases` | A process gave up root before it had opened its record | The harness raised `PermissionError` | It opens the record first |
+
+That review rejected a third change, which was undone. `cases` had stopped expecting jumbo frames to a loopback address, where the library keeps to 1,500 bytes on purpose. But P135 has no such exception, so it is [a bug](../bugs/open/bug-loopback-gets-no-jumbo-frames.md).
 
 ## Tests that reviews had called less strict
 

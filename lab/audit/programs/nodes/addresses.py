@@ -1,6 +1,7 @@
 """Single cases of an endpoint on its network: addresses, ports and the size of packets. Each has a host of its own."""
 
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 from network import sh
@@ -43,17 +44,17 @@ def refused_by_the_kernel(seed):
 
 
 def packet_sizes(seed):
-    """The server has an address of its own, since a session to a loopback address never grows."""
     sh("ip address add 10.79.0.1/32 dev lo")
-    for mtu in 1_280, 9_000:
+    for ip, mtu in product(["10.79.0.1", "127.0.0.1"], [1_280, 9_000]):
         sh(f"ip link set lo mtu {mtu} gso_max_segs 1")
-        with lanebreak.Endpoint("10.79.0.1:0", ECHO) as server, lanebreak.Endpoint() as client:
-            check("fragments", f"calls with an MTU of {mtu}", True, echoes(client, server.address))
+        with lanebreak.Endpoint(f"{ip}:0", ECHO) as server, lanebreak.Endpoint() as client:
+            check("fragments", f"calls to {ip} with an MTU of {mtu}", True, echoes(client, server.address))
             before = counter("Ip", "InReceives")
             echoes(client, server.address, 10 * MB)
             payload = 20 * MB / (counter("Ip", "InReceives") - before)
+        if mtu == 9_000:
+            within("jumbo", f"the bytes of payload in a packet to {ip}", 6_000, payload, 9_000)
     check("fragments", "the fragments made", 0, counter("Ip", "FragCreates"))
-    within("jumbo", "the bytes of payload in a packet of 9,000", 6_000, payload, 9_000)
 
 
 def deaf_caller(seed, address, process):
