@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::pacer::HEADROOM_BYTES;
 use crate::units::Time;
 
-/// The loss rate is of the latest chunks: at least the first of these, and at most the second.
+/// How many of the latest chunks the loss rate is taken over.
 const RECENT_CHUNKS: std::ops::Range<usize> = 512..2_048;
 /// DCTCP's `g`.
 const MARKING_GAIN: f64 = 1.0 / 16.0;

@@ -16,8 +16,8 @@ const RUN_TIME: Duration = Duration::from_millis(2);
 const MAX_REPEATS: u32 = 10;
 /// Every message has a fairness grant within a round, which leaves room for repeats within the 500 ms that are promised.
 const ROUND: Duration = Duration::from_millis(220);
-/// Fairness grants are extra work for a host whose threads are late. So its round is the first of these for each message, up to the
-/// second. While staged chunks are short of memory, any host waits that long.
+/// Fairness grants are extra work for a host whose threads are late. So its round lasts this long for each message, up to
+/// `LATE_ROUND`. While staged chunks are short of memory, any host waits for `LATE_ROUND`.
 const LATE_ROUND_A_MESSAGE: Duration = Duration::from_micros(500);
 const LATE_ROUND: Duration = Duration::from_millis(330);
 /// While short calls fill the link, fairness grants take one part in so many of their usual share.
