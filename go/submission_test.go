@@ -8,6 +8,22 @@ import (
 	"time"
 )
 
+func TestALongCopyDoesNotWaitForEverForItsPlace(t *testing.T) {
+	echo := func(_ context.Context, request *Request) ([]byte, error) { return request.Body, nil }
+	e, err := Open("127.0.0.1:0", Config{WithoutKeys: true, Handlers: map[string]Handler{"echo": echo}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	for range cap(longCopies) {
+		longCopies <- struct{}{}
+		defer func() { <-longCopies }()
+	}
+	if response, err := e.Call(t.Context(), At(e.Address()), "echo", make([]byte, 2*quickCopyBytes)); len(response) != 2*quickCopyBytes {
+		t.Error(err)
+	}
+}
+
 // In a busy program, the goroutines that poll and that send a batch can each wait long for a processor. Here they never go on.
 func TestACallEndsWithoutTheHelpOfAnotherGoroutine(t *testing.T) {
 	e, err := Open("127.0.0.1:0", Config{WithoutKeys: true})

@@ -25,3 +25,31 @@ so the tails are longer than on a quiet machine. Rust's is also longer than the 
 - With `Into` the flood costs Go nothing: the gap is there when it is quiet. A Go server wakes three threads for a request where Rust wakes one, which is the likely cause.
 - Without it, each shard is allocated, zeroed and copied, a gigabyte a second. The collector is the suspect, since the host also keeps its whole trace on the heap. That was not isolated.
 - Most of grpc-go's figure is its want of processor time, and not TCP. [`lbgrpc` needs more still](../decisions/grpc-in-go.md), so this load does not fit it. It has not been timed under a lighter one on free cores.
+
+## Where Go's time goes
+
+0c9555ea has switches and a trace, and lets the caller and the servers differ in language. Each figure is one run on the same 32 cores, and runs of one row differ by up to a third.
+
+| Caller; servers | Change | Flood P50, ms | Flood P99 |
+|---|---|---|---|
+| Rust; Rust | | 0.60, 0.74 | 1.6, 1.9 |
+| Rust; Go | | 0.93 | 2.6 |
+| | No collector at the servers | 0.93 | 2.4 |
+| | One poll fewer for each waking | 0.87 | 2.2 |
+| | That, and handlers on the goroutine that polls | 0.71 | 2.4 |
+| | `GOMAXPROCS=1` at the servers | 0.74 | 1.8 |
+| Go with `Into`; Rust | | 0.98 | 3.1 |
+| Go with `Into`; Go | | 1.66, 1.72 | 5.9, 6.8 |
+| | No polling for replies, no timer, one poll fewer | 1.50 | 5.3 |
+| Go; Go | | 1.25, 1.45 | 11.2, 8.5 |
+| | **One long copy at a time** | 1.30 | 5.5 |
+| | That, into memory that is not zeroed | 1.28, 1.31 | 6.5, 7.8 |
+| | The host keeps its trace without pointers | 1.21 | 5.2 |
+| | All three | 1.32 | 4.4 |
+
+- **Without `Into`**, many shards end together, and their copies take every processor while the collector marks the host's trace. Long copies now have a quarter of the processors, which brings this row level with `Into`. The host was left as it is.
+- **A server's** cost is the runtime's second thread: with one processor it is near Rust's. In a profile, Go's scheduler and its monitor thread took 45% of the servers' time. Each goroutine that is made ready wakes one, and each call into C after a sleep the other.
+  Handlers on the polling goroutine gain only at the median, and one that blocks would stop the others. That was not kept.
+- **A caller** spends nine tenths of a slow step between entering the library and polling its completion, and under 0.1 ms before that. Go at both ends costs more than the sum of the two, which was not explained.
+
+**The aim of 1.3 times Rust's is missed, at 3 to 4 times.**

@@ -22,7 +22,7 @@ use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{
     Counters, Egress, Ledger, NewCall, PARTITION_BYTE, Partition, Path, Scheduler, ToBulk, ToExpress,
-    bulk_address,
+    Transmit, bulk_address,
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
@@ -178,8 +178,8 @@ impl BulkLane {
             })
         };
         let config = settings.config.clone();
-        // Linux allows for as much overhead as payload, and batches have little.
-        let socket_bytes = 2 * sockets[0][0].receive_buffer_bytes();
+        let socket_bytes = capacity_bytes(&sockets[0][0]);
+        let egress = Arc::new(Egress::new(&config));
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,
@@ -195,6 +195,7 @@ impl BulkLane {
             outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(
                 Scheduler::new(&config, sockets.len())
+                    .with_egress(egress.clone())
                     .with_links(Links::new(control.local_addr().ip()))
                     .with_sockets(sockets.len() * sockets[0].len(), socket_bytes),
             ),
@@ -206,7 +207,7 @@ impl BulkLane {
                 messages: 0.into(),
             }
             .into(),
-            egress: Arc::new(Egress::new(&config)),
+            egress,
             express_wire_bytes: CachePadded::default(),
             seat: CachePadded::default(),
             failed_sends: 0.into(),
@@ -260,9 +261,10 @@ impl BulkLane {
         }
     }
 
-    /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
-    pub fn count_express_sent(&self, wire_bytes: usize) {
-        self.shared.express_wire_bytes.fetch_add(wire_bytes, Relaxed);
+    /// Learns what the express lane has put on the link. It costs two atomic additions.
+    pub fn count_express_sent(&self, transmit: &Transmit) {
+        self.shared.express_wire_bytes.fetch_add(transmit.wire_bytes(), Relaxed);
+        self.shared.egress.count_heads(transmit);
     }
 
     /// Whether a call expects a long response, which will wait behind others. Its request may then wait to share a send.
@@ -326,6 +328,12 @@ impl BulkLane {
             .drain(..)
             .for_each(|handle| _ = handle.join());
     }
+}
+
+/// The credit that a socket can take. Linux doubles its buffer for overhead, of which batches have little. But it frees
+/// what has been read only a quarter of that at a time, and an eighth is left for headers and fairness chunks.
+fn capacity_bytes(socket: &Socket) -> usize {
+    2 * socket.receive_buffer_bytes() * 5 / 8
 }
 
 impl Drop for BulkLane {
@@ -393,5 +401,4 @@ impl Shared {
 }
 
 #[cfg(test)]
-#[path = "stats_tests.rs"]
 mod tests;

@@ -16,7 +16,6 @@ use super::plan::{PLAN_EVERY, SharedPlans};
 use super::reassembler::SharedMessage;
 use super::registry::Registry;
 use super::source::Source;
-use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
 use crate::wire::Transmit;
@@ -53,6 +52,8 @@ pub struct Egress {
     /// How many messages all partitions are sending. Their fairness grants share that clock.
     messages: AtomicUsize,
     meter: Meter,
+    /// The sends of the express lane that have carried a head, since the scheduler last asked.
+    heads: AtomicUsize,
     pub(super) plans: SharedPlans,
     pub(super) leaving: Registry<(Identity, Arc<Source>)>,
     pub(super) arriving: Registry<SharedMessage>,
@@ -99,6 +100,7 @@ impl Egress {
             fairness_at,
             messages,
             meter,
+            heads: AtomicUsize::new(0),
             plans,
             leaving: Registry::new(),
             arriving: Registry::new(),
@@ -110,6 +112,15 @@ impl Egress {
     pub fn handle_express_traffic(&self, now: Time, wire_bytes: usize) {
         self.small_until.store((now + SMALL_FOR).0, Relaxed);
         self.handle_control_traffic(now, wire_bytes);
+    }
+
+    /// Takes any send of the express lane.
+    pub fn count_heads(&self, transmit: &Transmit) {
+        self.heads.fetch_add(transmit.has_head.into(), Relaxed);
+    }
+
+    pub(super) fn take_heads(&self) -> usize {
+        self.heads.swap(0, Relaxed)
     }
 
     /// Learns that grants have taken `wire_bytes` of the link.
@@ -188,9 +199,14 @@ impl Egress {
         now.0 < self.small_until.load(Relaxed)
     }
 
-    /// About how long the next burst may be. It lasts until a thread can have woken for the one after.
-    pub(super) fn burst_bytes(&self, now: Time) -> usize {
+    /// About how long the next burst may be, if its thread's queue limit `allows` so many bytes.
+    pub(super) fn burst_bytes(&self, now: Time, allows: usize) -> usize {
         let burst = if self.has_short_calls(now) { SMALL_BURST } else { BURST };
-        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(self.lead())))
+        match self.pace {
+            // A burst lasts until a thread can have woken for the one after.
+            Some(pace) => allows.min(pace.bytes_in(burst.max(self.lead()))),
+            // Threads that share a full link each have a low limit. Bursts of 5 KB would keep all of their cores busy.
+            None => allows.max(self.meter.rate().bytes_in(BURST / 2)),
+        }
     }
 }
