@@ -75,7 +75,19 @@ func clone(bytes C.lb_bytes) []byte {
 		return C.GoBytes(bytes.data, C.int(bytes.length))
 	}
 	// Go cannot stop a goroutine during a copy of its own, so a collection would stop all others for that long.
-	data := make([]byte, bytes.length)
+	if tSerial {
+		copying.Lock()
+		defer copying.Unlock()
+	}
+	var data []byte
+	if tNoZero {
+		var b strings.Builder
+		b.Grow(int(bytes.length))
+		b.WriteByte(0)
+		data = unsafe.Slice(unsafe.StringData(b.String()), bytes.length)
+	} else {
+		data = make([]byte, bytes.length)
+	}
 	C.memcpy(unsafe.Pointer(&data[0]), bytes.data, bytes.length)
 	return data
 }

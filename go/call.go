@@ -47,8 +47,13 @@ func (e *Endpoint) CallInto(ctx context.Context, peer Peer, method string, reque
 // Step makes all the calls at once, and gives a result for each, in order. One call's failure stops no other. But an unusable
 // argument fails them all before any has left, and a cancellation of ctx fails them all too.
 func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
+	var t1, t3 time.Time
+	t0 := time.Now()
 	results := make([]Result, len(calls))
 	s := newSubmission(ctx, calls)
+	if tTrace && len(calls) > 1 {
+		defer func() { record(t0, t1, s.polled, t3, time.Now()) }()
+	}
 	defer s.free()
 	if err := ended(ctx); err != nil {
 		kind := ErrExpired
@@ -58,7 +63,9 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		s.err = &Error{Kind: kind, Outcome: ErrNotExecuted, message: "not executed: " + err.Error(), cause: err}
 	}
 	if s.err == nil {
+		t1 = time.Now()
 		e.run(ctx, s)
+		t3 = time.Now()
 	}
 	for i, raw := range s.results {
 		switch {

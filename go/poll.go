@@ -106,7 +106,7 @@ type batch struct {
 // closed, and nothing is left to complete.
 func (e *Endpoint) poll(b *batch) bool {
 	for {
-		if err := e.pollOnce(b); b.count == 0 {
+		if err := e.pollOnce(b); b.count == 0 || tOnce && b.count < 64 {
 			return errors.Is(err, ErrClosed)
 		}
 	}
@@ -127,10 +127,18 @@ func (e *Endpoint) pollOnce(b *batch) error {
 	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
 	for _, completion := range b.completions[:b.count] {
 		if completion.job != nil {
-			e.dispatch(completion.job)
+			if tInline {
+				e.unstarted.Store(1)
+				e.serve(completion.job)
+			} else {
+				e.dispatch(completion.job)
+			}
 		} else if wake := e.waiters.remove(completion.token); wake != nil {
 			wake()
 		}
+	}
+	if tInline {
+		e.responses.flush(respondTogether)
 	}
 	return err
 }

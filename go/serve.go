@@ -119,7 +119,7 @@ func respondTogether(batch []shortResponse) {
 func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
 	if err == nil && length <= copyBytes {
-		if e.responses.add(shortResponse{raw, response}) {
+		if e.responses.add(shortResponse{raw, response}) && !tInline {
 			e.responses.sendInTurn(e.unstarted.Load() > 0, respondTogether)
 		}
 		return

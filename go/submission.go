@@ -43,6 +43,7 @@ type submission struct {
 	calls    []C.lb_call
 	results  []C.lb_result
 	deadline time.Time
+	polled   time.Time
 
 	// Once the library has it, token or err is set.
 	submitted sync.WaitGroup
@@ -83,9 +84,12 @@ func (e *Endpoint) run(ctx context.Context, s *submission) {
 	defer e.openSteps.Add(-1)
 	if !hasCompany || len(s.calls) != 1 {
 		// Beside other calls, polling would only take their processor time.
-		e.start([]*submission{s}, !hasCompany)
+		e.start([]*submission{s}, !hasCompany && !tNoPoll)
 	} else if e.loneCalls.add(s) {
 		go e.loneCalls.sendInTurn(true, e.startLoneCalls)
+	}
+	if tNoTimer {
+		<-s.completed
 	}
 	if s.hasCompleted() {
 		return
@@ -144,7 +148,7 @@ func (e *Endpoint) start(batch []*submission, polls bool) {
 			s.err = closedError()
 			continue
 		}
-		s.token = e.waiters.add(func() { close(s.completed) })
+		s.token = e.waiters.add(func() { s.polled = time.Now(); close(s.completed) })
 		steps[i] = C.step{endpoint: e.handle, calls: address(s.calls), results: address(s.results), count: C.size_t(len(s.calls)), token: s.token}
 		steps[i].timeout_us = C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
 	}

@@ -66,6 +66,8 @@ def play(language: str, folder: Path, scratch: Path) -> dict[str, float]:
         list(csv.DictReader((folder / f"{name}.csv").read_text().splitlines()))
         for name in ["trace", "phases"]
     )
+    rows = [r for r in rows if float(r["start_us"]) < 6.6e6]
+    language, _, os.environ["TRIAL"] = language.partition(":")
     steps = [list(step) for _, step in itertools.groupby(rows, lambda row: row["step"] or object())]
     hosts = 1 + max(int(row["dst"]) for row in rows)
     with (scratch / "trace").open("w") as trace:
@@ -76,7 +78,7 @@ def play(language: str, folder: Path, scratch: Path) -> dict[str, float]:
             )
             print(int(float(step[0]["start_us"]) * 1e3), *each, file=trace)
     with ExitStack() as stack:
-        caller, *_ = [start_on_rack(stack, language, host) for host in range(hosts)]
+        caller, *_ = [start_on_rack(stack, language.split("/")[-1 if host else 0], host) for host in range(hosts)]
         for host, size in itertools.product(range(1, hosts), [100, 100_000]):
             assert caller.ask(f"call {rack.address(host)}:7400 get 100 {size} 1").startswith("ok ")
         verdict, *took = caller.ask(f"play {scratch / 'trace'}").split()
@@ -104,7 +106,7 @@ def main() -> None:
     parser.add_argument("what", choices=["calls", "play"])
     parser.add_argument("folder", type=Path, nargs="?", default="runs/steps")
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--languages", nargs="+", choices=COMMANDS)
+    parser.add_argument("--languages", nargs="+")
     options = parser.parse_args()
     languages = options.languages or [
         "rust",
@@ -121,6 +123,8 @@ def main() -> None:
             runs[language].append(
                 calls(language) if options.what == "calls" else play(language, options.folder, Path(scratch))
             )
+            print(language, *(f"{v:.2f}".rstrip("0") for v in runs[language][-1].values()), flush=True)
+    return
     names = list(runs[languages[0]][0])
     print("| |", " | ".join(names), "|\n" + "|---" * (1 + len(names)) + "|")
     for language, results in runs.items():

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -135,6 +136,11 @@ func play(step transport, trace string, reuses bool) string {
 	const maxRooms = 100
 	var rooms [][]byte
 	long := 0
+	type flatCall struct{ peer, at, length, response, room int }
+	flat := strings.Contains(os.Getenv("TRIAL"), "flat")
+	var rows [][]flatCall
+	var peers []string
+	var arena []byte
 	var starts []time.Duration
 	var steps [][]call
 	for line := range strings.Lines(trace) {
@@ -151,13 +157,41 @@ func play(step transport, trace string, reuses bool) string {
 			}
 			calls = append(calls, call)
 		}
+		if flat {
+			var row []flatCall
+			for _, c := range calls {
+				n := slices.Index(peers, c.address)
+				if n < 0 {
+					n, peers = len(peers), append(peers, c.address)
+				}
+				room := -1
+				if c.Into != nil {
+					room = (long - 1) % maxRooms
+				}
+				row = append(row, flatCall{n, len(arena), len(c.Request), c.responseBytes, room})
+				arena = append(arena, c.Request...)
+			}
+			rows, calls = append(rows, row), nil
+		}
 		starts, steps = append(starts, time.Duration(must(strconv.Atoi(words[0])))), append(steps, calls)
 	}
+	var m0 runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m0)
 	took, zero := make([]int64, len(steps)), time.Now()
 	var running sync.WaitGroup
 	// As in Rust, long responses are checked one at a time.
 	var checker sync.Mutex
 	for i, calls := range steps {
+		if flat {
+			calls = make([]call, len(rows[i]))
+			for j, c := range rows[i] {
+				calls[j] = call{lanebreak.Call{Peer: lanebreak.At(peers[c.peer]), Method: "get", Request: arena[c.at : c.at+c.length]}, peers[c.peer], c.response}
+				if c.room >= 0 {
+					calls[j].Into = rooms[c.room]
+				}
+			}
+		}
 		// Go's own timers are a millisecond coarse.
 		for left := starts[i] - time.Since(zero); left > 0; left = starts[i] - time.Since(zero) {
 			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(left.Nanoseconds())), nil)
@@ -180,5 +214,9 @@ func play(step transport, trace string, reuses bool) string {
 		})
 	}
 	running.Wait()
+	lanebreak.Report()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	fmt.Fprint(os.Stderr, "gc", m.NumGC-m0.NumGC, " ")
 	return "ok " + strings.Trim(fmt.Sprint(took), "[]")
 }
