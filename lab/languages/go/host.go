@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -75,6 +76,14 @@ func native(address string) transport {
 func main() {
 	start := map[string]func(string) transport{"": native, "go-into": native, "lbgrpc": overLanebreak, "grpc": overHTTP2}
 	kind := strings.Join(os.Args[2:], "")
+	if !strings.HasPrefix(os.Args[1], "10.1.0.1:") {
+		if strings.Contains(os.Getenv("TRIAL"), "procs1") {
+			runtime.GOMAXPROCS(1)
+		}
+		if strings.Contains(os.Getenv("TRIAL"), "nogc") {
+			debug.SetGCPercent(-1)
+		}
+	}
 	step := start[kind](os.Args[1])
 	fmt.Println("ready")
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -191,6 +191,6 @@ impl Egress {
     /// About how long the next burst may be. It lasts until a thread can have woken for the one after.
     pub(super) fn burst_bytes(&self, now: Time) -> usize {
         let burst = if self.has_short_calls(now) { SMALL_BURST } else { BURST };
-        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(self.lead())))
+        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(self.lead())).max({ static F: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("FB").map_or(0, |it| it.parse().unwrap())); *F << 10 }))
     }
 }

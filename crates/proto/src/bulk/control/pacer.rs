@@ -137,7 +137,7 @@ impl Pacer {
     pub fn quantum_bytes(&self) -> usize {
         self.estimate().map_or(MAX_BATCH_BYTES, |rate| {
             let most_bytes = rate.bytes_in(BURST).clamp(MAX_BATCH_BYTES, RUN_CHUNKS * MAX_BATCH_BYTES);
-            rate.bytes_in(QUANTUM.max(self.round_trip() / 4)).min(most_bytes)
+            rate.bytes_in(QUANTUM.max(self.round_trip() / 4)).max({ static F: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("FQ").map_or(0, |it| it.parse().unwrap())); *F << 10 }).min(most_bytes)
         })
     }
 
