@@ -69,7 +69,7 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		case calls[i].Into != nil:
 			results[i].Response = calls[i].Into[:raw.response.length]
 		default:
-			results[i] = Result{Response: clone(raw.response), Member: C.GoString(raw.peer)}
+			results[i] = Result{Response: clone(raw.response, s.deadline), Member: C.GoString(raw.peer)}
 		}
 	}
 	return results

@@ -77,7 +77,20 @@ The result, by `scripts/bench-checkpoints` on 32 cores, with every copy compared
 | `--one-core --faults`: the spared; all | 1.67; 2.01 | 1.58 |
 
 Two things remain. Where cores are crowded, a known rate costs much: 2.5 against 1.5. And steps beside the pull miss their aim of 1.5 times the quiet P99: 5.9 ms against 1.7, and at P50 2.6 against 0.56.
-They come from other processes, through queues with no priorities, so the pullers' bulk lanes do not know of them. Neither was traced.
+They come from other processes, through queues with no priorities, so the pullers' bulk lanes do not know of them.
+
+Both were traced at 0c9555ea, which samples every queue, on 32 cores with `--hosts 12 --mb 250 --steps`. Each row is one run, and quiet steps took 0.6 ms, or 1.2 at P99.
+
+| | Bytes in a send | The pullers' CPU, s | Port queue P90; P99, ms | NIC queue P90; P99 | Steps P50; P99 |
+|---|---|---|---|---|---|
+| The rate unknown | 9,900 | 34 | 2.2; 3.5 | 1.8; 3.0 | 4.4; 8.3 |
+| The rate known | 7,100 | 53 | 0.6; 1.6 | 0; 0 | 1.8; 4.8 |
+| The same, with bursts and grants of at least 32 KB | 11,500 | 38 | 1.1; 1.9 | 0; 0 | 2.1; 4.7 |
+
+- **A known rate costs processor time.** A burst is then 18 to 100 µs of the link, which at 1 Gbit/s is 2 to 12 KB. On ten cores that doubled the wakings, and the bulk threads had 72% of all samples. The floor removes most of the cost.
+  It was not kept, since at this rate it puts 260 µs of bulk ahead of every short call, and has not been judged on the scoreboard.
+- **Steps wait in the bulk lane's queues.** A step of twelve calls meets the longest of them. Each host takes three pieces of 1 MiB at a time, from senders that keep changing.
+  With the rate known, the queues explain about half of the rise. The rest was not isolated.
 
 ## On many machines
 
