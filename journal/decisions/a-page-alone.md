@@ -93,3 +93,18 @@ A page's objects are each made, used and freed on different threads, and no func
 
 So the aim of 24 Gbit/s needs one bulk message for many calls' pages. That was not built: each call has its own deadline, cancellation and lent buffer.
 A caller gets the same by asking for many pages in one call, with a `Scatter`, as the vLLM connector does.
+
+## Whole messages are handed over together
+
+A call of 256 KB cost its hosts far more beside its bytes than one of 16 KB. Such calls end too far apart to share wakings, so each woke the whole chain of threads, at both hosts.
+Now a whole message waits for others if another has just been handed over, and 16 or more are still arriving (`reports.rs`). Gbit/s on an idle machine, as medians of six runs in turn:
+
+| The longest wait (fa074ebf) | none | 250 us | 500 us | **1 ms** |
+|---|---|---|---|---|
+| 256 KB, 64 at a time | 26.5 | 28.4 | 29.5 | 36.2 |
+| 64 KB, 256 at a time | 19.0 | 21.0 | 23.0 | 25.6 |
+| 16 KB, 256 at a time | 12.0 | 12.8 | 13.0 | 12.7 |
+| 16 KB, 32 at a time | 5.3 | 4.8 | 4.8 | 4.8 |
+
+The receiver's CPU for a byte fell by a quarter or more in the first two rows. In the last, half of the calls could be waiting. So the finished code also hands them over once they are a third as many as are arriving.
+That rule alone gave 34.5 for 29.9 at 256 KB, on a busy machine. Runs of grants of at least 512 KB gained nothing there.

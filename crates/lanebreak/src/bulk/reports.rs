@@ -6,7 +6,7 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use lanebreak_proto::{Time, ToExpress};
+use lanebreak_proto::Time;
 
 use super::BACKLOG_MESSAGES;
 
@@ -15,25 +15,25 @@ const GAP: Duration = Duration::from_millis(1);
 /// Reports wait only while so many times more messages are still arriving. Their callers can then ask for more in time.
 const ARRIVING_A_REPORT: usize = 3;
 
-pub(super) struct Reports {
-    hand_over: Box<dyn Fn(Vec<ToExpress>) + Send + Sync>,
+pub(super) struct Reports<T> {
+    hand_over: Box<dyn Fn(Vec<T>) + Send + Sync>,
     /// Those that wait, and until when.
-    held: Mutex<(Vec<ToExpress>, Time)>,
+    held: Mutex<(Vec<T>, Time)>,
 }
 
-impl Reports {
-    pub fn new(hand_over: impl Fn(Vec<ToExpress>) + Send + Sync + 'static) -> Self {
+impl<T> Reports<T> {
+    pub fn new(hand_over: impl Fn(Vec<T>) + Send + Sync + 'static) -> Self {
         Self { hand_over: Box::new(hand_over), held: Mutex::default() }
     }
 
     /// Takes `new` reports while so many messages are `arriving`, and hands over all that are due.
     /// If it returns a time, the thread must call again by then.
-    pub fn add(&self, now: Time, new: Vec<ToExpress>, arriving: usize) -> Option<Time> {
-        let can_wait = arriving >= BACKLOG_MESSAGES && new.iter().all(ToExpress::can_wait);
+    pub fn add(&self, now: Time, new: Vec<T>, arriving: usize) -> Option<Time> {
         let mut guard = self.held.lock().unwrap_or_else(PoisonError::into_inner);
         let (held, until) = &mut *guard;
         held.extend(new);
-        if held.is_empty() || can_wait && now < *until && ARRIVING_A_REPORT * held.len() < arriving {
+        let is_flood = arriving >= BACKLOG_MESSAGES && arriving > ARRIVING_A_REPORT * held.len();
+        if held.is_empty() || is_flood && now < *until {
             return (!held.is_empty()).then_some(*until);
         }
         let (due, _) = std::mem::replace(&mut *guard, (Vec::new(), now + GAP));
@@ -42,3 +42,7 @@ impl Reports {
         None
     }
 }
+
+#[cfg(test)]
+#[path = "reports_tests.rs"]
+mod tests;
