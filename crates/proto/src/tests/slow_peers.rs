@@ -58,3 +58,26 @@ fn a_new_caller_is_served_by_a_peer_with_a_lasting_queue() {
         assert!(failed == 0 && longest < 4 * delay_ms * MS, "{delay_ms}: {failed} failed, {longest:?}");
     }
 }
+
+/// Rule R4. Host 2's answers after its pause lengthen the timeout for a moment, in which a hello to host 1 is lost.
+#[test]
+fn one_peers_pause_does_not_put_off_the_hello_to_another() {
+    let mut network = Network::new(3);
+    (0..40).for_each(|_| network.echo(0, 2, 10));
+    let (began, mut calls) = (network.now, Vec::new());
+    for ms in 0..2_000_u32 {
+        network.script = Box::new(move |packet| match host_at(packet.to) {
+            1 if ms < 1_520 => vec![],
+            2 => vec![1_500_u32.saturating_sub(ms) * MS + ms * US],
+            _ => on_time(),
+        });
+        if !(600..1_510).contains(&ms) {
+            network.call(0, 2, ECHO, payload(10));
+        }
+        calls.extend((ms == 1_505).then(|| network.call(0, 1, ECHO, payload(10))));
+        network.run(MS);
+    }
+    assert!(network.finish(calls[0]).is_ok());
+    let after = network.ended_at(calls[0]) - (began + 1_520 * MS);
+    assert!(after < 100 * MS, "the call ended {after:?} after its peer was back");
+}
