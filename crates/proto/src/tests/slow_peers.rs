@@ -81,3 +81,28 @@ fn one_peers_pause_does_not_put_off_the_hello_to_another() {
     let after = network.ended_at(calls[0]) - (began + 1_520 * MS);
     assert!(after < 100 * MS, "the call ended {after:?} after its peer was back");
 }
+
+/// A hypervisor runs host 0 for 10 ms in every 400. Its packets wait outside the VM, so no socket's timestamp shows the stall.
+#[test]
+fn stalls_of_the_callers_own_machine_do_not_shut_its_shared_window() {
+    let (mut network, mut calls, mut steps_due) = (Network::new(1 + PEERS), Vec::new(), 0);
+    for ms in 0..6_000_u32 {
+        let until_running =
+            |ms: u32| if (50..4_000).contains(&ms) && ms % 400 >= 10 { 400 - ms % 400 } else { 0 };
+        network.script = Box::new(move |packet| match host_at(packet.to) {
+            0 => vec![(3 + until_running(ms + 3)) * MS],
+            _ => vec![3 * MS],
+        });
+        network.hosts[0].frozen = until_running(ms) > 0;
+        steps_due += usize::from(ms % 3 == 0);
+        for _ in 0..if until_running(ms) > 0 { 0 } else { std::mem::take(&mut steps_due) } {
+            network.run(US);
+            let step = (1..=PEERS).map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
+            calls.extend(network.start_step(0, step));
+        }
+        network.run(MS);
+        network.sent.clear();
+    }
+    let failed = calls.into_iter().filter(|&call| network.finish(call).is_err()).count();
+    assert!(failed == 0, "{failed} calls failed");
+}

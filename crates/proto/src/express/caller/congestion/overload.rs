@@ -40,12 +40,6 @@ impl Overload {
         self.shed_at = now;
     }
 
-    /// The wait that a caller still claims just after it has begun to shed. If it yielded at once, those that were about to shed
-    /// too would get all that they ask for, and keep a long queue for as long as the overload lasts.
-    pub fn claim(&self, now: Time) -> Duration {
-        if now < self.began + CALM_AFTER { self.timeout * 3 / 4 } else { Duration::ZERO }
-    }
-
     pub fn on_empty_queue(&mut self, now: Time) {
         if now > self.shed_at + CALM_AFTER {
             self.timeout = Duration::ZERO;

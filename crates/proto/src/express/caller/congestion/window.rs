@@ -23,9 +23,8 @@ const LONG_TARGET: f32 = 0.11;
 const WAIT_PARTS: f32 = 14.0;
 /// The target after an overflow, as a polynomial in the wait. Callers that are far behind can still claim a deep buffer.
 const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
-/// It lasts this long after an overflow, or after a wait of over so many seconds.
+/// It lasts this long after an overflow.
 const TIGHT_FOR: Duration = Duration::from_secs(3);
-const TIGHT_WAIT: f32 = 0.15;
 /// It rises above a queue that has kept many calls behind one slot, through so many answers without a loss.
 const STARVED_ANSWERS: u8 = 4;
 /// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow it is three fewer.
@@ -218,8 +217,6 @@ impl Window {
             (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
         } else if is_disproved {
             self.tight_until = self.tight_until.min(now);
-        } else if now < self.tight_until && event.wait > TIGHT_WAIT {
-            self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
         let is_starved =
@@ -233,10 +230,9 @@ impl Window {
     fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
-        let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let tries_more = wait > 0.0 && !self.overload.is_on();
         let extra = if tries_more { role.extra_target } else { 0.0 };
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + extra };
+        let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
