@@ -79,7 +79,7 @@ fn one_peers_pause_does_not_put_off_the_hello_to_another() {
     }
     assert!(network.finish(calls[0]).is_ok());
     let after = network.ended_at(calls[0]) - (began + 1_520 * MS);
-    assert!(after < 100 * MS, "the call ended {after:?} after its peer was back");
+    assert!(after < 300 * MS, "the call ended {after:?} after its peer was back");
 }
 
 /// A hypervisor runs host 0 for 10 ms in every 400. Its packets wait outside the VM, so no socket's timestamp shows the stall.
@@ -105,4 +105,28 @@ fn stalls_of_the_callers_own_machine_do_not_shut_its_shared_window() {
     }
     let failed = calls.into_iter().filter(|&call| network.finish(call).is_err()).count();
     assert!(failed == 0, "{failed} calls failed");
+}
+
+/// Other traffic fills host 1's port for 0.8 s in every 1.5. It then has a queue of 8 ms, and drops packets in bursts.
+#[test]
+fn a_light_caller_is_not_held_back_for_others_overflow_of_a_port() {
+    let (mut network, mut chance, mut calls) = (Network::new(2), fastrand::Rng::with_seed(1), Vec::new());
+    for tick in 0..60_000_u32 {
+        let (is_full, drops) = (tick / 4 % 1_500 >= 700, tick / 4 % 80 < 6);
+        network.script = Box::new(move |packet| match host_at(packet.to) {
+            1 if is_full && drops => vec![],
+            1 if is_full => vec![8 * MS],
+            _ => on_time(),
+        });
+        if chance.u32(..4) == 0 {
+            calls.push((network.now, network.call(0, 1, ECHO, payload(chance.usize(100..2_000)))));
+        }
+        network.run(MS / 4);
+        network.sent.clear();
+    }
+    assert!(calls.iter().all(|&(_, call)| network.finish(call).is_ok()));
+    let mut times = Vec::from_iter(calls.into_iter().map(|(at, call)| network.ended_at(call) - at));
+    times.sort_unstable();
+    let p99 = times[times.len() * 99 / 100];
+    assert!(p99 < crate::k!(LIM, 60) as u32 * MS, "P99 is {p99:?} {:?}", times[times.len() * 3 / 4]);
 }

@@ -137,7 +137,7 @@ impl Estimate {
         )
     }
 
-    fn silence(&self, now: Time) -> f32 {
+    pub fn silence(&self, now: Time) -> f32 {
         (now - self.rate.at).as_secs_f32()
     }
 

@@ -90,6 +90,7 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
+    stall: (Time, Duration),
     /// Only a second peer shows that a loss, or reordering, is on the path that all share.
     last_to_lose: PeerKey,
     last_to_reorder: PeerKey,
@@ -190,6 +191,7 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
+            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();
@@ -204,6 +206,9 @@ impl Controller {
 
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
+        let silence = Duration::from_secs_f32(self.shared.estimate.silence(now));
+        if silence > HELD_AFTER && self.shared.used as f32 >= crate::k!(STALL, 1e9) { self.stall = (now, silence); }
+        let sample = if now - sample.rtt < self.stall.0 - self.stall.1 / 2 { Sample { rtt: sample.rtt.saturating_sub(self.stall.1).max(sample.least_rtt), is_stale: true, ..sample } } else { sample };
         let is_one_of_many = self.peers.len() > BUSY_PARTS && 2 * own.calls < all.calls;
         let role = if is_one_of_many { window::ONE_OF_MANY } else { window::OWN };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };

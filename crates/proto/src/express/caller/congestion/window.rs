@@ -182,14 +182,15 @@ impl Window {
     /// Takes an answer that speaks for this window's bottleneck.
     pub fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         self.note_calm(now, sample, demand, role);
-        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
+        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until && (role.usual_answers > 100.0 || crate::k!(SP, 0) == 0.0))]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
+        { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
-        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
+        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0).max(if role.usual_answers < 100.0 { (crate::k!(LF, 0) * self.estimate.usual_slots() * (self.estimate.rtt / self.estimate.held.max(1e-9)).min(1.0)).min(self.limit) } else { 0.0 });
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
@@ -207,10 +208,11 @@ impl Window {
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
         let event = LossEvent { at: now, wait: demand.seconds(), queue: self.estimate.queue };
         if loss == Loss::Overflow {
+            crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        let is_disproved = self.tightened.faded(now, event.wait) >= 1.0
+        let is_disproved = self.tightened.faded(now, event.wait) >= crate::k!(DIS, 1)
             && event.queue >= role.disproving_queue * self.tightened.queue
             && !self.overload.is_on();
         if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
