@@ -86,7 +86,6 @@ impl<'a> Region<'a> {
                 _ = network.handle_release(held, agenda).map(|packet| self.deliver(packet))
             }
             Event::Wake(thread) => {
-                if lanebreak_proto::k!(T, 0) > 0.0 { lanebreak_proto::NOW.store(agenda.now_ns() - network.zero_ns.unwrap_or(agenda.now_ns()).min(agenda.now_ns()), std::sync::atomic::Ordering::Relaxed); lanebreak_proto::HOST.store(thread.host.0.into(), std::sync::atomic::Ordering::Relaxed); } // T
                 let machine = &mut self.machines[thread.host.index() - self.first_host];
                 machine.wake(thread, &mut self.surroundings, &mut self.scratch)
             }

@@ -144,7 +144,6 @@ impl Outbox {
         due: Option<Time>,
     ) {
         let waiting = Waiting { owner: (channel.side, channel.id), frame, data };
-        crate::tally(Time(0), match waiting.frame.says { Says::Request { piece, .. } => if piece.again { "F.req2" } else { "F.req" }, Says::Response { .. } => "F.resp", Says::Probe(..) => "F.probe", Says::Working(_) => "F.work", Says::Answered(_) => "F.ansd", Says::Ack { .. } => "F.ack", Says::Missing(..) => "F.miss", Says::Clock(_) => "F.clock", _ => "F.other" }, 1.0); // T
         if !self.backlog.admit(&waiting, priority, channel) {
             return;
         }

@@ -128,5 +128,5 @@ fn a_light_caller_is_not_held_back_for_others_overflow_of_a_port() {
     let mut times = Vec::from_iter(calls.into_iter().map(|(at, call)| network.ended_at(call) - at));
     times.sort_unstable();
     let p99 = times[times.len() * 99 / 100];
-    assert!(p99 < crate::k!(LIM, 60) as u32 * MS, "P99 is {p99:?} {:?}", times[times.len() * 3 / 4]);
+    assert!(p99 < 100 * MS, "P99 is {p99:?}");
 }

@@ -193,7 +193,7 @@ pub struct Load {
     /// How to run it.
     pub options: Options,
     /// By row: whether the call meets an overload or a dead peer, and so may fail.
-    pub exposed: Vec<bool>,
+    exposed: Vec<bool>,
     /// Whether the rest of such a call's step may fail with it.
     sheds_whole_steps: bool,
     /// These two are faults that a workload's files cannot express.
@@ -204,7 +204,6 @@ pub struct Load {
 impl Load {
     /// Simulates the load.
     pub fn play(&self) -> Result<History, ConfigError> {
-        if std::env::var("K_T").is_ok() { for h in &self.holds { println!("hold {:?} {:?}", h.host, h.span_ns); } } // T
         let (one_way_cuts, holds) = (self.one_way_cuts.clone(), self.holds.clone());
         crate::play(&Script { one_way_cuts, holds, ..Script::new(&self.workload, self.options) }, |_| ())
     }

@@ -169,7 +169,6 @@ impl<T> Caller<T> {
                 });
                 if may_go {
                     self.backlog.pop(gate, front);
-                    if self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) { crate::tally(now, if gate == Gate::Shared { "SHEDCALL.s" } else { "SHEDCALL.o" }, 1.0); } // T
                     match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
                         false => self.admit(now, now - waited, handle, hurries, shared),
@@ -244,7 +243,6 @@ impl<T> Caller<T> {
         let Some(timeout) = self.first_open(&step).map(Call::timeout) else { return };
         self.congestion.on_shed(now, step.gate, now - step.since, timeout);
         shared.counters.steps_shed += 1;
-        crate::tally(now, if step.gate == Gate::Shared { "SHED.s" } else { "SHED.o" }, step.calls.len() as f32); // T
         step.calls.into_iter().for_each(|call| self.end(call, Err(SHED), shared));
     }
 }

@@ -158,7 +158,6 @@ impl Session {
                 (channel.id.0.into(), prober.round.into(), way | (channel.path.index() as u8) << 3);
             let test = Test { kind: kind::TEST, session, id, bytes: bytes.into(), way };
             shared.counters.path_tests_sent += 1;
-            crate::tally(Time(0), "F.test", 1.0); // T
             // A full queue loses it as the network might.
             _ = shared
                 .outbox

@@ -119,6 +119,11 @@ impl Estimate {
         self.usual_rate * self.held
     }
 
+    /// The same without the time for repairs, which grows with the loss.
+    pub fn lossless_slots(&self) -> f32 {
+        self.usual_rate * self.held.min(self.rtt)
+    }
+
     /// Counts an answer that the path has held while later ones passed. Returns whether it holds so many that they explain the losses.
     pub fn on_overtaken(&mut self, now: Time) -> bool {
         self.overtaken.add(now, 1.0);
@@ -137,6 +142,7 @@ impl Estimate {
         )
     }
 
+    /// How long ago the last answer came.
     pub fn silence(&self, now: Time) -> f32 {
         (now - self.rate.at).as_secs_f32()
     }

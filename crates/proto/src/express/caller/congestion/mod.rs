@@ -9,6 +9,7 @@ mod loss;
 mod overload;
 mod window;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
@@ -23,6 +24,8 @@ const BUSY_PARTS: usize = 6;
 /// A packet that was overtaken by more than this was held, and the path is taken to do so for that long again.
 const HELD_AFTER: Duration = Duration::from_millis(100);
 const REORDERS_FOR: Duration = Duration::from_millis(500);
+/// With so many tries out, chance seldom leaves a caller without any answer for [`HELD_AFTER`].
+const STALL_TRIES: u32 = 16;
 
 /// Names a window, and the queue in front of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +57,7 @@ pub(super) struct Sample {
     /// The session's packets since its last sample, both ways, and how many of them were lost.
     pub packets: u16,
     pub lost: u16,
-    /// A packet lay in a socket for longer than an echo can say, so the round trip may include a host's pause.
+    /// A packet waited for longer than a late thread explains, so the round trip may include a host's pause.
     pub is_stale: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
@@ -90,7 +93,8 @@ pub(super) struct Controller {
     idle_peers: SecondaryMap<PeerKey, f32>,
     /// Until then, an answer from behind the shared window's bottleneck is under a round trip old.
     slow_until: Time,
-    stall: (Time, Duration),
+    /// The latest time in which no peer answered, though many tries were out.
+    stall: Range<Time>,
     /// Only a second peer shows that a loss, or reordering, is on the path that all share.
     last_to_lose: PeerKey,
     last_to_reorder: PeerKey,
@@ -191,7 +195,6 @@ impl Controller {
         {
             state.reorders_until = now + REORDERS_FOR;
             state.window.reopen();
-            crate::tally(now, "reopen", 1.0); // T
             let other = std::mem::replace(&mut self.last_to_reorder, peer);
             if other != peer && self.reorders(now, other) {
                 self.shared.reopen();
@@ -206,9 +209,7 @@ impl Controller {
 
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
-        let silence = Duration::from_secs_f32(self.shared.estimate.silence(now));
-        if silence > HELD_AFTER && self.shared.used as f32 >= crate::k!(STALL, 1e9) { self.stall = (now, silence); }
-        let sample = if now - sample.rtt < self.stall.0 - self.stall.1 / 2 { Sample { rtt: sample.rtt.saturating_sub(self.stall.1).max(sample.least_rtt), is_stale: true, ..sample } } else { sample };
+        let sample = self.without_stall(now, sample);
         let is_one_of_many = self.peers.len() > BUSY_PARTS && 2 * own.calls < all.calls;
         let role = if is_one_of_many { window::ONE_OF_MANY } else { window::OWN };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
@@ -226,6 +227,20 @@ impl Controller {
             false => state.window.on_progress(now, sample, own),
         }
         self.tell_shared(now, Some(peer).filter(|_| !is_busy && !reorders), sample, all);
+    }
+
+    /// Takes a stall out of the round trips that span it. A queue keeps answers coming, but a VM that its hypervisor stops gets
+    /// none, and its sockets' timestamps do not show that.
+    fn without_stall(&mut self, now: Time, sample: Sample) -> Sample {
+        let silence = self.shared.estimate.silence(now);
+        if silence > HELD_AFTER.as_secs_f32() && self.shared.used >= STALL_TRIES {
+            self.stall = now - Duration::from_secs_f32(silence)..now;
+        }
+        let length = self.stall.end - self.stall.start;
+        if now - sample.rtt >= self.stall.end - length / 2 {
+            return sample;
+        }
+        Sample { rtt: sample.rtt.saturating_sub(length).max(sample.least_rtt), is_stale: true, ..sample }
     }
 
     /// Gives the shared window an answer, whose delay and losses count if it has a `witness`.

@@ -27,7 +27,7 @@ const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
 const TIGHT_FOR: Duration = Duration::from_secs(3);
 /// It rises above a queue that has kept many calls behind one slot, through so many answers without a loss.
 const STARVED_ANSWERS: u8 = 4;
-/// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow it is three fewer.
+/// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow the shared window has three fewer.
 const USUAL_TIMES: f32 = 1.4;
 const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
 /// The most that an answer takes off for its delay, which halves the window in a round trip.
@@ -56,11 +56,13 @@ pub(super) struct Role {
     short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
-    /// The tight target ends with AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
+    /// The tight target ends halfway through AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
     /// Otherwise one burst of loss could shut the window for good.
     disproving_queue: f32,
     /// What a caller adds to the target before it sheds. A slow peer's other callers may keep such a queue, by their usual rates.
     extra_target: f32,
+    /// Whether the usual rate is kept through an overflow. It did not cause that, and other traffic may fill the port whatever we send.
+    keeps_usual_rate: bool,
 }
 
 /// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
@@ -70,6 +72,7 @@ pub(super) const SHARED: Role = Role {
     short_queue: 0.0,
     starved_calls: 64,
     disproving_queue: f32::INFINITY,
+    keeps_usual_rate: false,
     extra_target: 0.0,
 };
 pub(super) const OWN: Role = Role {
@@ -78,6 +81,7 @@ pub(super) const OWN: Role = Role {
     short_queue: 0.01,
     starved_calls: usize::MAX,
     disproving_queue: AMBIENT_TIMES,
+    keeps_usual_rate: true,
     extra_target: 0.0,
 };
 /// The window of one peer of many, with under half of the caller's calls. The steps that wait for it hold up many calls to others.
@@ -182,15 +186,16 @@ impl Window {
     /// Takes an answer that speaks for this window's bottleneck.
     pub fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         self.note_calm(now, sample, demand, role);
-        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until && (role.usual_answers > 100.0 || crate::k!(SP, 0) == 0.0))]);
+        let yields = now < self.tight_until && !role.keeps_usual_rate;
+        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
-        { let o = role.usual_answers < 100.0; for (a, b, v) in [("=o.lim", "=s.lim", self.limit), ("=o.used", "=s.used", self.used as f32), ("=o.floor", "=s.floor", floor), ("=o.wait", "=s.wait", 1e3 * wait), ("=o.q", "=s.q", 1e3 * self.estimate.queue), ("=o.tight", "=s.tight", f32::from(now < self.tight_until)), ("o.n", "s.n", 1.0), ("o.lost", "s.lost", sample.lost.into()), ("=o.held", "=s.held", 1e3 * self.estimate.held)] { crate::tally(now, if o { a } else { b }, v); } } // T
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
-        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0).max(if role.usual_answers < 100.0 { (crate::k!(LF, 0) * self.estimate.usual_slots() * (self.estimate.rtt / self.estimate.held.max(1e-9)).min(1.0)).min(self.limit) } else { 0.0 });
+        let least = if role.keeps_usual_rate { USUAL_TIMES * self.estimate.lossless_slots() } else { 0.0 };
+        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(least.min(self.limit)).max(1.0);
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
@@ -208,11 +213,10 @@ impl Window {
         let is_short = (4.0 * self.estimate.path..role.short_queue).contains(&self.estimate.queue);
         let event = LossEvent { at: now, wait: demand.seconds(), queue: self.estimate.queue };
         if loss == Loss::Overflow {
-            crate::tally(now, "OVF", 1.0); // T
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        let is_disproved = self.tightened.faded(now, event.wait) >= crate::k!(DIS, 1)
+        let is_disproved = self.tightened.faded(now, event.wait) >= 0.5
             && event.queue >= role.disproving_queue * self.tightened.queue
             && !self.overload.is_on();
         if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
