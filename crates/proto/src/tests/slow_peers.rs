@@ -130,3 +130,28 @@ fn a_light_caller_is_not_held_back_for_others_overflow_of_a_port() {
     let p99 = times[times.len() * 99 / 100];
     assert!(p99 < 100 * MS, "P99 is {p99:?}");
 }
+
+/// The usual rate is then too much, and keeping its slots must not keep the caller from shedding.
+#[test]
+fn a_port_that_falls_to_a_third_of_the_usual_rate_leaves_few_calls_unknown() {
+    let (mut network, mut chance, mut calls) = (Network::new(2), fastrand::Rng::with_seed(1), Vec::new());
+    let free_at = std::rc::Rc::new(std::cell::Cell::new(network.now));
+    for tick in 0..100_000 {
+        let (now, free_at) = (network.now, free_at.clone());
+        network.script = Box::new(move |packet| match free_at.get() - now {
+            _ if packet.to == address(0) || tick < 20_000 => on_time(),
+            queue if queue > 25 * MS => vec![],
+            queue => {
+                free_at.set(now + queue + MS);
+                vec![queue + MS]
+            }
+        });
+        calls
+            .extend((tick < 80_000 && chance.u8(..10) < 3).then(|| network.call(0, 1, ECHO, payload(1_000))));
+        network.run(100 * US);
+        network.sent.clear();
+    }
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    let unknown = failures.iter().filter(|it| matches!(it, crate::Failure::Unknown(_))).count();
+    assert!(100 * unknown < failures.len(), "{unknown} of {} failures are unknown", failures.len());
+}

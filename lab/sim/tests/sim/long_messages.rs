@@ -276,9 +276,7 @@ fn calls_get_through_beside_a_neighbour_amid_jitter_on_any_draw() {
         let history = simulate(&workload, Options { seed, ..crate::loads::COLD }, |_| ()).unwrap();
         [crate::loads::errors(&workload, &history, |_| true), crate::loads::stall(&history)]
     };
-    crate::loads::assert_none(
-        (1..lanebreak_proto::k!(NN, 25) as u64).into_par_iter().flat_map_iter(breaches).flatten().collect(),
-    );
+    crate::loads::assert_none((1..25).into_par_iter().flat_map_iter(breaches).flatten().collect());
 }
 
 /// Rule B6. Three messages that cannot fit share the link with those that do. They wait less only because the others'
