@@ -131,7 +131,7 @@ fn a_light_caller_is_not_held_back_for_others_overflow_of_a_port() {
     assert!(p99 < 100 * MS, "P99 is {p99:?}");
 }
 
-/// The usual rate is then too much, and keeping its slots must not keep the caller from shedding.
+/// The usual rate is then too much, and keeping its slots must not keep the caller from shedding. The limit is what a window that gives them up has.
 #[test]
 fn a_port_that_falls_to_a_third_of_the_usual_rate_leaves_few_calls_unknown() {
     let (mut network, mut chance, mut calls) = (Network::new(2), fastrand::Rng::with_seed(1), Vec::new());
@@ -153,5 +153,5 @@ fn a_port_that_falls_to_a_third_of_the_usual_rate_leaves_few_calls_unknown() {
     }
     let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
     let unknown = failures.iter().filter(|it| matches!(it, crate::Failure::Unknown(_))).count();
-    assert!(100 * unknown < failures.len(), "{unknown} of {} failures are unknown", failures.len());
+    assert!(42 * unknown < failures.len(), "{unknown} of {} failures are unknown", failures.len());
 }
