@@ -24,7 +24,7 @@ const BUSY_PARTS: usize = 6;
 /// A packet that was overtaken by more than this was held, and the path is taken to do so for that long again.
 const HELD_AFTER: Duration = Duration::from_millis(100);
 const REORDERS_FOR: Duration = Duration::from_millis(500);
-/// With so many tries out, chance seldom leaves a caller without any answer for [`HELD_AFTER`].
+/// With so many tries out, chance seldom leaves a caller without any answer for a round trip and for [`HELD_AFTER`].
 const STALL_TRIES: u32 = 16;
 
 /// Names a window, and the queue in front of it.
@@ -233,7 +233,8 @@ impl Controller {
     /// none, and its sockets' timestamps do not show that.
     fn without_stall(&mut self, now: Time, sample: Sample) -> Sample {
         let silence = self.shared.estimate.silence(now);
-        if silence > HELD_AFTER.as_secs_f32() && self.shared.used >= STALL_TRIES {
+        if silence > HELD_AFTER.as_secs_f32().max(self.shared.estimate.rtt) && self.shared.used >= STALL_TRIES
+        {
             self.stall = now - Duration::from_secs_f32(silence)..now;
         }
         let length = self.stall.end - self.stall.start;
