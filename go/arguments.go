@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 	"unsafe"
 )
 
@@ -69,10 +70,19 @@ func address[T any](array []T) C.uintptr_t {
 
 func first[T any](array []T) *T { return unsafe.SliceData(array) }
 
-// clone copies the library's memory.
-func clone(bytes C.lb_bytes) []byte {
+// longCopies has a place for each long copy that may run at once. Many shards end together, and their copies would take every
+// processor from the short calls.
+var longCopies = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+
+// clone copies the library's memory. A long copy waits for its place for at most half of the time until the deadline.
+func clone(bytes C.lb_bytes, deadline time.Time) []byte {
 	if bytes.length <= quickCopyBytes {
 		return C.GoBytes(bytes.data, C.int(bytes.length))
+	}
+	select {
+	case longCopies <- struct{}{}:
+		defer func() { <-longCopies }()
+	case <-time.After(time.Until(deadline) / 2):
 	}
 	// Go cannot stop a goroutine during a copy of its own, so a collection would stop all others for that long.
 	data := make([]byte, bytes.length)

@@ -81,7 +81,8 @@ func (e *Endpoint) serve(job *C.lb_job) {
 		return
 	}
 	ctx := newContext(e, raw, started)
-	request := &Request{C.GoString(raw.method), clone(raw.body), clone(raw.metadata), C.GoString(raw.peer), C.GoString(raw.role)}
+	body, metadata := clone(raw.body, ctx.deadline), clone(raw.metadata, ctx.deadline)
+	request := &Request{C.GoString(raw.method), body, metadata, C.GoString(raw.peer), C.GoString(raw.role)}
 	// A goroutine can wait long for a processor as it returns from C, and for the collector as it allocates.
 	if time.Until(ctx.deadline) <= 0 && C.lb_expire(raw) {
 		return
