@@ -36,7 +36,7 @@ None was kept. The two that stop the shedding hide real overflows, and leave 54%
 
 ## Fix
 
-[A peer's tight target ends with AIMD](../../decisions/windows-that-stay-shut.md), unless an overload has been proven. None of the 24 draws stalls or fails a call.
+[A peer's tight target ends halfway through AIMD](../../decisions/windows-that-stay-shut.md), unless an overload has been proven. None of the 24 draws stalls or fails a call.
 
 ## Test
 

@@ -8,7 +8,7 @@ Users see: If busy uplinks are cut for 0.8 s, some calls that were lost are not 
 
 ## How it showed
 
-`meshes:733` leaves 120 of 69,240 calls unknown, and any small change moves that between 30 and 400. It is the only one of 44 fresh seeds that leaves any. The first release left none on those, though it failed 418 calls.
+`meshes:733` leaves about 130 of 69,240 calls unknown, and any small change moves that between 30 and 400. It is the only one of 44 fresh seeds that leaves any. The first release left none on those, though it failed 418 calls.
 With every mesh at 80% and an outage of 0.8 s, 13 of 18 seeds fail 6,838 calls in all, of which 391 end unknown.
 
 ## Cause
