@@ -7,6 +7,10 @@ No test used files that this release had written. [`make`](../../lab/cli/tests/f
 
 An old draft is not resumed. One on a local disk is removed by the next copy to its name. One on a shared file system stays until somebody deletes it, as the changelog says.
 
+## Its guides
+
+The README and the nine guides of 694d3396 that have examples were put in the place of today's, at 52f1c8db. Every Rust and Python example that the tests of documents find in them ran unchanged, and the Python ones passed the type checker.
+
 ## What people write
 
 The product reads two such files: keys, and a service's members. Four samples were saved again in 57 forms, as editors, Windows and spreadsheets would save them.

@@ -32,6 +32,7 @@ The question was whether the library's hand-offs were late, or the caller's thre
 | Calls that broke Ends | 167 | 68 | 0 |
 | Calls over 100 ms late while sleeping threads were on time | 712 | 386 | 0 |
 
+Two later runs, with other seeds, had 0 and 3 that broke Ends, and 477 and 133 of the second kind. Those three were in Go, and [stay open](../open/bug-a-go-call-waits-for-a-round-of-a-busy-scheduler.md).
 Two Python calls, which the same audit found 20 ms over the limit, were not traced. They had waited 86 ms for a core.
 
 ## What failed
@@ -41,7 +42,7 @@ The first guess was that a thread which stops in a drain keeps the others from b
 One timer for the endpoint, which polled every 10 ms, did not help Go. Only the last of the timers that fire together has its goroutine run next, so any other timer can stop such a chain for a round.
 
 With one processor and 30 goroutines that never yield, eight calls with timeouts of 30 ms still see 2 to 7 rounds of the scheduler pass. The caller's own goroutine loses its processor in C, or is passed over.
-No library can prevent that, and the guide says so. A test that counted those rounds was therefore dropped, before it was merged, for one that stops the other goroutines altogether.
+That is the open entry's test. The test of this fix stops the other goroutines altogether.
 
 ## Test
 

@@ -79,6 +79,8 @@ func main() {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		if words := strings.Fields(lines.Text()); words[0] == "play" {
 			fmt.Println(play(step, string(must(os.ReadFile(words[1]))), kind == "go-into"))
+		} else if words[0] == "rounds" {
+			fmt.Println(waitsForARound())
 		} else {
 			fmt.Println(repeat(step, words))
 		}

@@ -1,0 +1,26 @@
+# A Go call can wait for a round of a busy scheduler
+
+Found as: an independent audit
+
+Kind: Late ends and late starts
+
+Users see: In a Go program with far more busy goroutines than processors, a call can end one round of Go's scheduler late, which can be hundreds of milliseconds.
+
+## How it showed
+
+It is what remains of [the late ends in C and Go](../fixed/bug-calls-in-c-and-go-ended-late-on-saturated-cores.md). In three runs of the audit's scene `languages`, with two or four busy loops on each core,
+three of 244,000 calls ended 101 to 102 ms later than their controls excuse, where 100 are allowed. All were gRPC calls of one host, within a quarter of a second. They were not traced.
+
+## Cause
+
+In Go's trace of the test below, the caller's own goroutine loses its processor while it is in C, and returns by way of the global queue. Or its timer fires together with another, and only the last has its goroutine run next.
+
+## What was tried
+
+A call that is due now needs no other goroutine. Go offers no way to keep a processor during a call into C, or to give a goroutine priority.
+
+## Test
+
+`test_a_go_call_ends_without_waiting_for_a_round_of_a_busy_scheduler`, in `lab/languages/test_libraries.py`, is an expected failure.
+
+    scripts/test languages
