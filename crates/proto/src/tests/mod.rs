@@ -56,6 +56,7 @@ mod routers;
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;
+#[cfg(test)]
 mod slow_peers;
 #[cfg(test)]
 mod steps;
