@@ -139,10 +139,7 @@ impl<T> Call<T> {
         }
         let mut polls_again = false;
         let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
-            while has_time && express::poll_socket(&self.partition, polls) && !self.slot.has_ended() {
-                // A server on this host may have been woken on this very core.
-                self.partition.try_yield();
-            }
+            while has_time && express::poll_socket(&self.partition, polls) && !self.slot.has_ended() {}
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
         } else if let Some((goes_on, is_read)) = self.poll_as_task(polls) {
             polls_again = goes_on;

@@ -19,20 +19,26 @@ pub fn tighten_timers() {
 /// Has this thread run as soon as it wakes, rather than when the thread that has its core has used up a slice of
 /// some milliseconds. Its share of the core stays the same. Linux before 6.12 ignores the request.
 pub fn shorten_time_slice() {
-    set_time_slice(SHORT_SLICE);
+    set_scheduling(libc::SCHED_OTHER, SHORT_SLICE);
 }
 
 /// Has any ordinary thread that wakes take this thread's core at once. Its share of the core stays the same. Linux
 /// before 6.12 ignores the request.
 pub fn lengthen_time_slice() {
-    set_time_slice(LONG_SLICE);
+    set_scheduling(libc::SCHED_OTHER, LONG_SLICE);
 }
 
-fn set_time_slice(slice: Duration) {
+/// Has this thread, when it wakes, wait until the thread that has its core yields or sleeps. Its share of the core stays the same.
+pub fn never_preempt() {
+    set_scheduling(libc::SCHED_BATCH, SHORT_SLICE);
+}
+
+/// A thread that the application has given a policy of its own is left alone.
+fn set_scheduling(policy: libc::c_int, slice: Duration) {
     let Some(mut attributes) = attributes().filter(|now| now.sched_policy == libc::SCHED_OTHER as u32) else {
         return;
     };
-    attributes.sched_runtime = slice.as_nanos() as u64;
+    (attributes.sched_policy, attributes.sched_runtime) = (policy as u32, slice.as_nanos() as u64);
     // SAFETY: `attributes` is as long as it says, and outlives the call. A refusal changes nothing.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

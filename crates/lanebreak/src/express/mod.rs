@@ -23,6 +23,7 @@ mod readers;
 #[cfg(feature = "tokio")]
 mod registration;
 mod scaling;
+mod send_threads;
 mod sender;
 mod spinner;
 mod state;
@@ -113,6 +114,7 @@ pub(crate) struct ExpressLane {
     hellos: Port,
     neighbours: neighbours::Neighbours,
     pub threads: Threads,
+    send_threads: send_threads::SendThreads,
     pub watchdog: Arc<Watchdog>,
     #[cfg(feature = "tokio")]
     pub relays: crate::relay::Relays,
@@ -179,6 +181,7 @@ impl ExpressLane {
             hellos,
             neighbours: Default::default(),
             threads: Threads::new(each),
+            send_threads: Default::default(),
             #[cfg(feature = "tokio")]
             relays: crate::relay::Relays::new(watchdog.clone(), settings.tokio_has_io),
             watchdog,
@@ -300,6 +303,7 @@ impl Lanes {
         self.express.hellos.socket.release(&self.inert);
         #[cfg(feature = "tokio")]
         self.express.relays.dismiss();
+        self.express.send_threads.close();
         self.express.watchdog.stop();
     }
 }

@@ -11,9 +11,9 @@ use super::request::Reply;
 #[cfg(feature = "tokio")]
 use super::task::TokioHandler;
 use super::{Job, Request, Responder};
+use crate::Access;
 use crate::callbacks::Guarded;
 use crate::health::WorkTracker;
-use crate::{Access, HandlerError};
 
 /// Code that serves a method. If it panics, only its own call fails.
 #[derive(Clone)]
@@ -63,7 +63,7 @@ impl Handler {
     #[cfg(feature = "tower")]
     pub(crate) fn once_ready<F>(ready: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
-        F: Future<Output = Result<super::Ready, HandlerError>> + Send + 'static,
+        F: Future<Output = Result<super::Ready, crate::HandlerError>> + Send + 'static,
     {
         Self::of(Kind::Tokio(Arc::new(TokioHandler::once_ready(ready))))
     }

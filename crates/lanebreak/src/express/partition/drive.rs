@@ -133,9 +133,11 @@ impl Partition {
         }
     }
 
-    /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
+    /// Calls the send threads to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
-        self.call_for_help();
+        if !self.lanes.express.polls() {
+            self.lanes.express.send_threads.wake(self);
+        }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
             tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker)

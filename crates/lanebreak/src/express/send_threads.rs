@@ -1,0 +1,61 @@
+//! Threads that help with [shared sends](super::sender), each on its own share of the cores.
+//!
+//! In a virtual machine the kernel often wakes a thread on its waker's core, even while other cores are idle. Such a thread only
+//! takes turns with the one that it came to help. A thread that may not run on the waker's core works beside it
+//! (`journal/decisions/steps-share-one-core.md`).
+
+use std::sync::OnceLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use super::Partition;
+use crate::Role;
+use crate::closable::Closable;
+use crate::threads::Hook;
+
+/// There is a thread for each share. A core belongs to the share of its number, modulo this.
+const SHARES: usize = 4;
+/// So many threads are woken at a time. Waking one costs about as much as a send.
+const WOKEN: usize = 2;
+
+/// The threads start when sends are first shared, and end at the close.
+#[derive(Default)]
+pub(super) struct SendThreads([OnceLock<Closable<SyncSender<Partition>>>; SHARES]);
+
+impl SendThreads {
+    /// Has threads on other cores than this one help with the partition's shared sends. The caller must not rely on them.
+    pub fn wake(&self, partition: &Partition) {
+        let own = sched_getcpu() % SHARES;
+        let wake = |&share: &usize| {
+            let queue =
+                self.0[share].get_or_init(|| start(share, &partition.lanes().settings.on_thread_start));
+            queue.get().is_some_and(|queue| queue.try_send(partition.clone()).is_ok())
+        };
+        (0..SHARES).rev().filter(|&share| share != own).filter(wake).take(WOKEN).for_each(drop);
+    }
+
+    pub fn close(&self) {
+        self.0.iter().filter_map(OnceLock::get).for_each(Closable::close);
+    }
+}
+
+fn start(share: usize, on_start: &Hook<Role>) -> Closable<SyncSender<Partition>> {
+    let ((queue, partitions), on_start) = (sync_channel::<Partition>(1), on_start.clone());
+    // Without this thread, the others send its part.
+    let _ = std::thread::Builder::new().name("lb-send".into()).spawn(move || {
+        on_start(Role::Worker);
+        if keep_to(share).is_ok() {
+            lanebreak_udp::never_preempt();
+            partitions.iter().for_each(|partition| partition.send_shared());
+        }
+    });
+    Closable::new(queue)
+}
+
+/// Narrows this thread's cores to those of a `share`. It fails if that would leave none.
+fn keep_to(share: usize) -> rustix::io::Result<()> {
+    let mut cores = sched_getaffinity(None)?;
+    (0..CpuSet::MAX_CPU).filter(|core| core % SHARES != share).for_each(|core| cores.unset(core));
+    sched_setaffinity(None, &cores)
+}
