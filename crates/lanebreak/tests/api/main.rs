@@ -23,6 +23,7 @@ mod readers;
 mod readiness;
 mod roles;
 mod send_errors;
+mod send_threads;
 mod slow_steps;
 mod steps;
 mod stripes;

@@ -11,6 +11,7 @@ mod model;
 mod overload;
 mod pages;
 mod paths;
+mod quota;
 mod recovery;
 mod scenarios;
 mod sender;

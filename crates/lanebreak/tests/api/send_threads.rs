@@ -1,0 +1,45 @@
+//! The threads that help to send a wide step.
+
+use std::sync::{Arc, Mutex};
+
+use lanebreak_test_support::in_own_process;
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
+
+use super::*;
+
+/// `None` once the thread has ended.
+fn cores_of(thread: Pid) -> Option<Vec<usize>> {
+    let cores = sched_getaffinity(Some(thread)).ok()?;
+    Some((0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect())
+}
+
+#[test]
+fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
+    in_own_process(|| {
+        let started = Arc::new(Mutex::new(Vec::new()));
+        let enlisted = started.clone();
+        let caller = bind(builder().on_thread_start(move |_| {
+            if std::thread::current().name() == Some("lb-send") {
+                enlisted.lock().unwrap().push(gettid());
+            }
+        }));
+        let server = echo_builder().bind("0.0.0.0:0").unwrap();
+        let peer = |nth: usize| SocketAddr::from(([127, 0, 0, nth as u8], server.address().port()));
+        let own = cores_of(gettid()).unwrap();
+        for _ in 0..20 {
+            let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", payload(nth)))).wait();
+            assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(payload)));
+        }
+        let threads = || started.lock().unwrap().clone();
+        let has_one_core = std::thread::available_parallelism().unwrap().get() == 1;
+        eventually("send threads", || threads().is_empty() == has_one_core);
+        eventually("separate shares of our cores", || {
+            let mut cores = Vec::from_iter(threads().into_iter().filter_map(cores_of).flatten());
+            cores.sort_unstable();
+            cores.is_sorted_by(|a, b| a < b) && cores.iter().all(|core| own.contains(core))
+        });
+        assert_eq!(cores_of(gettid()), Some(own));
+        caller.close();
+        eventually("their end", || threads().into_iter().all(|thread| cores_of(thread).is_none()));
+    });
+}

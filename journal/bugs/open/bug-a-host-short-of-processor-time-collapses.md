@@ -1,0 +1,43 @@
+# A host that is short of processor time fails more calls than it must
+
+Found as: a stress trial, and `lanebreak mesh`
+
+Kind: Calls that fail though their load fits
+
+Users see: Under a tight CPU quota, a host fails calls that TCP carries. A mesh that is offered more than its cores can carry fails far more than the excess.
+
+## How it showed
+
+`lanebreak figures quota --quick` makes 84,000 calls, and one of its four hosts has a quota. Each cell is one run on ten cores of a shared VM, but for our 12%.
+
+| Quota, % of a core | 9 | 12 | 16 | 22 |
+|---|---|---|---|---|
+| Calls that failed | | 11,948 to 19,506 | 6 | 0 |
+| over TCP | 0 | 0 | | |
+
+Calls then also end late: after up to 2.9 s, which includes the wait for the throttled runtime. The first release failed a third to a half of the calls at 12%.
+
+`lanebreak mesh crowded` carries about 210,000 calls a second over either transport. At 260,000, for 3 s, 234,415 of our calls failed and 74,064 ended late. TCP had 34,990 and 483,873.
+`lanebreak mesh hot` has [collapsed too](../../decisions/a-steps-timeline.md#the-drivers-policies), but only with a trial's switch. That was not traced.
+
+## Cause
+
+While a host keeps up, a call costs it about what TCP's does. With a backlog both get cheaper, and TCP much more so: it has one read and one write for hundreds of calls, and no state for each.
+Our call has a slot, a timer, a saved answer and several allocations, which a backlog pushes out of the processor's cache. No function outside the kernel has over 4% of the collapsed mesh's time.
+Growing and trimming the heap took about a quarter of the throttled host's time.
+
+A call that will be shed has paid most of that cost by then, so each further call offered takes time from those that could succeed.
+
+## What was tried
+
+- [Each of the driver's and the controller's rules was switched off](../../decisions/a-backlog-in-rounds.md#a-cpu-quota). Between 9,802 and 18,000 calls still failed.
+- [Longer waits for company](../../decisions/longer-holds.md) left 7,140 failures under the quota, and 349,595 in the mesh.
+
+Refusing a step before anything is allocated for it was not tried.
+
+## Test
+
+`lab/sim/tests/sim/quota.rs` has two expected failures. In the second, hosts that carry 8,000 calls a second complete about 3,300 when they are offered 24,000.
+The simulator charges for packets, bytes and tasks, and not for cache misses. So a fix must also be judged by the two commands above.
+
+    cargo test -p lanebreak-sim --test sim quota::

@@ -1,0 +1,35 @@
+//! Hosts that have less processor time than their calls need.
+
+use lanebreak_test_support::expect_failure;
+use lanebreak_workload::{Action, Topology};
+
+use crate::loads::{Load, Steps, assert_each, assert_no_errors, rack};
+
+const BUG: &str = "bug-a-host-short-of-processor-time-collapses";
+const SECONDS: u64 = 6;
+
+/// Four hosts call each other, and the first `throttled` have 12% of a core, as in `lanebreak figures quota`.
+fn mesh(name: &'static str, calls_per_s: u64, throttled: u32) -> Load {
+    let steps = Steps::new(0..SECONDS * 1_000, calls_per_s, 0..4, 0..4).of(12);
+    let steps = Steps { request_bytes: 1_000, response_bytes: 1_000, ..steps };
+    Load::new(name, Topology { host_cores: 2, crowded_cores: true, kernel_ports: true, ..rack(4) }, steps)
+        .with(Action::Quota, 0..throttled, 0..60_000, 12.0)
+}
+
+/// On real processes TCP carries this load.
+#[test]
+fn a_mesh_with_one_throttled_host_fails_no_call() {
+    expect_failure(BUG, "calls failed", || assert_no_errors(&[mesh("quota", 24_000, 1)]));
+}
+
+#[test]
+fn throttled_hosts_that_are_offered_too_much_still_carry_what_fits() {
+    const FITTING_PER_S: u64 = 8_000;
+    assert_no_errors(&[mesh("quotas-fitting", FITTING_PER_S, 4)]);
+    expect_failure(BUG, "calls a second succeeded", || {
+        assert_each(&[mesh("quotas-overloaded", 3 * FITTING_PER_S, 4)], |_, _, history| {
+            let per_s = history.calls.iter().filter(|call| !call.outcome.is_error()).count() as u64 / SECONDS;
+            (per_s < FITTING_PER_S).then(|| format!("only {per_s} calls a second succeeded"))
+        });
+    });
+}
