@@ -125,9 +125,9 @@ def test_a_batch_of_the_cache_ends_while_the_bulk_threads_wait_for_a_core(start_
     in_own_process(use_the_cache_without_bulk_threads, start_cache().address)
 
 
-def time_slices_ns():
+def time_slices_ns(threads):
     found = []
-    for thread in bulk_threads():
+    for thread in threads:
         with suppress(OSError):
             found += re.findall(r"se\.slice\s+:\s+(\d+)", Path(f"/proc/self/task/{thread}/sched").read_text())
     return list(map(int, found))
@@ -136,7 +136,8 @@ def time_slices_ns():
 def test_a_bulk_thread_that_has_a_lent_buffer_does_not_ask_to_run_last(client, peer):
     """It can lose its core in the middle of a write, and must then be waited for."""
     client.call(peer.address, "pattern", b"200000")
-    if max(time_slices_ns(), default=0) < 20_000_000:
+    # The watchdog always asks for the short slice.
+    if 100_000 not in time_slices_ns(it.name for it in Path("/proc/self/task").iterdir()):
         pytest.skip("this kernel does not show or grant a thread's time slice")
     client.call_into(peer.address, "pattern", b"200000", bytearray(200_000))
-    eventually(lambda: min(time_slices_ns()) < 1_000_000)
+    eventually(lambda: 100_000 in time_slices_ns(bulk_threads()))

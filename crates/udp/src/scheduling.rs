@@ -6,8 +6,6 @@ use crate::sys::check;
 
 /// The shortest time slice that Linux accepts.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
-/// Several times the usual time slice.
-const LONG_SLICE: Duration = Duration::from_millis(20);
 
 /// Makes this thread's timeouts end on time. By default Linux lets them run 50 us over.
 pub fn tighten_timers() {
@@ -22,10 +20,9 @@ pub fn shorten_time_slice() {
     set_scheduling(libc::SCHED_OTHER, SHORT_SLICE);
 }
 
-/// Has any ordinary thread that wakes take this thread's core at once. Its share of the core stays the same. Linux
-/// before 6.12 ignores the request.
-pub fn lengthen_time_slice() {
-    set_scheduling(libc::SCHED_OTHER, LONG_SLICE);
+/// Gives this thread the kernel's usual time slice again.
+pub fn restore_time_slice() {
+    set_scheduling(libc::SCHED_OTHER, Duration::ZERO);
 }
 
 /// Has this thread, when it wakes, wait until the thread that has its core yields or sleeps. Its share of the core stays the same.
