@@ -150,7 +150,12 @@ impl Bottleneck {
 
     /// Whether that interval also brought nearly the best rate seen, so that its queue was our own.
     pub fn is_full(&self) -> bool {
-        self.is_over_target() && self.last.map(|last| last.rate.times(MAX_GAIN)) > self.fastest
+        self.is_over_target() && self.last.map(|last| last.host_rate().times(MAX_GAIN)) > self.fastest
+    }
+
+    /// Whether other endpoints of this host received anything in the last interval.
+    pub fn is_shared(&self) -> bool {
+        self.last.is_some_and(|last| last.others.endpoints > 0)
     }
 
     /// A chunk waits for half a batch even on a link that has room.

@@ -61,6 +61,8 @@ pub(super) struct Pacer {
     pub is_laxity_low: bool,
     /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
     pub is_cpu_limited: bool,
+    /// No message is short of time, and short calls or the host's other endpoints would wait in any queue.
+    spares_queue: bool,
     timetable: Shaper,
 }
 
@@ -117,15 +119,24 @@ impl Pacer {
             marked_intervals: 0,
             is_laxity_low: false,
             is_cpu_limited: false,
+            spares_queue: false,
             timetable: Shaper::default(),
         }
     }
 
     /// Takes what a plan for so many `messages` has found. A host stays CPU-limited although it is then less late.
-    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize) {
+    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize, has_short_calls: bool) {
         let is_behind = self.is_cpu_limited || self.lateness > MAX_CUSHION;
         self.is_laxity_low = is_laxity_low;
         self.is_cpu_limited = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
+        self.spares_queue =
+            (has_short_calls || self.bottleneck.is_shared()) && !is_laxity_low && !self.is_cpu_limited;
+    }
+
+    /// The lateness that grants make up for. Grants that late hosts serve together arrive in a clump, so all of it
+    /// gains about a tenth of the rate, for several times the queue.
+    fn covered_lateness(&self) -> Duration {
+        self.lateness.min(if self.spares_queue { BURST.max(self.base) } else { 3 * MAX_IN_HOSTS })
     }
 
     /// The bottleneck's rate, if anything is known of it.
@@ -147,12 +158,13 @@ impl Pacer {
     }
 
     /// The most that may be granted and not have arrived: what the path and its hosts hold at the target, with room to
-    /// grow. What hosts hold goes by the rate of reading, so that a host that is behind does not fill its own sockets.
+    /// grow. What hosts and queues hold goes by the rate of reading. Otherwise a host that is behind would fill its own
+    /// sockets, and a fast link's known rate would multiply the delay of a slow bottleneck.
     pub fn cap_bytes(&self) -> usize {
         let Some((rate, unqueued)) = self.estimate().zip(self.unqueued) else { return HEADROOM_BYTES };
-        let in_network = rate.bytes_in(self.base + self.ambient());
+        let in_network = rate.bytes_in(self.base);
         let read_rate = rate.min(self.read_rate.times(STARTUP_GAIN));
-        let waiting = read_rate.bytes_in(unqueued.saturating_sub(self.base) + self.bottleneck.margin());
+        let waiting = read_rate.bytes_in(unqueued.saturating_sub(self.base) + self.target());
         HEADROOM_BYTES + (self.bottleneck.most_gain() * (in_network + waiting) as f64) as usize
     }
 
@@ -175,14 +187,16 @@ impl Pacer {
         self.delay() > self.ambient() + self.bottleneck.margin() / 2
     }
 
-    /// The delay that shows no standing queue.
+    /// The delay that shows no standing queue. Jitter may be our own bursts, so it counts only while time is short.
     pub fn noise(&self) -> Duration {
-        self.bottleneck.least_queue() + 3 * self.jitter
+        self.bottleneck.least_queue() + if self.is_laxity_low { 3 * self.jitter } else { Duration::ZERO }
     }
 
     /// Whether late threads make chunks come in clumps, although the link has room on average.
     pub fn gets_clumps(&self) -> bool {
-        self.lateness > MAX_CUSHION && self.ambient() < MAX_CUSHION && !self.bottleneck.is_over_target()
+        self.covered_lateness() > MAX_CUSHION
+            && self.ambient() < MAX_CUSHION
+            && !self.bottleneck.is_over_target()
     }
 
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
@@ -193,7 +207,7 @@ impl Pacer {
 
     /// When the next grant is due. The link is booked ahead for as long as this host's threads tend to be away.
     pub fn due(&self) -> Time {
-        self.timetable.empty_at() - self.lateness.min(3 * MAX_IN_HOSTS)
+        self.timetable.empty_at() - self.covered_lateness()
     }
 
     /// A thread that is awake anyway grants a little early, which spares it a timer.
@@ -280,11 +294,11 @@ impl Pacer {
             (base, Some((sum.whole / count - delay).clamp(base, base + MAX_IN_HOSTS)));
         // The host's other endpoints keep the link busy while this one is late.
         let others = link.measure();
-        // A margin within the jitter would swing the pace between its limits. Between near and prompt hosts the jitter
-        // is only our own bursts.
-        let slowness = base.max(self.lateness);
+        // A margin within the jitter would swing the pace between its limits. But our own queue adds to the jitter, so
+        // that counts only up to half of what the path or late hosts explain.
+        let slowness = base.max(self.covered_lateness());
         let for_jitter =
-            if slowness > MAX_CUSHION { (2 * self.jitter).min(4 * slowness) } else { Duration::ZERO };
+            if slowness > MAX_CUSHION { (2 * self.jitter).min(slowness / 2) } else { Duration::ZERO };
         let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_cpu_limited) = (self.is_laxity_low, self.is_cpu_limited);
         self.bottleneck.on_sample(Sample {
