@@ -46,7 +46,7 @@ impl Builder {
             bulk_polling: Polling::default(),
             cores,
             express_threads: 1,
-            bulk_threads: partitions_for(cores),
+            bulk_threads: partitions_for(cores).min(match lanebreak_udp::trial!("BT") { 0 => 99, n => n as usize }),
             offloads: true,
             handler_queue: 65_536,
             tokio_has_io: false,

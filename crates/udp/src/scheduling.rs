@@ -51,3 +51,21 @@ fn attributes() -> Option<libc::sched_attr> {
 #[cfg(test)]
 #[path = "scheduling_tests.rs"]
 mod tests;
+
+/// Trial: a number from the environment.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
+/// Trial.
+pub fn set_policy(policy: u64, slice_us: u64) {
+    let mut attributes = attributes().unwrap();
+    (attributes.sched_policy, attributes.sched_runtime) = (policy as u32, slice_us * 1000);
+    // SAFETY: as above.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}

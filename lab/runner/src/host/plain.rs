@@ -31,22 +31,34 @@ pub fn run<T: Transport>(schedule: &'static Schedule, transport: &'static T, run
     while !left.is_empty() {
         thread::sleep(schedule.time_to_first(&left));
         let (running, places) = (running.clone(), schedule.issue(&mut left));
-        runtime.spawn(make_calls(schedule, transport, places).map(|()| drop(running)));
+        let issued = crate::clock::monotonic_ns();
+ runtime.spawn(make_calls(schedule, transport, places, issued).map(|()| drop(running)));
     }
     drop(running);
     let _ = all_ended.recv();
+    if let (false, Ok(path)) = (LOG.is_empty(), std::env::var("STEPLOG")) {
+        std::fs::write(path, format!("{:?}", Vec::from_iter(std::iter::from_fn(|| LOG.pop())))).unwrap();
+    }
 }
+
+static LOG: crossbeam_queue::SegQueue<[u64; 6]> = crossbeam_queue::SegQueue::new();
 
 /// A step is awaited whole, as in the README, and its calls then end together. But where some may end long before
 /// others, because one is long or its server may be away, each is awaited and timed by itself.
-async fn make_calls<T: Transport>(schedule: &Schedule, transport: &T, places: Range<usize>) {
+async fn make_calls<T: Transport>(schedule: &Schedule, transport: &T, places: Range<usize>, issued: u64) {
+ let tid = || rustix::thread::gettid().as_raw_nonzero().get() as u64;
+ let (began, first_tid) = (crate::clock::monotonic_ns(), tid());
     let first = places.start;
     if schedule.row(first).step.is_none() {
-        return end(schedule, first, [transport.call(schedule.request(first)).await]);
+        let reply = transport.call(schedule.request(first)).await;
+        LOG.push([0, issued, began, crate::clock::monotonic_ns(), first_tid, tid()]);
+        return end(schedule, first, [reply]);
     }
     let requests = Vec::from_iter(places.clone().map(|place| schedule.request(place)));
     if requests.iter().all(|request| request.short) && !schedule.plan.timing.has_outages {
-        return end(schedule, first, transport.whole_step(requests).await);
+        let replies = transport.whole_step(requests).await;
+        LOG.push([1, issued, began, crate::clock::monotonic_ns(), first_tid, tid()]);
+        return end(schedule, first, replies);
     }
     let calls = places.zip(transport.step(requests));
     let mut calls = FuturesUnordered::from_iter(calls.map(|(place, call)| call.map(move |it| (place, it))));

@@ -43,6 +43,7 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         if let Some(tuned) = &plan.tuned {
             builder = tune(builder, plan, tuned.clone());
         }
+        if lanebreak_udp::trial!("BUSY") & (1 + u64::from(plan.host > 0)) > 0 { builder = builder.polling(Lane::Express, Polling::Busy); }
         if CLASSIC { builder.tuning(Tuning::classic()) } else { builder }
     }
 }

@@ -135,7 +135,7 @@ impl Partition {
 
     /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
-        self.call_for_help();
+        if lanebreak_udp::trial!("NOHELP") == 0 { self.call_for_help(); }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
             tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker)
@@ -153,7 +153,7 @@ impl Partition {
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
         shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
-            && self.lanes.settings.cores > 1
+            && self.lanes.settings.cores > 1 && lanebreak_udp::trial!("NOSHARE") == 0
             && !shared.lag.is_behind()
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct Progress {
 impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
+        thread_local!(static ONCE: () = if lanebreak_udp::trial!("WSLICE") > 0 { lanebreak_udp::set_policy(0, lanebreak_udp::trial!("WSLICE")) });
+        ONCE.with(|()| ());
         let (shared, mut spent, until) = (self.shared(), 0, self.lanes.clock.now() + DRIVE_TIME);
         let is_finished = loop {
             let progress = self.read();
