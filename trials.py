@@ -80,7 +80,26 @@ def analyse(data, log, long_us):
         print("  waits", *(f"{k} {waits[k]}x{v // waits[k] // 1000}" for k, v in sums.most_common(9)))
 
 row, runs, *variants = sys.argv[1:]
-names = ["quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed"]
+if row.startswith("turns:"):
+    times, steals, n = defaultdict(list), [], len(variants)
+    for run in range(int(runs)):
+        with tempfile.TemporaryDirectory() as out:
+            command = ["target/release/lanebreak", "figures", *row[6:].split(), "--seed", str(500 + run), "--out", out, "--transports", "lanebreak"]
+            text = subprocess.run(command, env=os.environ | {"TURNS": " ".join(variants), "STEPLOG": out + "/steps"}, capture_output=True, text=True).stderr
+            steals += re.findall(r"steal ([\d.]+)", text)
+            rows = json.load(open(out + "/steps"))
+            flood = {ms for it in rows if not it[0] for ms in range(it[1] // 10**6, it[3] // 10**6)}
+            for it in rows:
+                turn, ms = divmod(it[1] // 10**6, 40)
+                if it[0] and 2 <= ms < 39: times[(turn + turn // n) % n, it[1] // 10**6 in flood].append((turn, (it[3] - it[1]) // 1000))
+    print(row, "steal", *steals, "; quiet | flood: P50 P90 P99 median-of-turns-max")
+    for nth, variant in enumerate(variants):
+        def cell(own):
+            own = sorted(own, key=lambda it: it[1]) or [(0, 0)]
+            return " ".join(str(own[len(own) * p // 100][1]) for p in (50, 90, 99)) + f" m{statistics.median_low(dict(own).values())}"
+        print(cell(times[nth, False]), "|", cell(times[nth, True]), variant, flush=True)
+    sys.exit()
+names = ["quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed", "steal"]
 results = defaultdict(list)
 for run in range(int(runs)):
     for variant in variants:
@@ -92,7 +111,7 @@ for run in range(int(runs)):
                 own = ",".join(map(str, os.sched_getaffinity(0)))
                 command = f"perf record -q -m 2048 -k monotonic -C {own} -e sched:sched_switch -e sched:sched_waking -o {out}/perf --".split() + command
                 switches["STEPLOG"] = out + "/steps"
-            text = subprocess.run(command, env=os.environ | switches, capture_output=True, text=True).stderr
+            text = subprocess.run(command, env=os.environ | switches | {"TURNS": variant}, capture_output=True, text=True).stderr
             results[variant].append([float((re.findall(name + r" ([\d.]+)", text) or [0])[0]) for name in names])
             if "TR" in switches:
                 print(row, variant, *(f"{it:g}" for it in results.pop(variant)[0]))

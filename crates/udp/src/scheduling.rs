@@ -69,3 +69,44 @@ pub fn set_policy(policy: u64, slice_us: u64) {
     // SAFETY: as above.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
+
+/// Trial: which of so many variants is in force. They take turns of 40 ms.
+pub fn variant(count: usize) -> usize {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: trial.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &raw mut now) };
+    let turn = (now.tv_sec as usize * 1000 + now.tv_nsec as usize / 1_000_000) / 40;
+    (turn + turn / count) % count
+}
+
+/// Trial: a number of the variant in force.
+#[macro_export]
+macro_rules! turn {
+    ($name:literal) => {{
+        static VALUES: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
+            let value = |it: &str| it.split(',').find_map(|it| match it.split_once('=').unwrap_or((it, "1")) { ($name, value) => value.parse().ok(), _ => None });
+            std::env::var("TURNS").unwrap_or_default().split(' ').map(|it| value(it).unwrap_or(0)).collect()
+        });
+        VALUES[if VALUES.len() == 1 { 0 } else { $crate::variant(VALUES.len()) }]
+    }};
+}
+
+/// Trial.
+pub fn this_core() -> usize {
+    // SAFETY: trial.
+    unsafe { libc::sched_getcpu() as usize }
+}
+
+/// Trial.
+pub fn affinity() -> u64 {
+    let mut set = [0u64; 16];
+    // SAFETY: trial.
+    unsafe { libc::sched_getaffinity(0, 128, set.as_mut_ptr().cast()) };
+    set[0]
+}
+
+/// Trial.
+pub fn set_affinity(mask: u64) {
+    // SAFETY: trial.
+    unsafe { libc::syscall(libc::SYS_sched_setaffinity, 0, 8, &raw const mask) };
+}

@@ -6,6 +6,7 @@
 //! wakes one thread at its server and at most one at its caller. The endpoint's [background] thread does whatever
 //! the application leaves undone.
 
+mod apart;
 mod background;
 mod combiner;
 mod cork;

@@ -17,7 +17,8 @@ pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
     let now = lanes.clock.now();
     let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
-    let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
+    if lanebreak_udp::turn!("PYIELD") > 0 && matches!(polls, Polls::Until(_)) { partition.try_yield(); }
+ let goes_on = !has_no_time && lanebreak_udp::turn!("NOPOLL") == 0 && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),

@@ -15,6 +15,8 @@ use std::time::Duration;
 use lanebreak_proto::driver::shares_sends;
 use lanebreak_proto::{Read, Time, Transmit};
 
+use lanebreak_udp::turn;
+use crate::express::apart;
 use super::{DRIVE_TIME, Partition, Shared};
 use crate::callbacks::Deferral;
 use crate::express::combiner::Held;
@@ -124,7 +126,7 @@ impl Partition {
         if self.shares_sends(sends.len()) {
             sends.for_each(|(transmit, bytes)| self.shared().sender.shared.push((transmit, bytes.into())));
             self.call_senders();
-            self.send_shared();
+            if turn!("OFFLOAD") == 0 { self.send_shared(); }
         } else {
             sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
@@ -135,10 +137,11 @@ impl Partition {
 
     /// Calls the background thread to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
-        if lanebreak_udp::trial!("NOHELP") == 0 { self.call_for_help(); }
+        apart::call_pool(self, turn!("POOL"));
+ if turn!("NOHELP") + turn!("POOL") == 0 { self.call_for_help(); }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
-            tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker)
+            tokio::runtime::Handle::try_current().ok().filter(crate::express::cork::has_idle_worker).filter(|_| turn!("NOWORK") == 0)
         {
             // Tokio keeps the newest task for this worker, so it takes two to call another.
             for partition in [self.clone(), self.clone()] {
@@ -147,20 +150,23 @@ impl Partition {
         }
         // The kernel often leaves a thread that has just been woken behind this one. While a woken worker waits Tokio wakes no
         // other, and further steps would queue for these sends. Whichever thread gets the core now goes on with them.
-        self.try_yield();
+        if turn!("NOYIELD") == 0 { self.try_yield(); }
     }
 
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
-        shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
-            && self.lanes.settings.cores > 1 && lanebreak_udp::trial!("NOSHARE") == 0
-            && !shared.lag.is_behind()
+        shares_sends(sends, shared.sender.per_send() * (1 + turn!("EAGER") as u32), self.lanes.express.polls())
+            && self.lanes.settings.cores > 1 && turn!("NOSHARE") == 0
+            && (!shared.lag.is_behind() || turn!("EAGER") > 0)
     }
 
     /// Helps with the sends that have been shared, until there are none.
     pub fn send_shared(&self) {
+        if self.shared().sender.shared.is_empty() { return; }
+        let _seat = apart::seat();
         while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
             self.send(&transmit, &bytes);
+            if turn!("YEACH") > 0 { self.try_yield(); }
         }
     }
 

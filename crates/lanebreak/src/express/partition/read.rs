@@ -73,7 +73,7 @@ impl Partition {
 
     /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
     pub fn read(&self) -> Progress {
-        self.send_shared();
+        if lanebreak_udp::turn!("READFIRST") == 0 { self.send_shared(); }
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (clock.now(), Progress::default());
         let (mut reads, mut was_locked) = (self.reads_before_jobs(began), false);

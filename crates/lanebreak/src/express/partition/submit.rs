@@ -30,6 +30,7 @@ impl Partition {
 
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
+ let _seat = crate::express::apart::seat();
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is trusted to it.
         if !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
             self.read();
@@ -110,7 +111,7 @@ impl Partition {
             && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
-        if !(is_loaded || is_in_burst) || tokio::task::try_id().is_none() {
+        if !(is_loaded || is_in_burst) || tokio::task::try_id().is_none() || lanebreak_udp::turn!("NOCORK") > 0 {
             return Some(command);
         }
         shared.state.push(command);
