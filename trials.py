@@ -80,7 +80,11 @@ def analyse(data, log, long_us):
         print("  waits", *(f"{k} {waits[k]}x{v // waits[k] // 1000}" for k, v in sums.most_common(9)))
 
 row, runs, *variants = sys.argv[1:]
-if row.startswith("turns:"):
+if row.startswith("mixes:"):
+    import random
+    factors = variants
+    variants = [",".join(it for it in factors if random.random() < 0.5) or "base" for _ in range(997)]
+if row[:6] in ("turns:", "mixes:"):
     times, steals, n = defaultdict(list), [], len(variants)
     for run in range(int(runs)):
         with tempfile.TemporaryDirectory() as out:
@@ -97,7 +101,14 @@ if row.startswith("turns:"):
         def cell(own):
             own = sorted(own, key=lambda it: it[1]) or [(0, 0)]
             return " ".join(str(own[len(own) * p // 100][1]) for p in (50, 90, 99)) + f" m{statistics.median_low(dict(own).values())}"
-        print(cell(times[nth, False]), "|", cell(times[nth, True]), variant, flush=True)
+        if row[0] == "t": print(cell(times[nth, False]), "|", cell(times[nth, True]), variant, flush=True)
+    for given in [[], *(it.split(",") for it in os.environ.get("GIVEN", "").split())] * (row[0] == "m"):
+        print("given", given, "off>on")
+        for factor in factors:
+            if factor in given: continue
+            def of(on, flood):
+                return cell([it for nth, variant in enumerate(variants) if (factor in variant.split(",")) == on and set(given) <= set(variant.split(",")) for it in times[nth, flood]]).replace("m", "").split()
+            print(factor, *(f"{a}>{b}" for a, b in zip(of(False, True), of(True, True))), "q", of(False, False)[3] + ">" + of(True, False)[3])
     sys.exit()
 names = ["quiet P50", "quiet P99", "flood P50", "flood P99", "goodput", "CPU a step", "failed", "steal"]
 results = defaultdict(list)

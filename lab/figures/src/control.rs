@@ -191,5 +191,5 @@ fn throttled_mesh(workload: &mut Workload, size: Size) {
         }
     }
     trace.sort_by_key(|row| row.start_ns);
-    throughout(workload, Action::Quota, Target::One(CALLER.0), QUOTA_PERCENT);
+    throughout(workload, Action::Quota, Target::One(CALLER.0), std::env::var("QUOTA").map_or(QUOTA_PERCENT, |it| it.parse().unwrap()));
 }

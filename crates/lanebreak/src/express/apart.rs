@@ -45,9 +45,10 @@ static POOL: LazyLock<Vec<(usize, std::thread::Thread)>> = LazyLock::new(|| {
     let own = affinity();
     let start = |core: usize| {
         let run = move || {
-            set_affinity(1 << core);
-            lanebreak_udp::shorten_time_slice();
-            loop {
+            set_affinity(own & 0x1111_1111_1111_1111 << core);
+            let mut policy = 9;
+ loop {
+ let wanted = turn!("SBATCH"); if std::mem::replace(&mut policy, wanted) != wanted { lanebreak_udp::set_policy(3 * wanted, 100) }
                 let job = JOBS[core].lock().unwrap().take();
                 if let Some(partition) = job {
                     IS_SEATED.set(true);
@@ -59,15 +60,15 @@ static POOL: LazyLock<Vec<(usize, std::thread::Thread)>> = LazyLock::new(|| {
         };
         (core, std::thread::Builder::new().name("lb-send".into()).spawn(run).unwrap().thread().clone())
     };
-    (0..64).rev().filter(|core| own & 1 << core != 0).map(start).collect()
+    (0..4).rev().filter(|core| own & 0x1111_1111_1111_1111 << core != 0).map(start).collect()
 });
 
 pub fn call_pool(partition: &Partition, count: u64) {
     if count == 0 {
         return;
     }
-    let busy = TAKEN.load(SeqCst) | CALLED.load(SeqCst) | 1 << this_core();
-    for (core, thread) in POOL.iter().filter(|(core, _)| busy & 1 << core == 0).take(count as usize) {
+    let busy = CALLED.load(SeqCst) | 1 << this_core() % 4;
+    for (core, thread) in POOL.iter().filter(|(core, _)| busy & 1 << core == 0).take(1 + count as usize) {
         CALLED.fetch_or(1 << core, SeqCst);
         *JOBS[*core].lock().unwrap() = Some(partition.clone());
         thread.unpark();
