@@ -4,26 +4,27 @@
 //! |---|---|---|
 //! | Starts calls, and gives answers that took time | a worker | a worker |
 //! | Reads sockets, and gives handlers their first poll | a worker | the background thread, which polls |
-//! | Fires timers | whoever reads, or the background thread at its next tick | the background thread, on time |
+//! | Fires timers | a worker | the background thread, on time |
 //! | Answers hellos, takes the bulk lane's reports, and helps with sends | the background thread | the background thread |
 //!
-//! On a plain host the background thread also reads a socket that the workers have neglected for longer than `takeover_delay`. Workers
+//! On a plain host the background thread also reads a socket that the workers have neglected for a lease and a grace. Workers
 //! that are giving a partition's answers have not neglected it.
 
 use std::time::Duration;
 
 use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ, POLL_FOR, shares_sends, thread_of};
+use lanebreak_proto::reading::{GRACE, LEASE};
 use lanebreak_proto::{Answer, Read, RequestId};
 
 use super::Context;
 use super::application::{self, Task};
 use super::costs::TASK_NS;
-use super::partition::{ExpressLane, Output, Partition, TICK};
+use super::partition::{ExpressLane, Output, Partition};
 use super::socket::Arrival;
 use super::thread::{Role, Thread, send_ns};
 use crate::network::{Batch, address_of};
 
-const TICK_NS: u64 = TICK.as_nanos() as u64;
+const TAKEOVER_NS: u64 = LEASE.saturating_add(GRACE).as_nanos() as u64;
 /// When a partition is due that has reports or shared sends: at once.
 const WANTED: u64 = 0;
 
@@ -131,9 +132,9 @@ impl ExpressThread {
         let Some(partition) = lane.partitions.get(index) else {
             return lane.hellos.oldest_ns().filter(|_| !self.is_worker() && self.thread.id.index == 0);
         };
-        let arrived_ns = partition.socket.oldest_ns();
+        let due_ns = partition.socket.oldest_ns().into_iter().chain(partition.due_ns).min();
         if self.is_worker() {
-            return arrived_ns.filter(|_| is_plain && !partition.is_attended);
+            return due_ns.filter(|_| is_plain && !partition.is_attended);
         }
         let owns = self.owns(index, lane);
         if owns && !partition.reports.is_empty()
@@ -141,10 +142,8 @@ impl ExpressThread {
         {
             return Some(WANTED);
         }
-        let (grace_ns, every_ns) = if is_plain { (lane.grace_ns, TICK_NS) } else { (0, 1) };
-        let neglected_ns = arrived_ns.map(|at_ns| at_ns.max(partition.answered_ns) + grace_ns);
-        let due_ns = neglected_ns.into_iter().chain(partition.due_ns).min();
-        due_ns.filter(|_| owns).and_then(|due_ns| due_ns.checked_next_multiple_of(every_ns))
+        let due_ns = due_ns.filter(|_| owns)?;
+        Some(if is_plain { due_ns.max(partition.answered_ns).saturating_add(TAKEOVER_NS) } else { due_ns })
     }
 
     fn owns(&self, partition: usize, lane: &ExpressLane) -> bool {

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak_proto::driver::{BATCHES_PER_READ, CallerLoad};
+use lanebreak_proto::driver::CallerLoad;
 use lanebreak_proto::{
     Addresses, Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Reserve, Route, Sink,
     Time, ToBulk, ToExpress, Verdict, Watermarks,
@@ -16,19 +16,10 @@ use lanebreak_proto::{
 
 use super::Context;
 use super::application::{Application, Task, Token, has_handler};
-use super::costs::{LOCKED_CALL_NS, SEND_NS};
+use super::costs::LOCKED_CALL_NS;
 use super::socket::{Arrival, Socket};
 use crate::network::{Batch, LaneKind, PORTS, Packet};
 use crate::script::{HostScript, Script};
-
-/// How often a plain host's background thread looks for timers and neglected sockets. The library has no tick: it fires timers sooner than
-/// this, and takes over later.
-pub(super) const TICK: Duration = Duration::from_millis(2);
-
-/// How long workers may leave a socket unread: the time of one full read and its sends, which take `per_send` each.
-fn takeover_delay(per_send: Duration) -> Duration {
-    (per_send * 2 * BATCHES_PER_READ as u32).clamp(TICK, 10 * TICK)
-}
 
 pub(super) struct ExpressLane {
     pub partitions: Vec<Partition>,
@@ -37,8 +28,6 @@ pub(super) struct ExpressLane {
     pub orders: Vec<ToBulk>,
     /// Bulk is paced to the link, so it is told what this lane puts there.
     pub egress: Arc<Egress>,
-    /// How long a plain host's background thread leaves a socket to the workers.
-    pub grace_ns: u64,
     caller_load: CallerLoad,
     callers_in_use: usize,
     steps: usize,
@@ -105,8 +94,6 @@ impl ExpressLane {
             application: Application::default(),
             orders: Vec::new(),
             egress,
-            grace_ns: takeover_delay(Duration::from_nanos(script.workload.topology.packet_cost_ns + SEND_NS))
-                .as_nanos() as u64,
             caller_load: CallerLoad::default(),
             callers_in_use: 1,
             steps: 0,
