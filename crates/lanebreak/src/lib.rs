@@ -50,6 +50,7 @@
 
 #[cfg(feature = "admin")]
 mod admin;
+macro_rules! t { ($name:literal) => {{ static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var($name).is_ok()); *V }}; }
 mod arrivals;
 mod builder;
 mod bulk;

@@ -41,7 +41,7 @@ pub use process::Process;
 pub use receive::{Batch, Inbox};
 pub use resolver::is_denial;
 pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
-pub use scheduling::{lengthen_time_slice, never_preempt, shorten_time_slice, tighten_timers};
+pub use scheduling::{lengthen_time_slice, never_preempt, restore_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};

@@ -28,6 +28,8 @@ pub fn lengthen_time_slice() {
     set_scheduling(libc::SCHED_OTHER, LONG_SLICE);
 }
 
+/// Trial.
+pub fn restore_time_slice() { set_scheduling(libc::SCHED_OTHER, Duration::ZERO); }
 /// Has this thread, when it wakes, wait until the thread that has its core yields or sleeps. Its share of the core stays the same.
 pub fn never_preempt() {
     set_scheduling(libc::SCHED_BATCH, SHORT_SLICE);

@@ -15,7 +15,7 @@ use crate::Polling;
 /// poll, the waiter only stays awake.
 pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
-    if matches!(polls, Polls::Until(_)) {
+    if !t!("OLD") && !t!("NOPY") && matches!(polls, Polls::Until(_)) {
         // Another step's thread, or a server on this host, may be waiting for this very core.
         partition.try_yield();
     }

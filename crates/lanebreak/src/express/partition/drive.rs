@@ -136,7 +136,7 @@ impl Partition {
     /// Calls the send threads to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
         if !self.lanes.express.polls() {
-            self.lanes.express.send_threads.wake(self);
+            if t!("OLD") { self.call_for_help() } else { self.lanes.express.send_threads.wake(self) }
         }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
