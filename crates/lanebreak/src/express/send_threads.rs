@@ -46,7 +46,7 @@ fn start(share: usize, on_start: &Hook<Role>) -> Closable<SyncSender<Partition>>
     let _ = std::thread::Builder::new().name("lb-send".into()).spawn(move || {
         on_start(Role::Worker);
         if keep_to(share).is_ok() {
-            lanebreak_udp::never_preempt();
+            if t!("SO") { lanebreak_udp::shorten_time_slice() } else { lanebreak_udp::never_preempt() }
             partitions.iter().for_each(|partition| partition.send_shared());
         }
     });
