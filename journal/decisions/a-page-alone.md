@@ -107,4 +107,4 @@ Now a whole message waits for others if another has just been handed over, and 1
 | 16 KB, 32 at a time | 5.3 | 4.8 | 4.8 | 4.8 |
 
 The receiver's CPU for a byte fell by a quarter or more in the first two rows. In the last, half of the calls could be waiting. So the finished code also hands them over once they are a third as many as are arriving.
-That rule alone gave 34.5 for 29.9 at 256 KB, on a busy machine. Runs of grants of at least 512 KB gained nothing there.
+In seven runs in turn on a busy machine it gave 35.4 for 30.9 in the first row, but still 4.6 for 5.0 in the last. That price was accepted. Runs of grants of at least 512 KB gained nothing there.

@@ -32,7 +32,9 @@ Cells are failed calls, and the slowest call in seconds.
 | 15,000; four; the kernel's | 8,616 | 0; 0.7 | not run |
 | 15,000; four; processes | 13,525 | 0; 1.2 | 0; 1.5 |
 
-A page still costs the hosts about twice what it costs over TCP. The simulator shows the collapse too: with one core and 30,000 a second, 40,189 calls failed, and none does now.
+On ten cores of an idle machine, 50,000 a second now fail no call in two runs. The slowest takes 0.7 and 0.8 s, and short calls have a P99 of 7 ms. Over TCP those are 2.1 and 1.5 s, and 1,165 and 749 ms.
+
+A page still costs the hosts up to twice what it costs over TCP. The simulator shows the collapse too: with one core and 30,000 a second, 40,189 calls failed, and none does now.
 Offered 2.5 times what it can carry, a simulated caller finishes as many pages as ever, and 99.5% of the others end *not executed*.
 
 ## The design (rule R8)

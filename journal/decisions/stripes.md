@@ -70,7 +70,7 @@ One call of 64 MB on an idle machine, in Gbit/s. Medians of three runs in turn, 
 | All three | 26.8 | |
 | **a and c, and eight stripes after a loss** | 25.0 | |
 
-Alone, (a) failed `uplink-path-loss`, since the first stripe kept the losses of a path that its flow had left. They are now forgotten at a move.
+The finished code had 21.5 (18 to 27) on another idle machine. Alone, (a) failed `uplink-path-loss`, since the first stripe kept the losses of a path that its flow had left. They are now forgotten at a move.
 A path must lose in one run of eight to rest. One of two did better still behind the policer (29 for 17, on a busy machine), but cost the lossy uplink's worst wave of 24 a tenth. One of four cost nearly as much, and gained nothing.
 Letting a stripe sit out while its path rests was worse: 12.9 for 20.4, on a busy machine.
 

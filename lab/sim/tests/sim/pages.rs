@@ -72,13 +72,18 @@ fn a_backlog_of_pages_does_not_feed_itself() {
 }
 
 /// Host 0 has half of one core, which is too little for its pages. Beside them it makes calls with such `short_bytes`.
-fn flood_at_a_busy_caller(gbps: f64, short_bytes: u32) -> (Workload, History) {
+fn flood_at_a_busy_host(gbps: f64, short_bytes: u32) -> Workload {
     let topology = Topology { host_cores: 1, port_buffer_bytes: 500_000, ..Topology::new(1, 7, 10.0, 40.0) };
     let mut workload = pages(topology, (1, 5), gbps, 400);
     for row in workload.trace.iter_mut().filter(|row| row.is_short()) {
         (row.dst, row.request_bytes) = (Host(1), short_bytes);
     }
     workload.faults.push(Fault { value: 100.0, ..Fault::outage(0, Action::Busy, 0, 6 * SECOND) });
+    workload
+}
+
+fn flood_at_a_busy_caller(gbps: f64, short_bytes: u32) -> (Workload, History) {
+    let workload = flood_at_a_busy_host(gbps, short_bytes);
     let history = run(&workload, Options { hosts: Hosts::Plain, ..Options::default() });
     (workload, history)
 }
@@ -124,6 +129,22 @@ fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
     let errors = errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0;
     expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "calls failed", || {
         assert!(errors == 0, "{errors} calls failed");
+    });
+}
+
+/// Rule R8 does not cover these.
+#[test]
+fn a_server_that_cannot_carry_the_pages_pushed_to_it_finishes_as_many_as_before() {
+    let [usual, overloaded] = [2.5, 7.5].map(|gbps| {
+        let mut workload = flood_at_a_busy_host(gbps, 1_000);
+        for row in workload.trace.iter_mut().filter(|row| !row.is_short()) {
+            *row = Row::new(row.start_ns, row.dst, row.src, PAGE_BYTES, 100);
+        }
+        let history = run(&workload, Options { hosts: Hosts::Plain, ..Options::default() });
+        history.calls.len() - errors_and_stall_ms(&history).0
+    });
+    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "calls finished", || {
+        assert!(overloaded >= usual, "{overloaded} calls finished, and {usual} of a third of that load");
     });
 }
 
