@@ -56,6 +56,8 @@ impl PauseBacklog {
             _ if wait.is_zero() => None,
             None if wait >= PAUSE => Some(wait.into()),
             Some(least) if wait <= least + PAUSE => Some(least.min(wait).into()),
+            // Another pause has come before the last one's backlog had quite drained.
+            Some(least) if !least.is_zero() && least < PAUSE => Some(wait.into()),
             _ => Some(Duration::ZERO.into()),
         };
     }

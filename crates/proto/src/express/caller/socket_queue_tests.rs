@@ -36,3 +36,21 @@ fn a_queue_is_believed_for_twice_its_length() {
     read(&mut queue, 100, 130);
     assert_eq!(queue.holds_until(at(1_000)), at(190));
 }
+
+fn backlog_after(waits_ms: &[u64]) -> u128 {
+    let mut backlog = PauseBacklog::default();
+    waits_ms.iter().for_each(|&ms| backlog.on_wait(Duration::from_millis(ms)));
+    backlog.get().as_millis()
+}
+
+#[test]
+fn a_wait_is_a_pauses_backlog_if_it_begins_long_and_does_not_grow() {
+    assert_eq!(backlog_after(&[0, 700, 500, 550]), 500);
+    assert_eq!(backlog_after(&[0, 50, 150, 700]), 0);
+    assert_eq!(backlog_after(&[0, 700, 500, 750, 400]), 0);
+}
+
+#[test]
+fn a_second_pause_counts_if_the_first_backlog_has_nearly_drained() {
+    assert_eq!(backlog_after(&[0, 700, 300, 70, 850, 800]), 800);
+}
