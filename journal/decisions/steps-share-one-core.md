@@ -43,3 +43,37 @@ Single runs differ by more than most changes do. So fourteen switches were drawn
 
 Moving a worker gains a little, but the workers are the application's. Bulk threads that never preempt had seemed the best change of all in two earlier runs (1.28 ms for 1.63).
 That was chance, and they cut `busy-shards` from 5.84 to 4.55 Gbit/s. `SCHED_IDLE` cannot be left again without a privilege.
+
+## Together
+
+Medians of runs in turn, on fresh seeds (75bb4607): six of `default --quick`, three of `busy` and two of `busy-shards`. Each change is added to those above it. No call failed.
+
+| | Quiet P50, us | Quiet P99 | Flood P50 | **Flood P99** | Its range, ms | `busy`: flood P99, ms | `busy-shards`, Gbit/s |
+|---|---|---|---|---|---|---|---|
+| Before | 598 | 1,690 | 615 | 1,634 | 1.5 to 1.8 | 16.6, 14.2, 15.2 | 6.07 |
+| The usual slice | 584 | 1,543 | 650 | 1,631 | 1.4 to 2.5 | 14.1, 13.1, 13.3 | |
+| Send threads, and yields between polls | 519 | 1,361 | 641 | 1,546 | 1.3 to 1.7 | 10.3, 14.6, 17.0 | 6.58 |
+| Bulk threads always yield | 493 | 1,289 | 622 | **1,304** | 1.2 to 1.6 | | |
+| `tcp-careful`, two runs afterwards | 493 | 1,610 | 622 | 2,700 | 2.7 | | |
+
+Goodput stayed at 9.1 Gbit/s, and processor time at 1.5 ms a step. The last row is 0.48 of `tcp-careful`'s flood P99, where the aim is 0.4.
+
+**What was kept of the last row** is its senders' half. A sender plans at the rate at which it has been sending, so one that has waited its turn in an incast [seems short of time](../bugs/fixed/bug-a-waiting-sender-stopped-giving-way.md).
+One late grant then stopped its yields. Such a sender now only takes a short slice. A CPU-limited receiver still does not yield: on ten cores, always yielding raised the P99 of `pages-10` from 10 ms to 15.
+It cost `busy-shards` and `busy-call` nothing there (2.43 and 2.48 Gbit/s; 1.29 and 1.33; three runs each). The senders' half was not timed alone before it was kept.
+
+On those ten cores, the light mesh's processor time did not change (six runs each). `mesh busy` had a P50 of 425 and 429 us, for 407 and 389, and half to two thirds of the P99.
+
+## Busy cores
+
+Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the uninterruptible sleeps of a step's threads. On ten cores it found two kinds.
+
+- **The table of descriptors grew**, when a thread opened a source port. That waits 20 to 33 ms for RCU. The table is now grown at `bind`, and four further runs had no such sleep.
+- **The process's memory lock.** glibc grows a thread's heap by `mprotect`, a few pages at a time. The caller's workers did so about 200 times in a run.
+  Its bulk threads did so about 100 times as the first wave began, and mapped 36 buffers. None of those buffers was unmapped. Workers waited up to 18 ms for the lock, and up to 10 once the bulk threads had the usual slice.
+  We take it that the lock passes to a thread that must then wait for its core, but did not trace the holder. These waits remain.
+
+## The simulator
+
+The simulator [without a tick](the-tail-is-the-scheduler.md#the-simulator) was tried again (9fde19c5). The test that had 10,414 unknown outcomes now passes, and four of 184 fail: `marks_alone_make_no_megabyte_late` as before, and three others, each on one seed.
+On `scoreboard --lane express --quick` the two simulators are level: 251 errors for 230, and 12,072 unknown outcomes for 12,828. So those tests probably rest on their seeds. They were not changed, and the tick stays.
