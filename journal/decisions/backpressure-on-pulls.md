@@ -2,10 +2,10 @@
 
 ## The problem
 
-`lanebreak figures pages-10` offers a caller 50,000 pages of 20 KB a second. On ten cores, of which the caller has three, 85,000 to 139,000 of its 140,000 pages failed.
+`lanebreak figures pages-10` offers a caller 50,000 pages of 20 KB a second. On ten cores, of which the caller has three, 85,000 to 137,000 of its 140,000 pages failed.
 TCP failed none, but only because the lab gives it no deadline: its median page took 2 to 3.6 s. So that load does not fit. The fault was that our goodput fell to almost nothing, and that 30,000 a second, which does fit, collapsed too.
 
-[Earlier attempts](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md) had made each waiting message cheaper, and had found a flat profile. Thread by thread it was not flat. Plans took over a quarter of the bulk threads' time at the caller and a fifth at the
+[Earlier attempts](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md) had made each waiting message cheaper, and had found a flat profile. Thread by thread it was not flat, in a build from just before the last changes to the controller. Plans took over a quarter of the bulk threads' time at the caller and a fifth at the
 stores, and timers a fifth of the caller's background thread. The cipher was not in sight. With 60,000 messages waiting, the scheduler sent a few dozen grants a second.
 
 ## Options
@@ -28,13 +28,13 @@ Cells are failed calls, and the slowest call in seconds.
 | Pages a second, cores and rack | Before | Now | `tcp-dscp` |
 |---|---|---|---|
 | 30,000; ten; the kernel's | 62,267 | 0; 0.8 | 0; 0.3 |
-| 30,000; four; the kernel's | 83,186 | 0; 1.1 | not run |
-| 15,000; four; the kernel's | 8,616 | 0; 0.7 | not run |
-| 15,000; four; processes | 13,525 | 0; 1.2 | 0; 1.5 |
+| 30,000; four; the kernel's | 71,873 | 0; 1.4 | not run |
+| 15,000; four; the kernel's | 14,205 | 0; 0.7 | not run |
+| 15,000; four; processes | 27,685 | 0; 1.2 | 0; 1.5 |
 
 On ten cores of an idle machine, 50,000 a second now fail no call in two runs. The slowest takes 0.7 and 0.8 s, and short calls have a P99 of 7 ms. Over TCP those are 2.1 and 1.5 s, and 1,165 and 749 ms.
 
-A page still costs the hosts up to twice what it costs over TCP. The simulator shows the collapse too: with one core and 30,000 a second, 40,189 calls failed, and none does now.
+A page still costs the hosts up to twice what it costs over TCP. The simulator shows the collapse too: with one core and 30,000 a second, 50,564 calls failed, and none does now.
 Offered 2.5 times what it can carry, a simulated caller finishes as many pages as ever, and 99.5% of the others end *not executed*.
 
 ## The design (rule R8)

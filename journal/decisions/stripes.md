@@ -74,6 +74,8 @@ The finished code had 21.5 (18 to 27) on another idle machine. Alone, (a) failed
 A path must lose in one run of eight to rest. One of two did better still behind the policer (29 for 17, on a busy machine), but cost the lossy uplink's worst wave of 24 a tenth. One of four cost nearly as much, and gained nothing.
 Letting a stripe sit out while its path rests was worse: 12.9 for 20.4, on a busy machine.
 
+On the bulk scoreboard's 231 quick loads, these changes left errors and goodput as they were, and drops and step P99 within 3%.
+
 ## What went wrong
 
 - **Stripes for every long message** cost a fifth with sixteen calls at once (27 for 34). Threads that all have a flow gain nothing by sharing them. Such flows now only take a path each.

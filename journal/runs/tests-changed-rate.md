@@ -16,6 +16,6 @@ No test changed. But a lone call's response of up to 40,000 bytes now needs no g
 ## Backpressure on pulls
 
 - `a_flood_of_pages_beside_long_messages_fails_no_call` was a `may_fail`, and so could not fail. It is now `a_flood_of_pages_beside_long_messages_does_not_collapse`, with the same load. Whether that load fits depends on the machine: on four cores TCP's slowest call takes 1.5 s.
-  So it demands that no short call fails, that most pages finish, and that those which fail after leaving are under a fiftieth of those. The old code failed 13,525 after they had left. The simulator's `a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_back` demands no failure at all.
+  So it demands that no short call fails, that most pages finish, and that those which fail after leaving are under a fiftieth of those. Without the rule 27,685 calls failed on four cores. On two, with the rule, 37,081 finish, 16,347 are shed and 224 fail otherwise. The simulator's `a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_back` demands no failure at all.
 - In the lab and the simulator, a call's method now has a bit for whether its row is short.
 - `three_thousand_seeds_break_no_promise_and_reach_every_counted_path` does not ask for the new counter `pulls_held`, which needs thousands of messages. That simulated flood must reach it.
