@@ -97,6 +97,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [Fewer wakings for a step](fewer-wakings.md) | Looks, polling and a yield | in part, [cheaper when behind](cheaper-when-behind.md) |
 | [A backlog in rounds](a-backlog-in-rounds.md) | A host that is behind reads all, and answers peer by peer | |
 | [The tail is the scheduler](the-tail-is-the-scheduler.md) | The stages of a slow step, on idle cores and on busy ones | |
+| [Steps share one core](steps-share-one-core.md) | Whom a step waits behind; send threads, and bulk threads' slices | |
+| [Longer holds](longer-holds.md) | Longer waits for company save a mesh no packets | |
 | [A driver without a tick](a-driver-without-a-tick.md) | Leases, timers that the reader fires, and an expiry without a lock | |
 | [Cheaper when behind](cheaper-when-behind.md) | Corking, Nagle and a takeover that stuck, and where each aim for the default path stands | |
 | [What a short call costs](what-a-short-call-costs.md) | Cache misses, bounded slabs, and holds that did not pay | |

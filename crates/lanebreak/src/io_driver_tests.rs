@@ -2,7 +2,7 @@ use std::panic;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use lanebreak_test_support::{forked_child_finishes, in_own_process};
+use lanebreak_test_support::{expect_failure, forked_child_finishes, in_own_process};
 use tokio::runtime::{Builder, Runtime};
 
 use super::*;
@@ -46,6 +46,20 @@ fn the_applications_hook_hears_nothing_unless_it_has_runtimes_of_both_kinds_and_
         let together = (has_driver(&without), has_driver(&without), HEARD.load(SeqCst));
         drop(panic::take_hook());
         assert_eq!([apart, together], [(true, false, 0), (false, false, 1)]);
+    });
+}
+
+#[test]
+fn the_applications_hook_hears_nothing_though_it_has_runtimes_of_both_kinds() {
+    static HEARD: AtomicUsize = AtomicUsize::new(0);
+    in_own_process(|| {
+        let (_with, without) = (with_io(), without_io());
+        panic::set_hook(Box::new(|_| _ = HEARD.fetch_add(1, SeqCst)));
+        has_driver(&without);
+        drop(panic::take_hook());
+        expect_failure("bug-a-panic-hook-hears-of-a-runtime-without-io", "the hook heard", || {
+            assert!(HEARD.load(SeqCst) == 0, "the hook heard a panic");
+        });
     });
 }
 
