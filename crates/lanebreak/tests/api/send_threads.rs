@@ -43,3 +43,21 @@ fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
         eventually("their end", || threads().into_iter().all(|thread| cores_of(thread).is_none()));
     });
 }
+
+/// A goodbye that another thread had taken would be lost when the socket closes.
+#[test]
+fn a_closing_server_sends_all_of_its_goodbyes_itself() {
+    let started = Arc::new(Mutex::new(Vec::new()));
+    let enlisted = started.clone();
+    let enlist = move |_| enlisted.lock().unwrap().extend(std::thread::current().name().map(String::from));
+    let server = echo_builder().on_thread_start(enlist).bind("0.0.0.0:0").unwrap();
+    let (caller, port) = (bind(builder()), server.address().port());
+    for nth in 1..255 {
+        caller.call(SocketAddr::from(([127, 0, 0, nth], port)), "echo", "").wait().unwrap();
+    }
+    let send_threads = || started.lock().unwrap().iter().filter(|&name| name == "lb-send").count();
+    let before = send_threads();
+    drop(server);
+    eventually("the end of its threads", || Arc::strong_count(&started) == 1);
+    assert_eq!(send_threads(), before);
+}

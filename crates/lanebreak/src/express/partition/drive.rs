@@ -135,7 +135,8 @@ impl Partition {
 
     /// Calls the send threads to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
-        if !self.lanes.express.polls() {
+        // A close sends its goodbyes itself, since it waits for no other thread before it closes the socket.
+        if !self.lanes.express.polls() && !self.lanes.is_closed() {
             self.lanes.express.send_threads.wake(self);
         }
         #[cfg(feature = "tokio")]
