@@ -93,6 +93,9 @@ With the first six mends, [a mesh of 51 VMs](../runs/the-third-version-on-separa
 The audit's scenes `behind`, `rust`, `paths` and `tuned` then all held in one run of seed 9417. In another, `rust` had the 113 unreachable calls, and `paths` one unknown and one gap of 558 ms. Neither run had a needless shed.
 `behind` had 4 requests of about 501 ms there. None was overtaken: its server catches up at about 2,200 calls a second, and TCP's sooner.
 
+With the later mends `rust` had no needless error, though one long message had a gap of 759 ms. `behind` held once, and once had 73 late requests: its second pause came before the first backlog had drained, which is now excused too.
+**So that scene has little margin.** In a profile of its server's core, about 8% went to what we take for waking the callers' threads, and 2% with TCP.
+
 ## What failed
 
 | Change | Why not |

@@ -10,12 +10,13 @@ const PEERS: usize = 12;
 /// Host 0 makes a step `every_ms`, with a call to every peer. From `slow_from_ms` on, host 1's packets take `delay` each way, and
 /// those to it are lost during `lost_ms`. Returns how many calls failed, and the longest time of those in the last second.
 fn meet_a_slow_peer(
+    peers: usize,
     every_ms: u32,
     slow_from_ms: u32,
     delay: Duration,
     lost_ms: Range<u32>,
 ) -> (usize, Duration) {
-    let (mut network, mut calls) = (Network::new(1 + PEERS), Vec::new());
+    let (mut network, mut calls) = (Network::new(1 + peers), Vec::new());
     for ms in (0..6_000).step_by(every_ms as usize) {
         let (is_slow, is_lost) = (ms >= slow_from_ms, lost_ms.contains(&ms));
         network.script = Box::new(move |packet| match [packet.from, packet.to].map(host_at) {
@@ -23,7 +24,7 @@ fn meet_a_slow_peer(
             [_, 1] | [1, _] if is_slow => vec![delay],
             _ => vec![MS],
         });
-        let step = (1..=PEERS).map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
+        let step = (1..=peers).map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
         let now = network.now;
         calls.extend(network.start_step(0, step).into_iter().map(|call| (now, call)));
         network.run(every_ms * MS);
@@ -38,6 +39,7 @@ fn meet_a_slow_peer(
 fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
     for (from_ms, delay_ms) in [100, 400, 1_500].into_iter().flat_map(|ms| [(ms, 10), (ms, 20), (ms, 45)]) {
         let (failed, longest) = meet_a_slow_peer(
+            PEERS,
             6,
             from_ms,
             delay_ms * MS,
@@ -54,9 +56,21 @@ fn one_burst_of_loss_as_a_peer_slows_down_does_not_shut_its_window_for_good() {
 #[test]
 fn a_new_caller_is_served_by_a_peer_with_a_lasting_queue() {
     for delay_ms in [75, 100, 150, 175] {
-        let (failed, longest) = meet_a_slow_peer(12, 20, delay_ms * MS, 0..0);
+        let (failed, longest) = meet_a_slow_peer(PEERS, 12, 20, delay_ms * MS, 0..0);
         assert!(failed == 0 && longest < 4 * delay_ms * MS, "{delay_ms}: {failed} failed, {longest:?}");
     }
+}
+
+#[test]
+fn a_new_caller_is_served_by_its_only_peer_though_that_has_a_lasting_queue() {
+    let (failed, _) = meet_a_slow_peer(1, 12, 20, 150 * MS, 0..0);
+    lanebreak_test_support::expect_failure(
+        "bug-a-newcomer-with-few-peers-yields-to-a-queue",
+        "calls failed",
+        || {
+            assert!(failed == 0, "{failed} calls failed");
+        },
+    );
 }
 
 /// Rule R4. Host 2's answers after its pause lengthen the timeout for a moment, in which a hello to host 1 is lost.

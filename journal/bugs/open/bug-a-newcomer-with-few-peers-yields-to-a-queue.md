@@ -1,0 +1,21 @@
+# A new caller with few peers yields to a queue that others keep
+
+Found as: a trace on 51 VMs
+
+Kind: Calls that fail though their load fits
+
+Users see: A light caller that has just started, and has at most six peers, sheds calls if one of them then keeps a queue of over about 200 ms.
+
+## Cause
+
+That peer's other callers keep their usual rates through the delay (rule R6). The newcomer has no usual rate yet, so its window falls to a slot or two. A window of under 32 slots makes no trial of whether the delay is its own.
+
+## What was tried
+
+A caller with more peers [bears 300 ms more before it sheds](../../decisions/windows-that-stay-shut.md). For every caller, that rule left over 1,000 calls unknown where latecomers join a true overload.
+
+## Test
+
+An expected failure in `crates/proto/src/tests/slow_peers.rs`.
+
+    cargo test -p lanebreak-proto --lib its_only_peer
