@@ -42,6 +42,7 @@ pub(crate) struct Flows {
     chunk_at: AtomicU64,
     /// Set by the scheduler.
     is_crowded: AtomicBool,
+    least_round_trip_ns: AtomicU64,
     by_path: Mutex<[Flow; Path::COUNT]>,
 }
 
@@ -83,6 +84,7 @@ impl Flows {
             packet_bytes,
             is_marked,
             chunk_at: 0.into(),
+            least_round_trip_ns: u64::MAX.into(),
             is_crowded: false.into(),
             by_path: by_path.into(),
         }
@@ -115,6 +117,12 @@ impl Flows {
 
     pub fn set_crowded(&self, is_crowded: bool) {
         self.is_crowded.store(is_crowded, Relaxed);
+    }
+
+    /// Takes a grant's round trip in the network, and returns the least that the session has had.
+    pub fn least_round_trip(&self, latest: Duration) -> Duration {
+        latest
+            .min(Duration::from_nanos(self.least_round_trip_ns.fetch_min(latest.as_nanos() as u64, Relaxed)))
     }
 
     /// Where packets on `path` go, if anywhere yet.

@@ -56,3 +56,24 @@ fn the_others_take_the_link_over_from_processes_that_are_killed_or_paused() {
         assert!(ends_ms.max().unwrap() < 270, "{action:?}");
     }
 }
+
+/// Rule B2. A server has timed only each handshake, and those were slow. Each new flow must not take the queue that it
+/// meets for part of its path, and add a margin of its own. The port holds 8 ms, and a call takes 1 ms without a queue.
+#[test]
+fn senders_that_follow_each_other_do_not_lengthen_the_queue() {
+    let mut workload =
+        Workload::new(Topology { delay_ns: Some(200 * US), ..Topology::new(1, 52, 1.0, 10.0) });
+    for (at_ms, bytes) in [(1, 100), (300, 2_000_000), (1_800, 2_000_000)] {
+        workload.trace.extend((1..=50).map(|host| Row::new(at_ms * MS, Host(host), Host(0), bytes, 100)));
+    }
+    workload.trace.extend((500..2_700).map(|ms| Row::new(ms * MS, Host(51), Host(0), 500, 500)));
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 0, 200 * MS) });
+    (1..=4_u64).into_par_iter().for_each(|seed| {
+        let options = Options { seed, no_priorities: true, no_ecn: true, ..crate::loads::COLD };
+        let calls = simulate(&workload, options, |_| ()).unwrap().calls.into_iter().zip(&workload.trace);
+        let short = calls.filter(|(_, row)| row.src == Host(51));
+        let slow = short.filter(|(call, row)| call.ended_ns.unwrap() > row.start_ns + 5 * MS).count();
+        assert!(slow < 44, "{slow} of 2,200 short calls took over 5 ms with seed {seed}");
+    });
+}

@@ -148,6 +148,7 @@ impl Scheduler {
             false => (Chunks { first: Chunk(0), bits: 0 }, Priority::SCHEDULED),
         };
         let grant = Grant::new(message.board.take_number(), chunks, priority, path);
+        message.fairness_grant = Some((grant.number, now));
         let transmit = message.write_grant(grant, buffer);
         self.rebook(tag);
         Some(transmit)
