@@ -40,8 +40,10 @@ A request has nobody to invite it, so a lone push of 16 KB is still granted.
 
 All in the simulator, but for the last.
 
-- **Whole grants at any rate** stalled a message on 8 seeds of 160, for 3 before, where jitter began on a link of 1 Gbit/s. Three of the stalls lasted 1.7 s, and their cause was not found.
+- **Whole grants at any rate** stalled a message on 8 seeds of 160, for 3 before, where jitter began on a link of 1 Gbit/s. Three of the stalls lasted 1.7 s.
   Such grants now need a pace at which a batch is a burst, and a path under 1 ms. That load then runs as before.
+  The cause was found later, and was not in the bulk lane. The load is generated load 30,000,003. At 785388fb without that limit, 4 seeds of 480 had such a stall. In each a caller's congestion window
+  held its calls unsent for 1.67 s and shed 420 steps, with no packet dropped. Since [those windows were mended](windows-that-stay-shut.md), none of the 480 has a stall of over 550 ms. The limit stays, since a slow link gains little by whole grants.
 - **Inviting on any path.** A head is repaired from its first gap to its last, once a round trip. Amid 5% loss and 30 ms of jitter, 20 of 200 calls of 39 KB failed, for none.
   With the limit of 1 ms, 288 runs amid loss of 5 or 20% fail 1,386 calls, for 1,094 with no invitations. Nearly all are in two loads that fail either way.
   A call that was out when such weather began was still at risk: behind a port of 10 KB, 3 to 18 of 200 failed. See the next section.
@@ -91,3 +93,18 @@ A page's objects are each made, used and freed on different threads, and no func
 
 So the aim of 24 Gbit/s needs one bulk message for many calls' pages. That was not built: each call has its own deadline, cancellation and lent buffer.
 A caller gets the same by asking for many pages in one call, with a `Scatter`, as the vLLM connector does.
+
+## Whole messages are handed over together
+
+A call of 256 KB cost its hosts far more beside its bytes than one of 16 KB. Such calls end too far apart to share wakings, so each woke the whole chain of threads, at both hosts.
+Now a whole message waits for others if another has just been handed over, and 16 or more are still arriving (`reports.rs`). Gbit/s on an idle machine, as medians of six runs in turn:
+
+| The longest wait (fa074ebf) | none | 250 us | 500 us | **1 ms** |
+|---|---|---|---|---|
+| 256 KB, 64 at a time | 26.5 | 28.4 | 29.5 | 36.2 |
+| 64 KB, 256 at a time | 19.0 | 21.0 | 23.0 | 25.6 |
+| 16 KB, 256 at a time | 12.0 | 12.8 | 13.0 | 12.7 |
+| 16 KB, 32 at a time | 5.3 | 4.8 | 4.8 | 4.8 |
+
+The receiver's CPU for a byte fell by a quarter or more in the first two rows. In the last, half of the calls could be waiting. So the finished code also hands them over once they are a third as many as are arriving.
+That rule alone gave 34.5 for 29.9 at 256 KB, on a busy machine. Runs of grants of at least 512 KB gained nothing there.
