@@ -129,11 +129,6 @@ impl Controller {
         self.windows.get(&flow).map_or_else(first, Window::bytes).min(room_bytes)
     }
 
-    /// The most credit that the flows of one of so many `threads` may hold.
-    pub fn thread_bytes(&self, threads: usize) -> usize {
-        self.room_bytes(self.socket_bytes[1] / threads)
-    }
-
     /// The credit that sockets of so many `bytes` can take, beside twice what is on its way to them.
     fn room_bytes(&self, bytes: usize) -> usize {
         bytes.saturating_add(2 * self.pacer.path_bytes())
