@@ -32,25 +32,6 @@ pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
     report("EXPECTED FAILURE", bug);
 }
 
-/// Runs the test of an open bug that depends on timing, in a process of its own. It reports the result, and never fails.
-pub fn may_fail(bug: &str, test: impl FnOnce()) {
-    if is_apart() {
-        return test();
-    }
-    report_open(bug, run_again(&[], None));
-}
-
-fn report_open(bug: &str, result: Result<(), String>) {
-    match result {
-        Ok(()) => report("DID NOT SHOW THIS TIME", bug),
-        Err(output) => {
-            let last_panic = output.rsplit_once("panicked at").map_or("", |(_, rest)| rest);
-            let message = last_panic.lines().skip(1).find(|line| !line.is_empty());
-            report("EXPECTED FAILURE", &format!("{bug}: {}", message.unwrap_or("its process died")));
-        }
-    }
-}
-
 /// Runs a test in a process of its own: one that measures or limits the whole process, or could abort it.
 pub fn in_own_process(test: impl FnOnce()) {
     if is_apart() {

@@ -20,11 +20,6 @@ fn a_failure_for_another_reason_fails_the_test() {
 }
 
 #[test]
-fn a_test_that_depends_on_timing_cannot_fail_the_run() {
-    may_fail(BUG, || std::process::exit(1));
-}
-
-#[test]
 fn a_failure_in_a_process_of_its_own_comes_back_with_its_message() {
     assert!(!is_apart(), "it went wrong");
     assert!(run_again(&[], None).unwrap_err().contains("it went wrong"));

@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use lanebreak_workload::{Action, Fault, Host, MS, Outcome, Row, SECOND, Topology, US, Workload};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::support::*;
 
@@ -97,13 +98,21 @@ fn a_call_that_does_not_end_fails_the_run_rather_than_hang_it() {
     assert_eq!(lab.wait().unwrap().code(), Some(1));
 }
 
-/// The whole scenario, which is at the edge of what the lab's switch carries.
+/// The whole scenario, with all of its hosts on four cores. TCP carries it there, and Lanebreak fails most of its calls.
 #[test]
 fn steady_pushes_beside_a_long_one_fail_no_call() {
-    lanebreak_test_support::may_fail("bug-steady-pushes-collapse-a-busy-receiver", || {
-        let workload = lanebreak_workload::scenarios::find("starve").unwrap().build(1, 1.0);
-        assert_no_call_fails(&workload, &[]);
-    });
+    let (allowed, mut four) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(4).for_each(|core| four.set(core));
+    sched_setaffinity(None, &four).unwrap();
+    lanebreak_test_support::expect_failure(
+        "bug-steady-pushes-collapse-a-busy-receiver",
+        "calls failed",
+        || {
+            let workload = lanebreak_workload::scenarios::find("starve").unwrap().build(1, 1.0);
+            assert_no_call_fails(&workload, &[]);
+        },
+    );
+    sched_setaffinity(None, &allowed).unwrap();
 }
 
 /// For 3 s host 0 pulls pages of 20 KB, 800 at a time, for 80% of 3 Gbit/s. Two messages of 48 MB have to pass them, and
