@@ -113,4 +113,4 @@ With the later mends `rust` had no needless error, though one long message had a
 | Loss is tolerated above what was usual with no queue | The same meshes fail 222 to 466 |
 | Any silence of 100 ms is a stall | Wide steps on a long path leave such gaps. Two rare `fitting` loads shed 54,000 calls |
 
-An earlier review found that an evenly paced overload of twelve peers is never shed. Its pacing is exact, so the same peers' packets are probably always the ones dropped. With peers drawn at random it leaves 12 calls unknown, for 3,647.
+A review then found what keeping the usual rate costs: [a port that narrows](../bugs/open/bug-sudden-overloads-leave-thousands-unknown.md) can leave up to six times as many calls unknown.

@@ -65,6 +65,8 @@ mod stripes;
 #[cfg(test)]
 mod successors;
 #[cfg(test)]
+mod sudden_overloads;
+#[cfg(test)]
 mod timings;
 #[cfg(test)]
 mod trickling;
