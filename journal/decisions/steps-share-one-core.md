@@ -64,6 +64,9 @@ It cost `busy-shards` and `busy-call` nothing there (2.43 and 2.48 Gbit/s; 1.29 
 
 On those ten cores, the light mesh's processor time did not change (six runs each). `mesh busy` had a P50 of 425 and 429 us, for 407 and 389, and half to two thirds of the P99.
 
+The first send threads had two faults, which `tests/api/send_threads.rs` now checks. They could take a goodbye from a close, which did not wait for them.
+And an independent review found that they inherited the cores and the priority of whichever thread first made a wide step.
+
 ## Busy cores
 
 Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the uninterruptible sleeps of a step's threads. On ten cores it found two kinds.

@@ -9,10 +9,9 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-use super::Partition;
+use super::{Lanes, Partition};
 use crate::Role;
 use crate::closable::Closable;
-use crate::threads::Hook;
 
 /// There is a thread for each share. A core belongs to the share of its number, modulo this.
 const SHARES: usize = 4;
@@ -28,8 +27,7 @@ impl SendThreads {
     pub fn wake(&self, partition: &Partition) {
         let own = sched_getcpu() % SHARES;
         let wake = |&share: &usize| {
-            let queue =
-                self.0[share].get_or_init(|| start(share, &partition.lanes().settings.on_thread_start));
+            let queue = self.0[share].get_or_init(|| start(share, partition.lanes()));
             queue.get().is_some_and(|queue| queue.try_send(partition.clone()).is_ok())
         };
         (0..SHARES).rev().filter(|&share| share != own).filter(wake).take(WOKEN).for_each(drop);
@@ -40,16 +38,19 @@ impl SendThreads {
     }
 }
 
-fn start(share: usize, on_start: &Hook<Role>) -> Closable<SyncSender<Partition>> {
-    let ((queue, partitions), on_start) = (sync_channel::<Partition>(1), on_start.clone());
-    // Without this thread, the others send its part.
-    let _ = std::thread::Builder::new().name("lb-send".into()).spawn(move || {
+fn start(share: usize, lanes: &Lanes) -> Closable<SyncSender<Partition>> {
+    let ((queue, partitions), on_start) =
+        (sync_channel::<Partition>(1), lanes.settings.on_thread_start.clone());
+    let run = move || {
         on_start(Role::Worker);
         if keep_to(share).is_ok() {
             lanebreak_udp::never_preempt();
             partitions.iter().for_each(|partition| partition.send_shared());
         }
-    });
+    };
+    // A worker starts the thread, which would otherwise inherit the cores and the priority of whoever made this step.
+    // If that fails, the other threads send its part.
+    lanes.workers.run(|| _ = std::thread::Builder::new().name("lb-send".into()).spawn(run));
     Closable::new(queue)
 }
 

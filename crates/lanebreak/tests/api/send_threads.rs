@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use lanebreak_test_support::in_own_process;
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
 use super::*;
@@ -26,6 +27,8 @@ fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
         let server = echo_builder().bind("0.0.0.0:0").unwrap();
         let peer = |nth: usize| SocketAddr::from(([127, 0, 0, nth as u8], server.address().port()));
         let own = cores_of(gettid()).unwrap();
+        let niceness = getpriority_process(None).unwrap();
+        setpriority_process(None, 19).unwrap();
         for _ in 0..20 {
             let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", payload(nth)))).wait();
             assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(payload)));
@@ -39,6 +42,8 @@ fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
             cores.is_sorted_by(|a, b| a < b) && cores.iter().all(|core| own.contains(core))
         });
         assert_eq!(cores_of(gettid()), Some(own));
+        let mut niceness_of_each = threads().into_iter().flat_map(|thread| getpriority_process(Some(thread)));
+        assert!(niceness_of_each.all(|it| it == niceness), "they have inherited the stepping thread's");
         caller.close();
         eventually("their end", || threads().into_iter().all(|thread| cores_of(thread).is_none()));
     });
