@@ -3,6 +3,7 @@
 ## The third version
 
 - [What 51 machines showed of both controllers](what-51-machines-showed.md)
+- [The size of the source](the-size-of-the-source.md)
 - [What the first docs excused](what-the-first-docs-excused.md)
 - [C and Go beside Rust](c-and-go-beside-rust.md)
 - [Figures from the guides](figures-from-the-guides.md)
