@@ -9,7 +9,7 @@ An old draft is not resumed. One on a local disk is removed by the next copy to 
 
 ## Its guides
 
-The README and the nine guides of 694d3396 that have examples were put in the place of today's, at 52f1c8db. Every Rust and Python example that the tests of documents find in them ran unchanged, and the Python ones passed the type checker.
+The README and the nine guides of 694d3396 that have examples were put in the place of today's, at e73bcd7c. Every Rust and Python example that the tests of documents find in them ran unchanged, and the Python ones passed the type checker.
 
 ## What people write
 

@@ -11,6 +11,9 @@ Users see: In a Go program with far more busy goroutines than processors, a call
 It is what remains of [the late ends in C and Go](../fixed/bug-calls-in-c-and-go-ended-late-on-saturated-cores.md). In three runs of the audit's scene `languages`, with two or four busy loops on each core,
 three of 244,000 calls ended 101 to 102 ms later than their controls excuse, where 100 are allowed. All were gRPC calls of one host, within a quarter of a second. They were not traced.
 
+With four busy loops, 500 to 850 requests also took over 500 ms to reach their handlers. In the run that was examined, all fell in the first two seconds, and those of three callers arrived at one instant, in Rust and in Go.
+That suggests that the servers' threads had no core, but it was not traced either. Two loops did not show it.
+
 ## Cause
 
 In Go's trace of the test below, the caller's own goroutine loses its processor while it is in C, and returns by way of the global queue. Or its timer fires together with another, and only the last has its goroutine run next.
