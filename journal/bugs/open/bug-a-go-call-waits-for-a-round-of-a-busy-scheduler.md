@@ -4,7 +4,7 @@ Found as: an independent audit
 
 Kind: Late ends and late starts
 
-Users see: In a Go program with far more busy goroutines than processors, a call can end one round of Go's scheduler late, which can be hundreds of milliseconds.
+Users see: In a Go program with far more busy goroutines than processors, a call can end one round of Go's scheduler late, which can be hundreds of milliseconds. A busy host that wakes from a pause can so end its overdue calls up to 0.45 s later.
 
 ## How it showed
 
@@ -13,6 +13,9 @@ three of 244,000 calls ended 101 to 102 ms later than their controls excuse, whe
 
 With four busy loops, 500 to 850 requests also took over 500 ms to reach their handlers. In the run that was examined, all fell in the first two seconds, and those of three callers arrived at one instant, in Rust and in Go.
 That suggests that the servers' threads had no core, but it was not traced either. Two loops did not show it.
+
+The whole audit of e73bcd7c, with seed 9641 and no busy loops, broke Ends for 199 calls of one Go host. It had two cores, and woke from a pause of 1.7 s with about 240 steps overdue.
+They ended over the next 0.44 s, in which a thousand handlers ran too. Each overdue step polls for itself, and whether so many calls into C make that worse has not been measured.
 
 ## Cause
 
