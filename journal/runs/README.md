@@ -53,6 +53,7 @@
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [The audit of the second release](the-audit-of-the-second-release.md) | **The verdict on each promise** | |
 | [A check of the audit](a-check-of-the-audit.md) | Its own corrections, its run at 0d733598, and scenes for Fast and services | |
 | [An audit of wire version 3](audit-of-wire-version-3.md) | All three parts, with scenes for NAT, packet sizes, marks, sources and uploads | |
 | [An independent review of commits and leases](an-independent-review-of-commits-and-leases.md) | Ten faults, all mended; two were on SMB | |

@@ -84,4 +84,9 @@ That review rejected a third change, which was undone. `cases` had stopped expec
 | `a_call_ends_as_overloaded_if_no_other_member_is_left` | Restored. It counts both calls' tries |
 | `it_doubles_until_a_cut_…` | Restored, by `a_large_window_grows_by_three_percent_a_round_trip` |
 | `a_pressed_hosts_own_absences_…` | Weaker, since its rule was deleted. The three simulated loads of that rule are unchanged, and pass |
-| `short_calls_stay_fast_in_an_incast_at_plain_hosts`, `a_sender_with_jitter_keeps_moving_…` | **Not restored** at d6b6849f: each still hid cases that pass |
+| `short_calls_stay_fast_in_an_incast_at_plain_hosts`, `a_sender_with_jitter_keeps_moving_…` | **Not restored** at d6b6849f: each put its original case in one expected failure with others. Each original case now stands alone |
+
+## Tests that changed after d6b6849f
+
+Every changed or deleted test was read. One was less strict: `sixty_receivers_…` had come to ask for its aims on only half of 48 seeds, where the old code did better.
+The list of promises was regrouped. Its 187 lines kept their words, and three were added.

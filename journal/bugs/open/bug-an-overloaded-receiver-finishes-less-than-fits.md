@@ -4,7 +4,7 @@ Found as: W5
 
 Kind: Calls that fail though their load fits
 
-Users see: An overloaded receiver that does not know its link's rate finishes fewer long messages than fit: 4 of 5 in the simulator and the lab. Through the audit's relay, 2 to 7 floods of 10 finish under 85% of what it gauged. With tuned hosts on crowded cores all can, and finish about half, or a quarter at worst.
+Users see: An overloaded receiver that does not know its link's rate finishes fewer long messages than fit: 4 of 5 in the simulator and the lab. Through the audit's relay, 2 to 7 floods of 10 finish under 85% of what it gauged, also at a receiver that states a higher rate than the relay carries. With tuned hosts on crowded cores all can, and finish about half, or a quarter at worst.
 
 ## How it showed
 
@@ -40,6 +40,9 @@ In `tuned-overload` on those cores, where hosts spin, it waited for a core for 2
 
 So there only four to seven shards fit, and the relay can carry a third less than that. No flood wasted more than 1.2 shards, mostly on the one under way when time ran out, but that is a fifth of so few.
 Without the spinning, 6 floods of the 12 still finish under 85%, and 71% at worst. Whether other grants would get more through a relay that waits for a core was not found. `overload` kept the rule in all 7 floods of seed 261.
+
+`stated-overload` misses the rule too, in up to 7 floods of 10, since the relay is then slower than the stated 2 Gbit/s.
+In one run of that and one of `overload`, at d6b6849f, the relay's thread ran for 92 to 100% of the floods. So the receiver keeps that link full, with or without a stated rate.
 
 ## What was tried
 
