@@ -42,7 +42,7 @@ So there only four to seven shards fit, and the relay can carry a third less tha
 Without the spinning, 6 floods of the 12 still finish under 85%, and 71% at worst. Whether other grants would get more through a relay that waits for a core was not found. `overload` kept the rule in all 7 floods of seed 261.
 
 `stated-overload` misses the rule too, in up to 7 floods of 10, since the relay is then slower than the stated 2 Gbit/s.
-In one run of that and one of `overload`, at d6b6849f, the relay's thread ran for 92 to 100% of the floods. So the receiver keeps that link full, with or without a stated rate.
+In one run of that and one of `overload`, at d6b6849f, the relay's thread ran for over 90% of the floods, and mostly 98%. So the receiver keeps that link full, with or without a stated rate.
 
 ## What was tried
 
