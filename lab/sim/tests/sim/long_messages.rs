@@ -413,3 +413,20 @@ fn a_crowd_amid_heavy_loss_and_jitter_fails_no_call() {
         (failed > 0).then(|| format!("{failed} calls failed"))
     });
 }
+
+/// Rule B2. A CPU quota stops the receiver for over half of the time, and its senders have 25 ms of jitter.
+#[test]
+fn a_receivers_pauses_do_not_end_its_startup_for_good() {
+    let mut workload =
+        Workload::new(Topology { port_buffer_bytes: 300_000, ..Topology::new(1, 11, 10.0, 10.0) });
+    for at_ms in [100, 1_300] {
+        workload.trace.extend((0..105).map(|nth| call(at_ms * MS, 1 + nth % 10, 118_000, true)));
+    }
+    let jitter = |host| Fault { value: 25_000.0, ..Fault::outage(0, Action::Jitter, host, 4 * SECOND) };
+    let pause = |nth: u64| Fault::outage((92 + 100 * nth) * MS, Action::Pause, 0, 53 * MS);
+    workload.faults.extend((1..=10).map(jitter).chain((0..33).map(pause)));
+    judge(&Vec::from_iter(101..149), |&seed| {
+        let failed = errors(&run(&workload, seed));
+        (failed > 0).then(|| format!("{failed} calls failed"))
+    });
+}

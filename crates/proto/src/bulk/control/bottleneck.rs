@@ -205,6 +205,12 @@ impl Bottleneck {
         }
     }
 
+    /// This host has not run for a while, as under a CPU quota. That hides the rate's growth and lengthens the intervals, so
+    /// startup may be repeated at once.
+    pub fn on_host_paused(&mut self) {
+        self.since_startup = RESTART_INTERVALS;
+    }
+
     pub fn on_sample(&mut self, sample: Sample) {
         let earlier = self.last.replace(sample).map(|last| last.delay);
         self.margin = self.margin_with(sample.cushion);

@@ -301,6 +301,9 @@ impl Pacer {
             if slowness > MAX_CUSHION { (2 * self.jitter).min(slowness / 2) } else { Duration::ZERO };
         let cushion = (self.cushion().max(for_jitter) / (1 + others.endpoints as u32)).max(base / 4);
         let (is_laxity_low, is_cpu_limited) = (self.is_laxity_low, self.is_cpu_limited);
+        if interval.longest_absence > 3 * MAX_IN_HOSTS {
+            self.bottleneck.on_host_paused();
+        }
         self.bottleneck.on_sample(Sample {
             rate,
             others,
