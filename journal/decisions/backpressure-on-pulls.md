@@ -45,5 +45,6 @@ Offered 2.5 times what it can carry, a simulated caller finishes as many pages a
 - **Not for a burst.** A crowd must stand for 150 ms. So thousands of pages at one instant all leave, and keep moving as before.
 - **How many?** A fixed window would be too small for slow handlers or a long path. The scheduler says only whether it has over 1,000 messages. Each pull that ends is replaced by none if so, and by two if not.
   In a trace the scheduler then held 840 to 1,160 messages, but for one swing to 2,100. Other values than these were not tried.
+- **At least how many?** At first 32 for each peer. An independent review showed that others' bursts then cost a peer with handlers of 400 ms 171 of its 1,400 calls. The least window now grows with the handler's time, and none fails.
 
 Pushes are not covered, since their caller cannot see that the receiver is behind.

@@ -10,6 +10,8 @@ Users see: A caller that lacks the cores for a lasting flood of pages keeps some
 
 In the simulator a busy host with one core pulls more pages of 20 KB than it can take, for 3 s. None fails, but the last wait for over 500 ms before they leave. With a short response to the same method every millisecond, thousands fail. Pushed at three times a rate that it carries, only 23,058 calls finish, for 47,000.
 
+The wait is worse than in the first release where that did not collapse. Of four simulated bursts of 4,000 pages of 100 KB, one page now goes 710 ms without a byte, for 328 ms then. The slowest still ends sooner: in 0.8 s, for 1.1.
+
 ## Cause
 
 A host can give every waiting message a byte each 500 ms only by work that grows with its backlog, and that work made it collapse. TCP's waiting calls get no byte either.

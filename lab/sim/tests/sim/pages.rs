@@ -132,6 +132,28 @@ fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
     });
 }
 
+/// Rule R8. The slow peer needs 160 pulls out, and five others bring bursts that crowd the caller.
+#[test]
+fn a_crowd_from_other_peers_holds_back_no_pull_of_a_slow_handler() {
+    let mut workload = Workload::new(Topology { host_cores: 1, ..Topology::new(1, 8, 10.0, 10.0) });
+    let slow =
+        |nth: u64| Row { service_ns: 400 * MS, ..Row::new(nth * 2_500 * US, Host(0), Host(6), 100, 30_000) };
+    workload.trace.extend((0..1_400).map(slow));
+    for at_ms in [1_000, 1_450, 1_900, 2_350] {
+        let page = |nth: u32| {
+            Row::new(at_ms * MS + u64::from(nth) * 5 * US, Host(0), Host(1 + nth % 5), 100, 100_000)
+        };
+        workload.trace.extend((0..4_000).map(page));
+    }
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 5 * SECOND) });
+    let history = run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() });
+    assert_eq!(errors_and_stall_ms(&history).0, 0);
+    let slow = workload.trace.iter().zip(&history.calls).filter(|(row, _)| row.service_ns > 0);
+    let slowest_ms = slow.map(|(row, call)| (call.ended_ns.unwrap() - row.start_ns) / MS).max().unwrap();
+    assert!(slowest_ms < 600, "a call of 400 ms took {slowest_ms}");
+}
+
 /// Rule R8 does not cover these.
 #[test]
 fn a_server_that_cannot_carry_the_pages_pushed_to_it_finishes_as_many_as_before() {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::admission::SHED;
+use super::flight::Flight;
 use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
 use crate::config::Config;
@@ -21,6 +22,9 @@ use crate::units::{Method, Time};
 const STANDS_AFTER: Duration = Duration::from_millis(150);
 /// A peer may always have so many pulls out, so that a crowd from others does not starve it.
 const LEAST_WINDOW: usize = 32;
+/// About how long a response waits in a crowd. Pulls that are with their handlers are no part of it, so a peer's least
+/// window is that much larger for each such time that its handler takes.
+const CROWD_WAIT: Duration = Duration::from_millis(40);
 /// Pulls leave once one part in so many of their window is free.
 const BATCH_PARTS: usize = 4;
 /// So many methods are remembered.
@@ -129,9 +133,10 @@ impl<T> Caller<T> {
         let is_crowded = self.flows_with(call.peer).is_some_and(Flows::is_crowded);
         let Some(window) = self.pulls.windows.get_mut(&call.peer) else { return };
         window.out -= 1;
-        window.limit =
-            window.limit.map(|limit| if is_crowded { LEAST_WINDOW.max(limit - 1) } else { limit + 1 });
-        window.left_at = flight.and_then(|flight| flight.timing().left_at).unwrap_or(window.left_at);
+        let timing = flight.map(Flight::timing).unwrap_or_default();
+        let least = LEAST_WINDOW * (1 + timing.served.div_duration_f32(CROWD_WAIT) as usize);
+        window.limit = window.limit.map(|limit| least.max(if is_crowded { limit - 1 } else { limit + 1 }));
+        window.left_at = timing.left_at.unwrap_or(window.left_at);
         if !window.queue.is_empty() {
             self.unblocked.push(call.peer);
         } else if window.out == 0 {
