@@ -21,3 +21,8 @@ For a while every congested caller was: the condition went when the watermarks c
 An expected failure in `crates/proto/src/tests/successors.rs`:
 
     cargo test -p lanebreak-proto --lib a_crashed_host
+
+A second review found that the condition's test passed without the condition, since a fixed delay no longer congests a caller. It also found that one burst to eight idle peers meets the condition.
+`restarts.rs` has both cases, behind a real queue:
+
+    cargo test -p lanebreak-proto --lib a_congested_caller

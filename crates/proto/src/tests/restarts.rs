@@ -1,5 +1,7 @@
 //! When a session is trusted with a new call (rules S3 and S5).
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use lanebreak_test_support::expect_failure;
@@ -526,4 +528,48 @@ fn calls_that_a_drain_refuses_do_not_prolong_it() {
     network.call(0, 1, ECHO, payload(10));
     network.run(MS);
     assert_eq!(drain(&mut network), Duration::ZERO);
+}
+
+/// A caller overloads its link with calls to eight peers. Then it calls so many `idle` ones, of which the last has been replaced
+/// by a server without its watermarks.
+fn call_a_replaced_server_amid_congestion(idle: usize) {
+    const BUSY: usize = 8;
+    for (spacing_us, gap_us) in [(500, 900), (500, 500), (1_000, 1_800), (1_000, 1_000)] {
+        let mut network = Network::new(1 + BUSY + idle);
+        for peer in 1..=BUSY + idle {
+            network.echo(0, peer, 10);
+        }
+        network.replace(BUSY + idle);
+        let queue = Rc::new(Cell::new(Duration::ZERO));
+        let link = queue.clone();
+        network.script = Box::new(move |_| {
+            if link.get() > 100 * MS {
+                return vec![];
+            }
+            link.set(link.get() + Duration::from_micros(spacing_us));
+            vec![link.get()]
+        });
+        let (mut calls, gap) = (Vec::new(), Duration::from_micros(gap_us));
+        for tick in 0..2_500_000 / gap_us {
+            network.call(0, 1 + tick as usize % BUSY, ECHO, payload(1_000));
+            if tick == 1_200_000 / gap_us {
+                calls.extend((1..=idle).map(|peer| network.call(0, BUSY + peer, ECHO, payload(10))));
+            }
+            network.run(gap);
+            queue.set(queue.get().saturating_sub(gap));
+        }
+        assert_eq!(network.finish(calls[idle - 1]), Ok(payload(10)), "a call every {gap:?}");
+    }
+}
+
+#[test]
+fn a_congested_caller_with_a_few_busy_peers_still_shakes_hands_with_an_idle_one() {
+    call_a_replaced_server_amid_congestion(1);
+}
+
+#[test]
+fn a_congested_callers_burst_to_idle_peers_costs_no_call_to_a_replaced_one() {
+    expect_failure("bug-a-successor-without-watermarks-costs-a-call", "SessionLost", || {
+        call_a_replaced_server_amid_congestion(8);
+    });
 }
