@@ -16,7 +16,7 @@ The wait is worse than in the first release where that did not collapse. Of four
 
 A host can give every waiting message a byte each 500 ms only by work that grows with its backlog, and that work made it collapse. TCP's waiting calls get no byte either.
 
-A caller knows a pull only by its buffer, or by its method's latest responses. It holds back no call that may be short. A caller that pushes cannot see that its server is behind, and so holds nothing back.
+A caller knows a pull only by its buffer, or by its method's latest responses. So a method that has lately had a short response is not held back, and the first short call of one that has not may wait behind its pages. A caller that pushes cannot see that its server is behind, and so holds nothing back.
 
 ## Test
 
