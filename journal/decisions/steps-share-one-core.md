@@ -76,6 +76,10 @@ Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the u
   Its bulk threads did so about 100 times as the first wave began, and mapped 36 buffers. None of those buffers was unmapped. Workers waited up to 18 ms for the lock, and up to 10 once the bulk threads had the usual slice.
   We take it that the lock passes to a thread that must then wait for its core, but did not trace the holder. These waits remain.
 
+**The gains on busy cores did not repeat.** Three later runs at 36c066e0, on another VM, gave `busy-shards` 5.6 to 6.1 Gbit/s, for TCP's 7.3. `busy` had a P99 of 21, 29 and 15 ms, for `tcp-careful`'s 11, 10 and 20.
+By then the senders yielded when short of time, and the bulk controller had changed too. On ten cores those yields cost nothing: `busy-shards` had 2.38 Gbit/s with them and 2.41 without (four runs each), and `busy` 7.4 ms and 8.7 (five).
+They were not switched off on 32 cores, so the cause is not known.
+
 ## The simulator
 
 The simulator [without a tick](the-tail-is-the-scheduler.md#the-simulator) was tried again (9fde19c5). The test that had 10,414 unknown outcomes now passes, and four of 184 fail: `marks_alone_make_no_megabyte_late` as before, and three others, each on one seed.
