@@ -94,7 +94,10 @@ The audit's scenes `behind`, `rust`, `paths` and `tuned` then all held in one ru
 `behind` had 4 requests of about 501 ms there. None was overtaken: its server catches up at about 2,200 calls a second, and TCP's sooner.
 
 With the later mends `rust` had no needless error, though one long message had a gap of 759 ms. `behind` held once, and once had 73 late requests: its second pause came before the first backlog had drained, which is now excused too.
-**So that scene has little margin.** In a profile of its server's core, about 8% went to what we take for waking the callers' threads, and 2% with TCP.
+A whole audit of e73bcd7c, on the new seed 9641, had no needless error, and `behind` held.
+
+**But `behind` still breaks Moves in most runs on a busy machine.** At ebbfb831, seeds 9417, 9533, 9702 and 9703 had 0, 92, 1,059 and 183 late requests. Calls were served in their turn, but the server caught up at about 2,100 a second, and TCP's at an estimated 2,350.
+Only `lab/audit/run --seed 9702 behind` and its like show that: no test does. In a profile of the server's core, about 8% went to what we take for waking the callers' threads, and 2% with TCP.
 
 ## What failed
 

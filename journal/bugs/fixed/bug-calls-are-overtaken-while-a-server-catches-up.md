@@ -61,6 +61,8 @@ With the fifth, 19 to 66 calls failed at 95% load, where none had.
 
 [A backlog that a pause has left is no queue while it drains](../../decisions/windows-that-stay-shut.md). That is the fifth change, but an echo now states the whole wait in the socket, and the excuse ends only when that wait has grown by 200 ms.
 
+The scene itself [can still break its promise](../../decisions/windows-that-stay-shut.md#on-real-processes), since the server catches up more slowly than over TCP.
+
 ## Test
 
 In `crates/proto/src/tests/behind.rs`, in virtual time: `no_call_is_overtaken_for_half_a_second_while_a_server_catches_up`.
