@@ -17,7 +17,7 @@ R6 had a dozen formulas, but never said when a caller slows down. The copy of ea
 |---|---|
 | Squeeze the sentences further | That had been tried. R4 to R7 came under 900 words, and could not be read |
 | Move the policies to a second page | Not built. It saves no word, and keeps a second copy of every constant |
-| **Keep what is required, and give each policy in outline** | About 6,000 words. R4 to R7, G3 to G8 and B have about 1,300 |
+| **Keep what is required, and give each policy in outline** | About 6,200 words. R4 to R8, G3 to G8 and B have about 1,350 |
 
 Every rule keeps its number, since code and tests cite nearly all of them. A policy names its file, where the constants already stood with their reasons.
 The cost is that the controllers can no longer be rebuilt from the page alone. `git show d6b6849f:docs/protocol.md` has their last full transcription.

@@ -1,21 +1,21 @@
 # The size of the source
 
-The aim was that what 0.1.0 (694d3396) did should take a tenth less source. **That is missed.** At e73bcd7c it takes 56,349 lines for 50,824, which is 11% more. New features add 12,386.
+The aim was that what 0.1.0 (694d3396) did should take a tenth less source. **That is missed.** At 76860f26 it takes 56,364 lines for 50,824, which is 11% more. New features add 12,386.
 
-    scripts/count-source 694d3396 e73bcd7c
+    scripts/count-source 694d3396 76860f26
 
 | Crate | Before | Now, without new features | Change |
 |---|--:|--:|--:|
 | cache | 1,400 | 1,438 | +38 |
 | cli | 1,355 | 1,337 | -18 |
 | grpc | 4,707 | 3,457 | -1,250 |
-| lanebreak | 10,237 | 12,550 | +2,313 |
-| proto | 14,171 | 17,418 | +3,247 |
+| lanebreak | 10,237 | 12,551 | +2,314 |
+| proto | 14,171 | 17,432 | +3,261 |
 | python | 9,319 | 9,821 | +502 |
 | stream | 2,275 | 2,330 | +55 |
 | transfer | 5,641 | 6,227 | +586 |
 | udp | 1,719 | 1,771 | +52 |
-| All | 50,824 | 56,349 | +5,525 |
+| All | 50,824 | 56,364 | +5,540 |
 
 | New feature | Lines |
 |---|--:|
@@ -43,6 +43,6 @@ It also has the new controllers and the new driver, which replaced old ones. Aga
 
 The one large saving is in `grpc`, where an interceptor replaced the proxy's standby process.
 
-The two lanes of `proto` have 304 named constants, where they had 262:
+The two lanes of `proto` have 305 named constants, where they had 262:
 
-    git grep -E '^\s*(pub(\(.*\))? )?const [A-Z][A-Z_0-9]*:' e73bcd7c -- crates/proto/src/express crates/proto/src/bulk ':!*tests*' | wc -l
+    git grep -E '^\s*(pub(\(.*\))? )?const [A-Z][A-Z_0-9]*:' 76860f26 -- crates/proto/src/express crates/proto/src/bulk ':!*tests*' | wc -l
