@@ -56,6 +56,7 @@ mod routers;
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;
+#[cfg(test)]
 mod slow_peers;
 #[cfg(test)]
 mod steps;
@@ -63,6 +64,8 @@ mod steps;
 mod stripes;
 #[cfg(test)]
 mod successors;
+#[cfg(test)]
+mod sudden_overloads;
 #[cfg(test)]
 mod timings;
 #[cfg(test)]

@@ -10,16 +10,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::admission::SHED;
+use super::flight::Flight;
 use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
 use crate::config::Config;
 use crate::express::{NewCall, Shared};
+use crate::flows::Flows;
 use crate::units::{Method, Time};
 
 /// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is.
 const STANDS_AFTER: Duration = Duration::from_millis(150);
 /// A peer may always have so many pulls out, so that a crowd from others does not starve it.
 const LEAST_WINDOW: usize = 32;
+/// About how long a response waits in a crowd. Pulls that are with their handlers are no part of it, so a peer's least
+/// window is that much larger for each such time that its handler takes.
+const CROWD_WAIT: Duration = Duration::from_millis(40);
 /// Pulls leave once one part in so many of their window is free.
 const BATCH_PARTS: usize = 4;
 /// So many methods are remembered.
@@ -79,9 +84,8 @@ impl Pulls {
 }
 
 impl<T> Caller<T> {
-    fn is_crowded(&self, peer: PeerKey) -> bool {
-        let session = self.peers[peer].session.and_then(|id| self.sessions.get(&id));
-        session.and_then(|session| session.channel.flows.get()).is_some_and(|flows| flows.is_crowded())
+    fn flows_with(&self, peer: PeerKey) -> Option<&Flows> {
+        Some(self.sessions.get(&self.peers[peer].session?)?.channel.flows.get()?)
     }
 
     /// Queues a call if it is a pull that has to wait, and returns whether it did.
@@ -91,7 +95,12 @@ impl<T> Caller<T> {
         if call.is_pull || call.slot.is_held() || !self.pulls.is_pull(now, request, &shared.config) {
             return false;
         }
-        let is_crowded = self.is_crowded(call.peer);
+        let flows = self.flows_with(call.peer);
+        if let Some(flows) = flows.filter(|_| !self.pulls.windows.contains_key(&call.peer)) {
+            // The scheduler last spoke when this peer's previous pull ended, which may be long ago.
+            flows.set_crowded(false);
+        }
+        let is_crowded = flows.is_some_and(Flows::is_crowded);
         let new = || Window { out: 0, limit: None, queue: VecDeque::new(), uncrowded_at: now, left_at: now };
         let window = self.pulls.windows.entry(call.peer).or_insert_with(new);
         if !is_crowded {
@@ -121,12 +130,13 @@ impl<T> Caller<T> {
         if !call.is_pull {
             return;
         }
-        let is_crowded = self.is_crowded(call.peer);
+        let is_crowded = self.flows_with(call.peer).is_some_and(Flows::is_crowded);
         let Some(window) = self.pulls.windows.get_mut(&call.peer) else { return };
         window.out -= 1;
-        window.limit =
-            window.limit.map(|limit| if is_crowded { LEAST_WINDOW.max(limit - 1) } else { limit + 1 });
-        window.left_at = flight.and_then(|flight| flight.timing().left_at).unwrap_or(window.left_at);
+        let timing = flight.map(Flight::timing).unwrap_or_default();
+        let least = LEAST_WINDOW * (1 + timing.served.div_duration_f32(CROWD_WAIT) as usize);
+        window.limit = window.limit.map(|limit| least.max(if is_crowded { limit - 1 } else { limit + 1 }));
+        window.left_at = timing.left_at.unwrap_or(window.left_at);
         if !window.queue.is_empty() {
             self.unblocked.push(call.peer);
         } else if window.out == 0 {

@@ -23,12 +23,11 @@ const LONG_TARGET: f32 = 0.11;
 const WAIT_PARTS: f32 = 14.0;
 /// The target after an overflow, as a polynomial in the wait. Callers that are far behind can still claim a deep buffer.
 const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
-/// It lasts this long after an overflow, or after a wait of over so many seconds.
+/// It lasts this long after an overflow.
 const TIGHT_FOR: Duration = Duration::from_secs(3);
-const TIGHT_WAIT: f32 = 0.15;
 /// It rises above a queue that has kept many calls behind one slot, through so many answers without a loss.
 const STARVED_ANSWERS: u8 = 4;
-/// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow it is three fewer.
+/// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow the shared window has three fewer.
 const USUAL_TIMES: f32 = 1.4;
 const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
 /// The most that an answer takes off for its delay, which halves the window in a round trip.
@@ -57,11 +56,13 @@ pub(super) struct Role {
     short_queue: f32,
     /// So many calls behind one slot are starved. One peer's queue is never taken for harmless, since its latecomers cannot see all of it.
     starved_calls: usize,
-    /// The tight target ends with AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
+    /// The tight target ends halfway through AIMD if the queue is by then so many times as long as at the loss, and no overload is proven.
     /// Otherwise one burst of loss could shut the window for good.
     disproving_queue: f32,
     /// What a caller adds to the target before it sheds. A slow peer's other callers may keep such a queue, by their usual rates.
     extra_target: f32,
+    /// Whether the usual rate is kept through an overflow. It did not cause that, and other traffic may fill the port whatever we send.
+    keeps_usual_rate: bool,
 }
 
 /// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
@@ -71,6 +72,7 @@ pub(super) const SHARED: Role = Role {
     short_queue: 0.0,
     starved_calls: 64,
     disproving_queue: f32::INFINITY,
+    keeps_usual_rate: false,
     extra_target: 0.0,
 };
 pub(super) const OWN: Role = Role {
@@ -79,6 +81,7 @@ pub(super) const OWN: Role = Role {
     short_queue: 0.01,
     starved_calls: usize::MAX,
     disproving_queue: AMBIENT_TIMES,
+    keeps_usual_rate: true,
     extra_target: 0.0,
 };
 /// The window of one peer of many, with under half of the caller's calls. The steps that wait for it hold up many calls to others.
@@ -183,14 +186,16 @@ impl Window {
     /// Takes an answer that speaks for this window's bottleneck.
     pub fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         self.note_calm(now, sample, demand, role);
-        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(now < self.tight_until)]);
+        let yields = now < self.tight_until && !role.keeps_usual_rate;
+        let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
         let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
-        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(1.0);
+        let least = if role.keeps_usual_rate { USUAL_TIMES * self.estimate.lossless_slots() } else { 0.0 };
+        self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(least.min(self.limit)).max(1.0);
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
@@ -211,15 +216,13 @@ impl Window {
             (self.trial, self.harmless_queue) = (None, 0.0);
             (self.overflow, self.limit) = (Some(event), self.limit.min(self.used as f32));
         }
-        let is_disproved = self.tightened.faded(now, event.wait) >= 1.0
+        let is_disproved = self.tightened.faded(now, event.wait) >= 0.5
             && event.queue >= role.disproving_queue * self.tightened.queue
             && !self.overload.is_on();
         if loss == Loss::Overflow || loss == Loss::Suspicious && is_short {
             (self.tightened, self.tight_until) = (event, now + TIGHT_FOR);
         } else if is_disproved {
             self.tight_until = self.tight_until.min(now);
-        } else if now < self.tight_until && event.wait > TIGHT_WAIT {
-            self.tight_until = now + TIGHT_FOR;
         }
         self.clean_answers = if sample.lost > 0 { 0 } else { self.clean_answers.saturating_add(1) };
         let is_starved =
@@ -233,10 +236,9 @@ impl Window {
     fn note_delay(&mut self, now: Time, sample: Sample, wait: f32, floor: f32, role: Role) -> f32 {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
-        let claim = wait.max(self.overload.claim(now).as_secs_f32());
         let tries_more = wait > 0.0 && !self.overload.is_on();
         let extra = if tries_more { role.extra_target } else { 0.0 };
-        let lift = if self.trial.is_some() { 0.0 } else { claim / WAIT_PARTS + extra };
+        let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])
             + wait * (TIGHT_TARGET[1] + wait * TIGHT_TARGET[2])
