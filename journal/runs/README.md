@@ -2,6 +2,8 @@
 
 ## The third version
 
+- [Three versions in turn](three-versions-in-turn.md): every run behind [performance](../../docs/performance.md)
+- [Figures that left the manual](figures-that-left-the-manual.md)
 - [What 51 machines showed of both controllers](what-51-machines-showed.md)
 - [The size of the source](the-size-of-the-source.md)
 - [What the first docs excused](what-the-first-docs-excused.md)
@@ -91,7 +93,7 @@
 
 | Entry | About | Overtaken by |
 |---|---|---|
-| [The last figures](the-last-figures.md) | Every table behind [performance](../../docs/performance.md), 51 and 200 VMs, and the long checks | |
+| [The last figures](the-last-figures.md) | Every table of the first release, 51 and 200 VMs, and the long checks | [three versions in turn](three-versions-in-turn.md) |
 | [The release's figures](the-releases-figures.md) | An earlier candidate, on a Zen 3 | in part, [the last figures](the-last-figures.md) |
 | [The release on separate machines](the-release-on-separate-machines.md) | 51 and 200 VMs, a million seeds, and a window that stays shut on busy hosts | [the last figures](the-last-figures.md) |
 | [The second version on separate machines](the-second-version-on-separate-machines.md) | 51 VMs, where careful TCP won | in part, [ambient delay](../decisions/ambient-delay.md) |

@@ -6,7 +6,7 @@ Between namespaces over veth and a bridge, with **no port** unless one is named.
 
 ## On an idle machine
 
-One run each, on VMs with an EPYC of family 25. Each cell is Gbit/s, and in brackets the ratio to TLS in the same run. [The manual](../../docs/performance.md#bulk-rates) has the run after
+One run each, on VMs with an EPYC of family 25. Each cell is Gbit/s, and in brackets the ratio to TLS in the same run. [Another entry](figures-that-left-the-manual.md#bulk-rates) has the run after
 [lone pages were made quicker](../decisions/a-page-alone.md). That was on another such VM, where TLS was 10 to 30% slower, so compare the ratios.
 
 | At 2bd143c3 | Aim | Four cores an end, MTU 1500 | MTU 9000 | Five into three, MTU 1500 |

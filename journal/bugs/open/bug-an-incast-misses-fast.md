@@ -20,7 +20,7 @@ Users see: Short calls can miss promise 4 where their hosts' threads are late, o
 
 It is no regression. With `--stand-ins`, 416700f has 14.3 and 11.6 on seeds 1 and 2, where the code now has 12.9 and 11.0. On tuned hosts without priorities both have 11.1.
 
-Real processes keep it on a calm machine: the audit's own incast had 2.7 and 2.9. But `lanebreak lab incast` [has missed it](../../runs/what-the-first-fixes-cost.md) now and then, and does [where a hypervisor takes the cores](../../../docs/performance.md#where-it-is-still-worse).
+Real processes keep it on a calm machine: the audit's own incast had 2.7 and 2.9. But `lanebreak lab incast` [has missed it](../../runs/what-the-first-fixes-cost.md) now and then, and does [where a hypervisor takes the cores](../../../docs/performance.md#where-lanebreak-loses).
 The guides gave these as conditions of the promise, which has none, and no bug listed them.
 
 [A later audit](../../runs/the-audit-of-the-second-release.md#fast) missed it once on real processes with priorities, at 13.1 times, while other scenes loaded the machine. Without priorities, its scene `fifo` has had from 7.6 to 28 times.
