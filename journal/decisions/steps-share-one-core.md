@@ -67,6 +67,9 @@ On those ten cores, the light mesh's processor time did not change (six runs eac
 The first send threads had two faults, which `tests/api/send_threads.rs` now checks. They could take a goodbye from a close, which did not wait for them.
 And an independent review found that they inherited the cores and the priority of whichever thread first made a wide step.
 
+**The hot host may have paid for this.** `mesh hot` was not run before these changes were kept. Three runs at 58ee7656 had P99s of 686, 67 and 13 ms, and two calls failed.
+[Earlier runs](a-steps-timeline.md#the-drivers-policies), on other VMs, had 3.6 to 38. The send threads and the yields between polls are suspects, and neither was tried alone there.
+
 ## Busy cores
 
 Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the uninterruptible sleeps of a step's threads. On ten cores it found two kinds.
