@@ -14,7 +14,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 - [A platform calls services](services.md)
 - [Why a step was slow](why-a-step-was-slow.md)
 - [The bulk lane's controller](the-bulk-controller.md), and [Swift at the receiver](swift-at-the-receiver.md), which did not land
-- [The bulk lane on long paths and late hosts](long-paths-and-late-hosts.md)
+- [The bulk lane on long paths and late hosts](long-paths-and-late-hosts.md), and [short queues beside short calls](short-queues-beside-short-calls.md)
 - [Two controllers that are not ready](two-controllers-that-are-not-ready.md)
 - [Rival controllers for the bulk lane](rival-bulk-controllers.md)
 - [A scoreboard in place of one test at a time](a-scoreboard.md)

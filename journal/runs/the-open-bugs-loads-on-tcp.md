@@ -41,3 +41,20 @@ That excuses a refused call, and never a stall. A run that is *behind* needs rep
 Three loads of the first table did not fit when the machine was very busy, and did on quiet cores. `steady-pushes-collapse-a-busy-receiver` ran only on the busy machine, so it has no verdict.
 
 Under heavy loss TCP has one connection to each peer for all short calls, so one lost packet holds up the rest. More connections might carry more.
+
+## The bulk lane's loads, again
+
+Each ran once with `lanebreak fits`, on 22 shared cores, near 0c190b18. None fits. The other open bugs of the bulk controller have loads that fail no call, or are overloads by design.
+
+| Test | Calls | Lanebreak, simulated: failed | TCP: failed; late |
+|---|---|---|---|
+| `a_scout_does_not_cost…_on_any_seed` | 26 | 3 | 10; 14 |
+| | 376 | 18 | 7; 153 |
+| | 383 | 24 | 0; 190 |
+| `several_near_senders…` | 195 | 64 | 13; 77 |
+| `senders_behind_a_slow_uplink_keep_out…` | 1,084 | 1 | 692; 213 |
+| | 17 | 1 | 1; 4 |
+| | 326 | 1 | 161; 94 |
+| `a_sender_with_jitter_keeps_moving…`, even at its deep port | 401 | 1 | 305; 38 |
+
+Both bugs stay bugs, and are not limits: `slow-senders-keep-a-fast-one-out` fails bystanders, and `a-full-port-shuts-out-a-sender-with-jitter` stalls messages.

@@ -33,7 +33,7 @@ one to three senders with 2 to 20 ms of jitter and up to 20% of loss, and one to
 
 None was kept. Most of the waits remain, and one sender's random loss would slow another: in one load a healthy sender's message took 1.4 s, for 0.7.
 
-Since the losses of any flow cut [a window for the whole endpoint](../../decisions/the-bulk-controller.md), it shows on some seeds only, and on none at some moments of the second sender's start. So the test tries five.
+With [a window for the whole endpoint](../../decisions/the-bulk-controller.md), 13 of 15 starts and seeds still wait 0.6 to 1.2 s.
 
 ## Test
 

@@ -51,6 +51,6 @@ Nothing was built for tuned hosts without priority queues, whose threads are nev
 
 ## Test
 
-`short_calls_stay_fast_in_an_incast_at_plain_hosts` in `lab/sim/tests/sim/scenarios.rs` is an expected failure, and its twin for tuned hosts passes. They play only the start of the first wave, in which tuned hosts without priorities keep the promise. So that case has only its command.
+`short_calls_stay_fast_in_an_incast_at_plain_hosts` in `lab/sim/tests/sim/scenarios.rs` is an expected failure, also without priorities, and its twin for tuned hosts passes. They play only the start of the first wave, in which tuned hosts without priorities keep the promise. So that case has only its command.
 
     cargo test -p lanebreak-sim --test sim stay_fast

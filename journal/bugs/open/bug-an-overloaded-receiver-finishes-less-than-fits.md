@@ -4,7 +4,7 @@ Found as: W5
 
 Kind: Calls that fail though their load fits
 
-Users see: An overloaded receiver that does not know its link's rate finishes fewer long messages than fit: 4 of 5 in the simulator and the lab. Through the audit's relay, 2 to 7 floods of 10 finish under 85% of what it gauged. With tuned hosts on crowded cores all can, and finish about half, or a quarter at worst.
+Users see: Where only five or six long messages fit, an overloaded receiver can finish one too few. Where about thirty fit it finishes 90% of them. Through the audit's relay, whose speed varies, half or more of the floods finish under 85% of what it gauged, with or without a stated rate.
 
 ## How it showed
 
@@ -63,6 +63,9 @@ The second attempt did both only while more bytes are deferred than are on time,
 
 A draft of it failed no simulated test but the snapshot of figures. It was not kept: it closes neither case, and a message that waits would no longer get the packet every 50 ms that [the promises](../../../docs/promises.md) speak of.
 Two ideas were not tried. Refusing sooner would be a refusal without proof, which [was given up](../../decisions/refusals-only-on-proof.md). A turn of one byte needs a new kind of grant.
+
+On a link whose rate is steady, real processes keep the rule. Three floods of 80 messages of 4 MB at 0.5 Gbit/s finished 77 on the kernel's rack and 75 on the process rack, where about 84 fit. 694d3396 finished 78 on the first.
+Six of the test's 40 floods still finish one too few, of five or six. Fairness grants every 50 ms take about 4% of such a link, so the two promises conflict there.
 
 ## Test
 

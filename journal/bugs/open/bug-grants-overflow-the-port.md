@@ -27,7 +27,8 @@ That is not yet the 400 that the test asks for. The ceiling acts only after the 
 ## Test
 
 `lab/sim/tests/sim/pages.rs`: `a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants` passes, and
-`grants_do_not_overflow_a_port_that_is_smaller_than_the_path` is an expected failure. It takes four seeds, since one can pass by chance: they drop 300 to 1,763 packets.
+`grants_do_not_overflow_a_port_that_is_smaller_than_the_path` is an expected failure. It takes four seeds, since one can pass by chance: they drop about 100 to 525 packets.
+A trace shows that most of those are lost once, when startup doubles the pace for a round trip on a path that holds more than the port.
 
     cargo test -p lanebreak-sim --test sim pages
 

@@ -4,7 +4,7 @@ Found as: pages-4
 
 Kind: Calls that fail though their load fits
 
-Users see: With tuned hosts, about one run of the `starve` scenario in eight fails calls, 1 to 18% of them, where TCP fails none. On a VM whose cores are contended most such runs fail a quarter or a third, and now and then a plain one does. Where its hypervisor takes a quarter of the cores, up to four fifths fail, and most plain runs and `incast` fail calls too.
+Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten fail where TCP failed none. Cores that a hypervisor or other programs take away do the same.
 
 ## How it showed
 
@@ -20,7 +20,10 @@ What is left shows where threads lose their cores. In [one trace](#an-attempt-th
 That need not be all of it: ignoring the marks showed no clear gain on real cores.
 
 With tuned hosts on 32 cores, over 1% of all chunks overflowed a socket, and 6 to 11% in the runs that failed.
-A bound on each thread's credit (rule B4) did not end that. The credit of silent messages, which counts against no bound, is the next suspect.
+[That is mended](../../decisions/short-queues-beside-short-calls.md#two-more-faults): a socket holds less than the credit that it was allowed.
+
+**The collapse on few cores is not.** Under `taskset` with four calm cores, `lanebreak figures starve-plain --quick --scale 1` failed 24,968 calls, and `tcp-dscp` none, at 9.3 Gbit/s. On the process rack TCP too fails 10,000 or more.
+In a trace the rate stayed at 2 Gbit/s while 17,000 messages gathered, and the express lane's threads took two thirds of the cores. Rule R8 holds pulls back at their caller, and nothing does so for pushes.
 
 ## What was tried
 
@@ -40,7 +43,7 @@ Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebrea
 
 Simulated with every core shared, and passing since [the bulk controller](../../decisions/the-bulk-controller.md) lost its ceiling, in the same file: `cargo test -p lanebreak-sim --test sim marks_do_not_keep`
 
-Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab steady_pushes`
+Real, and an expected failure on four cores, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab steady_pushes`
 
 ## Cost
 

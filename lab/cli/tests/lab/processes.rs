@@ -98,7 +98,7 @@ fn a_call_that_does_not_end_fails_the_run_rather_than_hang_it() {
     assert_eq!(lab.wait().unwrap().code(), Some(1));
 }
 
-/// The whole scenario, with all of its hosts on four cores. TCP carries it there, and Lanebreak fails most of its calls.
+/// The whole scenario, with all of its hosts on four cores. TCP carries it on four calm ones, if the kernel runs the rack.
 #[test]
 fn steady_pushes_beside_a_long_one_fail_no_call() {
     let (allowed, mut four) = (sched_getaffinity(None).unwrap(), CpuSet::new());
