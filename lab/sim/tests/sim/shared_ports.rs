@@ -77,3 +77,22 @@ fn senders_that_follow_each_other_do_not_lengthen_the_queue() {
         assert!(slow < 44, "{slow} of 2,200 short calls took over 5 ms with seed {seed}");
     });
 }
+
+/// Real TCP drops about 0.5% at such a port, which would be 1,350 of these chunks.
+#[test]
+fn pullers_that_share_no_memory_drop_no_more_than_tcp_at_a_fast_port() {
+    let mut workload = pullers(false, true);
+    workload.topology.link_gbps = 25.0;
+    workload.trace.retain(|row| !row.is_short());
+    workload.trace.iter_mut().for_each(|row| row.response_bytes = 8_000_000);
+    let history = run(&workload, 1);
+    assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
+    let drops = history.counters.switch_drops;
+    lanebreak_test_support::expect_failure(
+        "bug-pullers-that-share-no-memory-overflow-their-port",
+        "drops",
+        || {
+            assert!(drops < 1_350, "{drops} drops");
+        },
+    );
+}
