@@ -67,6 +67,9 @@ On those ten cores, the light mesh's processor time did not change (six runs eac
 The first send threads had two faults, which `tests/api/send_threads.rs` now checks. They could take a goodbye from a close, which did not wait for them.
 And an independent review found that they inherited the cores and the priority of whichever thread first made a wide step.
 
+**The hot host may have paid for this.** `mesh hot` was not run before these changes were kept. Three runs at 58ee7656 had P99s of 686, 67 and 13 ms, and two calls failed.
+[Earlier runs](a-steps-timeline.md#the-drivers-policies), on other VMs, had 3.6 to 38. The send threads and the yields between polls are suspects, and neither was tried alone there.
+
 ## Busy cores
 
 Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the uninterruptible sleeps of a step's threads. On ten cores it found two kinds.
@@ -75,6 +78,10 @@ Three runs in ten had a P99 of 20 to 65 ms. `blocked.py` at 2727466c lists the u
 - **The process's memory lock.** glibc grows a thread's heap by `mprotect`, a few pages at a time. The caller's workers did so about 200 times in a run.
   Its bulk threads did so about 100 times as the first wave began, and mapped 36 buffers. None of those buffers was unmapped. Workers waited up to 18 ms for the lock, and up to 10 once the bulk threads had the usual slice.
   We take it that the lock passes to a thread that must then wait for its core, but did not trace the holder. These waits remain.
+
+**The gains on busy cores did not repeat.** Three later runs at 36c066e0, on another VM, gave `busy-shards` 5.6 to 6.1 Gbit/s, for TCP's 7.3. `busy` had a P99 of 21, 29 and 15 ms, for `tcp-careful`'s 11, 10 and 20.
+By then the senders yielded when short of time, and the bulk controller had changed too. On ten cores those yields cost nothing: `busy-shards` had 2.38 Gbit/s with them and 2.41 without (four runs each), and `busy` 7.4 ms and 8.7 (five).
+They were not switched off on 32 cores, so the cause is not known.
 
 ## The simulator
 
