@@ -4,7 +4,7 @@ Found as: W3, by [the last audit](../../runs/the-last-audit.md#by-hand)
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: Short calls can miss promise 4 where their hosts' threads are late, or the switch has no priority queues. In the simulated `incast`, where one waking in a thousand takes up to 4 ms, their P99 is 11 to 14 times the unloaded round trip, unless hosts are tuned and have priorities or open sessions. Real processes on a loaded machine have had 13 times with priorities, and 28 without.
+Users see: Short calls can miss promise 4 where their hosts' threads are late, or the switch has no priority queues. In the simulated `incast`, where one waking in a thousand takes up to 4 ms, their P99 is 11 to 14 times the unloaded round trip, unless hosts are tuned and have priorities or open sessions. Real processes on a loaded machine have had up to 18 times with priorities, and 28 without.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ It is no regression. With `--stand-ins`, 416700f has 14.3 and 11.6 on seeds 1 an
 Real processes keep it on a calm machine: the audit's own incast had 2.7 and 2.9. But `lanebreak lab incast` [has missed it](../../runs/what-the-first-fixes-cost.md) now and then, and does [where a hypervisor takes the cores](../../../docs/performance.md#where-lanebreak-loses).
 The guides gave these as conditions of the promise, which has none, and no bug listed them.
 
-[A later audit](../../runs/the-audit-of-the-second-release.md#fast) missed it once on real processes with priorities, at 13.1 times, while other scenes loaded the machine. Without priorities, its scene `fifo` has had from 7.6 to 28 times.
+[A later audit](../../runs/the-audit-of-the-second-release.md#fast) missed it in both of its runs, on real processes with priorities, at up to 17.7 times, while other scenes loaded the machine. Without priorities, its scene `fifo` has had from 7.6 to 28 times.
 
 ## Cause
 
