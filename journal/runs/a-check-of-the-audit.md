@@ -88,5 +88,5 @@ That review rejected a third change, which was undone. `cases` had stopped expec
 
 ## Tests that changed after d6b6849f
 
-Every changed or deleted test was read. One was less strict: `sixty_receivers_…` had come to ask for its aims on only half of 48 seeds, where the old code did better. It had not been restored at 4369d5ff.
+Every changed or deleted test was read. One was less strict: `sixty_receivers_…` had come to ask for its aims on only half of 48 seeds, where the old code did better. The code was then mended, and the test restored.
 The list of promises was regrouped. Its 187 lines kept their words, and three were added.

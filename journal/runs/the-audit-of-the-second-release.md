@@ -7,7 +7,7 @@ An independent review, which wrote none of the product, ran [the whole audit](..
 | e73bcd7c | `taskset -c 0-27 lab/audit/run --seed 9641` | 3.4 million | 157, 117, 107, 117 |
 | 4369d5ff | `taskset -c 0-31 lab/audit/run --seed 9787` | 3.4 million | 165, 125, 108, 121 |
 
-Its 66 scenes take nine or ten minutes on a shared 32-core VM.
+Its 66 scenes take nine or ten minutes on a shared 32-core VM. One more mend of the bulk lane's base round trip came after 4369d5ff, and is in neither run.
 
 ## The verdicts
 
@@ -57,7 +57,8 @@ The P99 in the flood, over the unloaded median, for calls from and to the floode
 | `gather` | 8.0, **13.1** | **12.6, 12.7** |
 | `fifo`, with no priorities | 8.7, 7.6 | **10.6, 10.0** |
 
-To see whether the first miss was a regression, `gather` was then played alone, three times in turn with d6b6849f. Calls to the host had 4.9, 3.5 and 5.2, for 3.7, 5.1 and 6.0. The miss stands.
+To see whether the first miss was a regression, `gather` was then played alone, three times in turn with d6b6849f. Calls to the host had 4.9, 3.5 and 5.2, for 3.7, 5.1 and 6.0.
+Played alone at 4369d5ff, with seed 9788, the three scenes had 7.2 and 8.5, 11.2 and 12.2, and 8.6 and 8.4. The misses stand.
 
 ## Mended since the earlier audits
 
