@@ -5,6 +5,52 @@ There were three series, each on a fresh VM with 32 cores of an AMD EPYC that ra
 
 A cell has one value for each run, in order. Times are in microseconds unless a heading says otherwise. *Steal* is the percentage of all cores' time that the hypervisor took. A failed call's time is *never*.
 
+## The main job
+
+The *first* version is 7613021. The *release* is 2e13d597, which is the library of 694d3396 under a later lab. The *last* is 753c6e32. For each seed from 1201 to 1203, and each experiment:
+
+    unshare -Ur lanebreak figures NAME --quick --seed SEED --transports lanebreak --against RELEASE/lanebreak
+    unshare -Ur lanebreak figures NAME --quick --seed SEED --transports tcp-dscp,tcp-careful --against FIRST/lanebreak
+
+`default` also ran over `grpc`. Each version plays the same trace, in its own lab. These are the medians of the flood P99 in milliseconds, with Gbit/s in brackets:
+
+| | First | Release | Last | `tcp-dscp` | `tcp-careful` |
+|---|---|---|---|---|---|
+| `default` | 3.96 (9.26) | 1.92 (8.95) | 1.28 (9.12) | 3.17 (9.31) | 2.76 (9.06) |
+| `fifo` | 4.23 (9.21) | 1.89 (9.00) | 1.62 (9.11) | 8.19 (9.28) | 3.05 (8.83) |
+| `push` | 3.81 (7.69) | 2.54 (8.67) | 3.37 (8.72) | 7.12 (8.65) | 3.96 (8.60) |
+| `busy` | 20.25 (4.04) | 16.87 (5.86) | 16.49 (6.61) | 19.69 (7.13) | 10.19 (4.99) |
+
+- In `default` and `fifo`, every run of the last version has a lower flood P99 and more goodput than every run of the release. Its flood P50 in `fifo` is 19% longer.
+- **`push` is still worse than in the release**, and one run had a P99 of 10.2 ms with no steal. That outlier was not traced. Three runs on other seeds, further down, had none.
+- `busy` has the release's tail, at 13% more goodput. Careful TCP's tail is shorter. Only the first version failed calls.
+- The aims for the flood P99 over `tcp-careful`'s were 0.4, 0.4, 0.6 and 1. **All four are missed**, at 0.47, 0.53, 0.85 and 1.62.
+- The aim for the flood P99 over `tcp-dscp`'s quiet P99 was 0.9. `default` meets it, at 0.89, by much less than the runs' spread. `fifo` misses it, at 1.08.
+
+| Experiment | Transport | Lone P50 | Quiet P50 | Quiet P99 | Flood P50 | Flood P99 | Issuing lag P99 | Gbit/s | CPU a step | Failed | Steal |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `default` | last | 419, 432, 481 | 482, 488, 519 | 1254, 1155, 1180 | 579, 641, 610 | 1178, 1307, 1283 | 221, 219, 224 | 9.09, 9.15, 9.12 | 1492, 1505, 1604 | 0, 0, 0 | 0.01, 0.01, 0.01 |
+| `default` | release | 476, 479, 515 | 564, 522, 536 | 1597, 1412, 1436 | 596, 593, 594 | 1737, 2202, 1918 | 403, 422, 423 | 8.78, 9.00, 8.95 | 1446, 1415, 1434 | 0, 0, 0 | 0.01, 0, 0.01 |
+| `default` | first | 583, 582, 687 | 713, 716, 778 | 1858, 1919, 2236 | 870, 935, 1122 | 3575, 3964, 4629 | 116, 116, 388 | 9.26, 9.26, 9.20 | 2815, 2817, 2938 | 0, 0, 0 | 0.01, 0.01, 0.04 |
+| `default` | tcp-dscp | 492, 509, 473 | 508, 509, 505 | 1434, 1624, 1046 | 849, 813, 832 | 3171, 3266, 2703 | 489, 459, 573 | 9.24, 9.31, 9.31 | 1355, 1322, 1392 | 0, 0, 0 | 0.01, 0.01, 0.01 |
+| `default` | tcp-careful | 447, 464, 548 | 475, 514, 553 | 2365, 1268, 2053 | 625, 682, 697 | 2323, 3911, 2756 | 261, 317, 303 | 9.08, 9.06, 8.93 | 1321, 1324, 1420 | 0, 0, 0 | 0, 0.01, 0.01 |
+| `default` | grpc | 1446, 1632, 1689 | 2038, 2908, 4236 | 8985, 10726, 92087 | 851044, 391850, 1262087 | 1139450, 571319, 1692811 | 1994, 1873, 2452 | 8.11, 8.61, 7.46 | 5565, 6074, 6437 | 0, 0, 0 | 0.01, 0.01, 0.07 |
+| `fifo` | last | 454, 437, 561 | 441, 446, 566 | 1129, 1224, 1388 | 759, 709, 857 | 1616, 1572, 1675 | 219, 207, 289 | 9.15, 9.11, 9.05 | 1382, 1447, 1656 | 0, 0, 0 | 0.01, 0.02, 0.04 |
+| `fifo` | release | 625, 724, 639 | 536, 556, 634 | 1925, 1726, 1935 | 640, 634, 811 | 1795, 1891, 1991 | 397, 409, 481 | 9.01, 9.00, 8.86 | 1396, 1467, 1682 | 0, 0, 0 | 0, 0.01, 0.02 |
+| `fifo` | first | 631, 556, 855 | 715, 748, 816 | 2295, 2294, 2498 | 995, 1000, 1104 | 4232, 4192, 4522 | 121, 114, 173 | 9.24, 9.19, 9.21 | 2824, 2809, 3014 | 0, 0, 0 | 0.01, 0.02, 0.12 |
+| `fifo` | tcp-dscp | 457, 517, 605 | 515, 483, 616 | 1499, 1376, 1748 | 1563, 1583, 1715 | 5297, 8194, 15839 | 486, 516, 592 | 9.28, 9.30, 9.28 | 1314, 1288, 1530 | 0, 0, 0 | 0.01, 0.01, 0.04 |
+| `fifo` | tcp-careful | 492, 480, 564 | 495, 523, 580 | 1510, 1461, 2738 | 858, 863, 906 | 3048, 3256, 2806 | 251, 278, 336 | 9.03, 8.83, 8.54 | 1369, 1349, 1518 | 0, 0, 0 | 0.01, 0.01, 0.02 |
+| `push` | last | 414, 459, 589 | 499, 531, 557 | 1382, 1497, 1343 | 1070, 1017, 1258 | 10207, 2402, 3372 | 446, 466, 621 | 8.65, 8.75, 8.72 | 1482, 1522, 1671 | 0, 0, 0 | 0.01, 0.02, 0.25 |
+| `push` | release | 534, 471, 686 | 554, 584, 657 | 1494, 1669, 1599 | 848, 921, 1207 | 2014, 2535, 3170 | 422, 479, 536 | 8.65, 8.82, 8.67 | 1413, 1483, 1738 | 0, 0, 0 | 0.01, 0.02, 0.46 |
+| `push` | first | 557, 605, 708 | 694, 781, 867 | 2343, 2153, 1987 | 818, 913, 942 | 9073, 3812, 3540 | 117, 152, 123 | 7.45, 7.69, 7.72 | 2809, 2850, 2995 | 0, 0, 0 | 0.01, 0.03, 0.02 |
+| `push` | tcp-dscp | 568, 527, 550 | 514, 503, 545 | 1474, 1606, 1776 | 2166, 2211, 2397 | 5757, 7125, 19441 | 474, 577, 615 | 8.10, 8.70, 8.65 | 1368, 1373, 1490 | 0, 0, 0 | 0.01, 0.02, 0.11 |
+| `push` | tcp-careful | 465, 503, 648 | 507, 496, 626 | 1510, 1300, 1629 | 1126, 1123, 1314 | 3584, 3964, 4356 | 493, 471, 633 | 8.63, 8.60, 8.41 | 1336, 1348, 1542 | 0, 0, 0 | 0.01, 0.01, 0.06 |
+| `busy` | last | 534, 600, 546 | 1657, 1935, 2463 | 12444, 11851, 12833 | 2583, 3523, 4212 | 11403, 20438, 16486 | 3464, 4151, 4283 | 6.86, 6.60, 6.61 | 1270, 1446, 1444 | 0, 0, 0 | 0.03, 0.36, 0.53 |
+| `busy` | release | 422, 423, 419 | 1783, 2242, 2095 | 10266, 12303, 13010 | 2962, 4270, 3919 | 14027, 17168, 16868 | 4711, 1006, 2831 | 6.12, 5.86, 5.61 | 1526, 1630, 1657 | 0, 0, 0 | 0.05, 0.21, 0.37 |
+| `busy` | first | 2890, 3290, 2636 | 6411, 6731, 5824 | 16656, 13930, 12992 | 7165, 8071, 7372 | 18257, 20254, 31828 | 4371, 3650, 3283 | 4.04, 4.45, 3.95 | 1682, 1698, 1805 | 19, 12, 37 | 0.02, 0.44, 0.14 |
+| `busy` | tcp-dscp | 505, 455, 634 | 1232, 2134, 2522 | 9095, 8728, 8884 | 2943, 3852, 3451 | 10491, 20635, 19692 | 3638, 3742, 3819 | 7.13, 7.20, 7.05 | 1267, 1469, 1565 | 0, 0, 0 | 0.01, 0.40, 0.42 |
+| `busy` | tcp-careful | 538, 694, 530 | 1764, 2163, 1907 | 11031, 9663, 11026 | 2788, 2609, 2909 | 10189, 10498, 9608 | 2617, 2103, 2849 | 4.99, 4.85, 4.99 | 1272, 1319, 1424 | 0, 0, 0 | 0.02, 0.57, 0.23 |
+
 ## Congestion control
 
 At 36c066e0, `unshare -Ur lanebreak figures NAME --quick --runs 3 --seed 1211`. The rows `pullers-25*` were not run.
