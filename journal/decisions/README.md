@@ -4,6 +4,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## The third version
 
+- [Windows that stay shut](windows-that-stay-shut.md)
 - [Go's gRPC calls are plain calls](grpc-in-go.md)
 - [One completion queue under Python, C and Go](one-completion-queue.md)
 - [A window for each peer, and one for the rest](a-window-for-each-peer.md)

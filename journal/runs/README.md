@@ -2,6 +2,13 @@
 
 ## The third version
 
+- [256 machines](256-machines.md)
+- [The table of congestion control at d6b6849f](controls-table-at-d6b6849f.md)
+- [Files of the first release, and files that people write](files-of-the-first-release.md)
+- [Overloads and open bugs beside TCP](overloads-and-open-bugs-beside-tcp.md)
+- [Tests that changed with the mends of C and Go](tests-changed-bindings.md)
+- [Tests changed for the bulk threads' time slice](tests-changed-for-the-bulk-threads-slice.md)
+- [Tests that changed with [the mends of shut windows](../decisions/windows-that-stay-shut.md)](tests-changed-open-windows.md)
 - [Three versions in turn](three-versions-in-turn.md): every run behind [performance](../../docs/performance.md)
 - [Figures that left the manual](figures-that-left-the-manual.md)
 - [What 51 machines showed of both controllers](what-51-machines-showed.md)

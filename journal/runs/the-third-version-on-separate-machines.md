@@ -139,4 +139,4 @@ Whole, Ends, Once and Moves held, and no call failed between healthy hosts. No p
 ## Two last questions
 
 5. **Why do calls between healthy hosts fail while a third of the fleet is frozen, cut off or killed?** Neither the simulator nor one machine shows it. 51 VMs at 70% of their limit should, with the windows' states printed. [The answer](what-51-machines-showed.md).
-6. **What does the final code carry among 256**, with the faults, the main job from 50 of them, and a checkpoint during steps?
+6. **What does the final code carry among 256**, with the faults, the main job from 50 of them, and a checkpoint during steps? [The answer](256-machines.md).
