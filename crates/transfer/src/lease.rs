@@ -74,6 +74,10 @@ impl Drop for Keeper {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a program has it open to write, so it may be unfinished; close it there, and unmap it")]
+pub(crate) struct HasWriter;
+
 /// An open file and its lease, which is never taken again once it has been given back.
 #[derive(Debug)]
 pub(crate) struct Lease {
@@ -110,9 +114,7 @@ impl Lease {
                            send it as its owner, or send a copy";
                 }
                 Err(_) if began.elapsed() < WAIT_FOR_WRITERS => std::thread::sleep(TRY_EVERY),
-                Err(_) => {
-                    break "a program has it open to write, so it may be unfinished; close it there, and unmap it";
-                }
+                Err(_) => return Err(io::Error::new(io::ErrorKind::ResourceBusy, HasWriter)),
             }
         };
         Err(io::Error::new(io::ErrorKind::ResourceBusy, reason))

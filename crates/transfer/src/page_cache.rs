@@ -18,7 +18,7 @@ use crate::workload::as_a_commit;
 
 /// The kernel caches a file in aligned blocks of up to this size, and drops only those that it is given whole.
 const LARGEST_FOLIO_BYTES: u64 = 2 << 20;
-const LARGEST_SECTOR_BYTES: u64 = 64 << 10;
+pub(crate) const LARGEST_SECTOR_BYTES: u64 = 64 << 10;
 
 /// Whether a call was made, or `false` if it has nothing to do here, or will not do it for this process.
 pub(crate) fn was_made(result: io::Result<()>) -> io::Result<bool> {
@@ -88,7 +88,7 @@ impl Direct {
 }
 
 /// Starts to write the range's dirty pages back, and drops those of the others that nobody has mapped.
-fn evict(file: &File, range: &Range<u64>) {
+pub(crate) fn evict(file: &File, range: &Range<u64>) {
     let Range { start, end } = widened(range, LARGEST_FOLIO_BYTES);
     let _ = rustix::fs::fadvise(file, start, NonZero::new(end - start), Advice::DontNeed);
 }

@@ -21,7 +21,7 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use crate::Version;
 use crate::commit::{is_withdrawn, publish, start_again};
@@ -29,10 +29,10 @@ use crate::descriptors::{is_shortage, patiently, succeeds};
 use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
 use crate::error::Displaced;
-use crate::file_draft::sync;
 use crate::locality::is_local;
 use crate::locked::Locked;
-use crate::place::version_of;
+use crate::on_disk::{Stamp, sync};
+use crate::place::{is_same_folder, version_of};
 use crate::rights::Rights;
 use crate::store::{again_if_gone, if_found};
 
@@ -49,6 +49,8 @@ const TRY_EVERY: Duration = Duration::from_millis(5);
 pub(crate) struct Commit<'a> {
     pub drafts: Drafts<'a>,
     pub id: &'a str,
+    /// Of the draft as it was read back.
+    pub stamp: Stamp,
     /// The version that it may replace. Where there is no object, there is nothing to lose.
     pub replaces: Option<Version>,
     /// The rights that the draft gets if the object has gone.
@@ -130,7 +132,9 @@ impl Commit<'_> {
         let turn = patiently(|| {
             self.drafts.refresh(&in_turn)?;
             let is_old_kept = || folder.symlink_metadata(self.drafts.path(&self.own(OLD))).is_ok();
-            let is_ready = self.is_at_its_path()? && self.drafts.is_named(&in_turn, draft)?;
+            let is_ready = self.is_at_its_path()?
+                && self.drafts.is_named(&in_turn, draft)?
+                && Stamp::of(draft)? == self.stamp;
             if is_ready && (!self.look()? || is_old_kept()) {
                 folder.open_dir(self.drafts.path(TURN))
             } else {
@@ -288,8 +292,7 @@ impl Commit<'_> {
     }
 
     fn is_at_its_path(&self) -> io::Result<bool> {
-        let identity = |folder: &Dir| folder.dir_metadata().map(|facts| (facts.dev(), facts.ino()));
-        Ok(identity(&self.drafts.place.fresh_folder()?)? == identity(self.drafts.folder)?)
+        is_same_folder(&self.drafts.place.fresh_folder()?, self.drafts.folder)
     }
 
     /// Whatever has the name goes first, so that no link is followed.

@@ -16,7 +16,7 @@ The lock belongs to the open file, which the child shares. A process that closes
 
 ## Fix
 
-A handler of `pthread_atfork` closes the child's copies of the drafts as it starts (`crates/transfer/src/locked.rs`). The lock itself is as it was.
+A handler of `pthread_atfork` closes the child's copies of the drafts as it starts (`crates/transfer/src/unshared.rs`). The lock itself is as it was.
 The record locks of `fcntl` are not inherited, but they do not keep two threads apart, and are lost when the process closes any descriptor of the file.
 
 ## What is left

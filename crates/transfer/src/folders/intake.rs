@@ -146,6 +146,7 @@ impl Pushed {
         let State::Synced(draft) = &*state else { return };
         *state = State::Ended(draft.commit(&Decision::default()).map_err(|error| match error {
             TransferError::Unsynced { reason } => ServerError::Unsynced(reason),
+            TransferError::Displaced { reason } => ServerError::Displaced(reason),
             TransferError::Local(error) => of_the_disk(error),
             other => ServerError::Other(other.to_string()),
         }));

@@ -4,19 +4,17 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use cap_std::fs::{Dir, MetadataExt};
-use rustix::fs::SeekFrom;
-use rustix::io::Errno;
 
 use super::holder::Holder;
-use super::manifest::{Manifest, Part};
+use super::manifest::{Block, Manifest, Part};
 use super::parallel::{self, Stop};
 use super::survey::Tree;
 use crate::buffers::Buffers;
 use crate::drafts::DRAFT_PREFIX;
+use crate::on_disk::next_data;
 
 /// Of the newest so many folders beside a new one, the likeliest few are searched.
 const NEIGHBOURS: usize = 64;
@@ -58,7 +56,7 @@ pub fn find_what_is_there(holder: &Holder, stop: Stop<'_>) -> io::Result<()> {
     })
 }
 
-/// Gives `write` the blocks that `holder` lacks and `earlier` has. A file is left at its first block that differs.
+/// Gives `write` the blocks that `holder` lacks and `earlier` has.
 pub fn copy_from(
     earlier: &Tree,
     holder: &Holder,
@@ -66,28 +64,19 @@ pub fn copy_from(
     write: impl Fn(Part, &[u8]) -> io::Result<()> + Sync,
 ) -> io::Result<()> {
     let (manifest, buffers) = (&holder.manifest, Buffers::default());
-    let differs = Vec::from_iter(manifest.entries.iter().map(|_| AtomicBool::new(false)));
     parallel::for_each(manifest.blocks.len(), parallel::hashing_threads(), stop, |block| {
-        let differs = &differs[manifest.blocks[block].entry as usize];
-        if let Some(part) = holder.missing_of(manifest.part_of(block)).filter(|_| !differs.load(Relaxed)) {
-            match read_if_right(earlier, manifest, block, &buffers) {
-                Some(data) => write(part, &data)?,
-                None => differs.store(true, Relaxed),
-            }
-        }
-        Ok(())
+        let Some(part) = holder.missing_of(manifest.part_of(block)) else { return Ok(()) };
+        read_if_right(earlier, manifest, block, &buffers).map_or(Ok(()), |data| write(part, &data))
     })
 }
 
-fn read_if_right(tree: &Tree, manifest: &Manifest, block: usize, buffers: &Buffers) -> Option<bytes::Bytes> {
-    let (offset, length) = (manifest.blocks[block].offset, manifest.blocks[block].length);
-    let file = tree.open(manifest.path_of(block)).ok().filter(|file| !is_a_hole(file, offset, length))?;
-    let data = buffers.filled(length as usize, |into| file.read_exact_at(into, offset)).ok()?;
-    manifest.matches(block, &data).then_some(data)
+fn read_if_right(tree: &Tree, manifest: &Manifest, block: usize, buffers: &Buffers) -> Option<Bytes> {
+    let file = tree.open(manifest.path_of(block)).ok()?;
+    read_if_written(&file, manifest.blocks[block], buffers).filter(|data| manifest.matches(block, data))
 }
 
-/// A draft has its whole length from the start, and hashing what has never been written would take as long as the rest.
-fn is_a_hole(file: &File, offset: u64, length: u32) -> bool {
-    let next_data = rustix::fs::seek(file, SeekFrom::Data(offset));
-    next_data.map_or_else(|error| error == Errno::NXIO, |next| next >= offset + u64::from(length))
+/// A draft has its whole length from the start, and reading what has never been written would take as long as the rest.
+pub fn read_if_written(file: &File, Block { offset, length, .. }: Block, buffers: &Buffers) -> Option<Bytes> {
+    next_data(file, offset).filter(|&next| next < offset + u64::from(length))?;
+    buffers.filled(length as usize, |into| file.read_exact_at(into, offset)).ok()
 }

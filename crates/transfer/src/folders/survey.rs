@@ -86,7 +86,7 @@ impl Tree {
         self.walk().is_ok_and(|walk| walk == manifest.entries)
     }
 
-    fn walk(&self) -> io::Result<Vec<Entry>> {
+    pub fn walk(&self) -> io::Result<Vec<Entry>> {
         let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
         while let Some(folder) = folders.pop() {
             for item in patiently(|| self.root.read_dir(self.path.join(&folder))).map_err(naming(&folder))? {

@@ -1,0 +1,242 @@
+//! The hidden folders that hold the drafts of one name, each as `.lanebreak-draft-NAME-VERSION-SUFFIX/folder`.
+//!
+//! - One user's copies of one version share a draft. Each makes its files under a random suffix, and the first to finish
+//!   gives its draft the suffix that all of them know.
+//! - A draft's files are all made before it gets its name, and never again.
+//! - A draft is renamed before it is removed, so nobody can commit a part of it.
+//!
+//! Another draft may be a running copy's. It is removed if its lock shows that it is not, if it is the older and the disk is
+//! full, and once the name has been taken. So of two rivals at least one succeeds.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::OnceLock;
+
+use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
+
+use super::manifest::{MAX_ENTRIES, Manifest};
+use super::parallel::{self, Stop};
+use super::survey::Tree;
+use crate::commit::start_again;
+use crate::descriptors::{is_shortage, patiently};
+use crate::drafts::{Drafts, is_full};
+use crate::locality::is_a_local_folder;
+use crate::locked::Locked;
+use crate::message::Ticket;
+use crate::on_disk::is_ours_alone;
+use crate::place::Place;
+use crate::store::again_if_gone;
+use crate::unshared::Unshared;
+
+/// Ends the name of a draft that is only to be copied from.
+const SPOILT: &str = ".spoilt";
+
+/// The hidden folder of one draft.
+pub struct Hidden {
+    name: String,
+    of_version: String,
+    owner: u32,
+    _in_use: Option<Locked>,
+    pub older: Older,
+}
+
+/// The other drafts for the same name that were there first.
+#[derive(Default)]
+pub struct Older {
+    names: BTreeSet<String>,
+    has_made_room: OnceLock<bool>,
+}
+
+impl Older {
+    pub fn again_if_room_is_made(&self, parent: &Dir, error: io::Error) -> io::Error {
+        let make_room = || self.names.iter().filter(|name| discard(parent, name)).count() > 0;
+        if is_full(&error) && *self.has_made_room.get_or_init(make_room) { start_again() } else { error }
+    }
+}
+
+impl Hidden {
+    /// Adopts a draft of this version, or else makes one. Returns whether it is new.
+    pub fn open(
+        parent: &Dir,
+        place: &Place,
+        manifest: &Manifest,
+        stop: Stop<'_>,
+    ) -> io::Result<(Self, bool)> {
+        let of_version =
+            format!("{}{}-", prefix(parent, place), &blake3::Hash::from(manifest.id.0).to_hex()[..32]);
+        let own = format!("{of_version}{:016x}", Ticket::random().0);
+        let older = Older { names: list(parent, place), ..Older::default() };
+        let mut hidden = Self { name: own.clone(), of_version, owner: 0, _in_use: None, older };
+        let is_new = parent
+            .create_dir_with(&own, DirBuilder::new().mode(0o700))
+            // A rival may remove it in the moment before it is locked.
+            .and_then(|()| {
+                again_if_gone(hidden.adopt_or_fill(Drafts { folder: parent, place }, manifest, stop))
+            });
+        if !matches!(is_new, Ok(true)) {
+            discard(parent, &own);
+        }
+        let is_new = is_new.map_err(|error| hidden.older.again_if_room_is_made(parent, error))?;
+        hidden.older.names.remove(&hidden.name);
+        Ok((hidden, is_new))
+    }
+
+    fn adopt_or_fill(&mut self, drafts: Drafts<'_>, manifest: &Manifest, stop: Stop<'_>) -> io::Result<bool> {
+        let parent = drafts.folder;
+        self.lock(parent)?;
+        self.owner = parent.symlink_metadata(&self.name)?.uid();
+        if self.adopt(drafts, self.older.names.clone(), manifest)? {
+            return Ok(false);
+        }
+        make_files(parent, &self.name, manifest, stop)?;
+        let shared = format!("{}{:016x}", self.of_version, self.owner);
+        if parent.rename(&self.name, parent, &shared).is_err() {
+            return Ok(!self.adopt(drafts, [shared].into(), manifest)?);
+        }
+        self.name = shared;
+        Ok(true)
+    }
+
+    fn adopt(
+        &mut self,
+        drafts: Drafts<'_>,
+        names: BTreeSet<String>,
+        manifest: &Manifest,
+    ) -> io::Result<bool> {
+        for name in names {
+            match self.may_adopt(drafts, &name, manifest) {
+                Err(error) if is_shortage(&error) => return Err(error),
+                Err(_) | Ok(false) => {}
+                Ok(true) => {
+                    self.name = name;
+                    return self.lock(drafts.folder).map(|()| true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_adopt(&self, drafts: Drafts<'_>, name: &str, manifest: &Manifest) -> io::Result<bool> {
+        if !name.starts_with(&self.of_version) || name.ends_with(SPOILT) || !self.owns(drafts.folder, name) {
+            return Ok(false);
+        }
+        for entry in manifest.entries.iter().filter(|entry| entry.bytes.is_some()) {
+            let file = patiently(|| drafts.open_plain(format!("{name}/folder/{}", entry.path), false))?;
+            if !is_ours_alone(&file.metadata()?, self.owner, 1) {
+                return Ok(false);
+            }
+        }
+        Ok(tree_in(drafts.folder, name)?.walk()? == manifest.entries)
+    }
+
+    /// Another user's draft could be changed after it had been checked.
+    fn owns(&self, parent: &Dir, name: &str) -> bool {
+        parent.symlink_metadata(name).is_ok_and(|facts| facts.uid() == self.owner)
+    }
+
+    fn lock(&mut self, parent: &Dir) -> io::Result<()> {
+        self._in_use = Locked::shared(parent.open(&self.name)?.into_std()).ok();
+        Ok(())
+    }
+
+    /// From the parent to the draft.
+    pub fn path(&self) -> String {
+        format!("{}/folder", self.name)
+    }
+
+    /// The older drafts that blocks may be taken from.
+    pub fn older_trees(&self, parent: &Dir, of_any_version: bool) -> Vec<Tree> {
+        let names =
+            self.older.names.iter().filter(|name| of_any_version || name.starts_with(&self.of_version));
+        names.filter(|name| self.owns(parent, name)).filter_map(|name| tree_in(parent, name).ok()).collect()
+    }
+
+    pub fn discard_idle_older(&self, parent: &Dir) {
+        for name in self.older.names.iter().filter(|name| self.owns(parent, name)) {
+            let folder = parent.open(name).map(cap_std::fs::File::into_std);
+            if folder.is_ok_and(|folder| is_a_local_folder(&folder) && Locked::new(folder).is_ok()) {
+                discard(parent, name);
+            }
+        }
+    }
+
+    pub fn follows_a_spoilt_one(&self) -> bool {
+        self.older.names.iter().any(|name| name.ends_with(SPOILT))
+    }
+
+    /// Has the next attempt make new files, and take from these the blocks that are right.
+    pub fn set_aside(&self, parent: &Dir) {
+        let aside = format!("{}{:016x}{SPOILT}", self.of_version, Ticket::random().0);
+        if parent
+            .rename(&self.name, parent, aside)
+            .is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
+        {
+            self.discard(parent);
+        }
+    }
+
+    /// The error for a draft that is not at its path. A twin may only have renamed it.
+    pub fn gone(&self, parent: &Dir, place: &Place) -> io::Error {
+        if list(parent, place).iter().any(|name| *name != self.name && name.starts_with(&self.of_version)) {
+            return start_again();
+        }
+        io::Error::other(
+            "its draft has been moved or removed, as by a copy of something else to the same path",
+        )
+    }
+
+    pub fn discard(&self, parent: &Dir) {
+        discard(parent, &self.name);
+    }
+
+    pub fn discard_all(&self, parent: &Dir, place: &Place) {
+        list(parent, place).iter().chain([&self.name]).for_each(|name| _ = discard(parent, name));
+    }
+}
+
+fn prefix(parent: &Dir, place: &Place) -> String {
+    Drafts { folder: parent, place }.path("") + "-"
+}
+
+/// There are none in a folder that lets us make names, and not list them.
+fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
+    let prefix = prefix(parent, place);
+    let names =
+        parent.entries().into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+    names
+        .filter(|name| name.starts_with(&prefix) && parent.symlink_metadata(name).is_ok_and(|it| it.is_dir()))
+        .collect()
+}
+
+fn tree_in(parent: &Dir, hidden: &str) -> io::Result<Tree> {
+    parent.open_dir(format!("{hidden}/folder")).map(Tree::of)
+}
+
+fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -> io::Result<()> {
+    let hidden = parent.open_dir(hidden)?;
+    hidden.create_dir("new")?;
+    let new = hidden.open_dir("new")?;
+    parallel::for_each(manifest.entries.len(), 1, stop, |entry| {
+        let entry = &manifest.entries[entry];
+        let Some(bytes) = entry.bytes else { return new.create_dir(&entry.path) };
+        // Where the file system takes two names for one, the second fails here.
+        let file = patiently(|| new.open_with(&entry.path, OpenOptions::new().write(true).create_new(true)))?;
+        Unshared::new(file.into_std()).set_len(bytes)
+    })?;
+    hidden.rename("new", &hidden, "folder")
+}
+
+/// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
+fn discard(parent: &Dir, hidden: &str) -> bool {
+    for name in ["new", "folder"] {
+        let _ = parent.rename(format!("{hidden}/{name}"), parent, format!("{hidden}/discarded"));
+    }
+    let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+    let discarded = format!("{hidden}/discarded");
+    // It stops at a file that a twin has just removed.
+    let has_more = |_: &usize| {
+        parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()
+    };
+    (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
+    parent.remove_dir(hidden).err().is_none_or(is_gone)
+}

@@ -1,0 +1,84 @@
+//! An open file that no child of `fork` shares. Such a child would keep the file's lock, and would count as its writer.
+//!
+//! The child closes its copies as it starts. It has none of the threads that would use them.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::mem::ManuallyDrop;
+use std::ops::Deref;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
+
+use lanebreak::fork::Process;
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::lock;
+
+/// The descriptor of each [`Unshared`] that this process has made.
+static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+type Held = ManuallyDrop<MutexGuard<'static, Vec<RawFd>>>;
+
+// It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
+thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
+
+pub(crate) struct Unshared {
+    file: File,
+    process: Process,
+}
+
+impl Unshared {
+    pub fn new(file: File) -> Self {
+        mind_forks();
+        lock(&DESCRIPTORS).push(file.as_raw_fd());
+        Self { file, process: Process::current() }
+    }
+
+    /// A child that was made by a bare system call has kept its copy.
+    pub fn is_this_process(&self) -> bool {
+        self.process == Process::current()
+    }
+}
+
+impl Deref for Unshared {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+impl Drop for Unshared {
+    fn drop(&mut self) {
+        if self.is_this_process() {
+            lock(&DESCRIPTORS).retain(|descriptor| *descriptor != self.file.as_raw_fd());
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn mind_forks() {
+    extern "C" fn before() {
+        FORKING.set(Some(ManuallyDrop::new(lock(&DESCRIPTORS))));
+    }
+    extern "C" fn in_the_parent() {
+        drop(FORKING.take().map(ManuallyDrop::into_inner));
+    }
+    extern "C" fn in_the_child() {
+        let Some(mut descriptors) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+        for descriptor in descriptors.drain(..) {
+            // Its number stays taken, since a `File` still owns that.
+            let Ok(stand_in) = eventfd(0, EventfdFlags::CLOEXEC) else { continue };
+            // SAFETY: it takes no pointer, and the descriptor is that of an `Unshared`, which is listed only while it is open.
+            unsafe { libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC) };
+        }
+    }
+    // Not a `Once`, for which the child of a `fork` just now would wait for ever.
+    static IS_MINDED: AtomicBool = AtomicBool::new(false);
+    if !IS_MINDED.swap(true, Relaxed) {
+        // SAFETY: in the child, the handler neither allocates nor waits for a lock.
+        unsafe { libc::pthread_atfork(Some(before), Some(in_the_parent), Some(in_the_child)) };
+    }
+}
