@@ -53,7 +53,7 @@ type Request struct {
 	Role string
 }
 
-var errNoAnswer = errors.New("the handler gave no answer")
+var noAnswer = &Status{Message: "the handler gave no answer"}
 
 // dispatch gives a request to an idle goroutine, or else to a new one.
 func (e *Endpoint) dispatch(job *C.lb_job) {
@@ -88,16 +88,36 @@ func (e *Endpoint) serve(job *C.lb_job) {
 		return
 	}
 	var response []byte
-	err := errNoAnswer
+	failure := noAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
-			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", reason, "stack", string(debug.Stack()))
-			err = fmt.Errorf("panic: %v", reason)
+			text := describe(reason)
+			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", text, "stack", string(debug.Stack()))
+			failure = &Status{Message: "panic: " + text}
 		}
 		ctx.end()
-		e.answer(raw, response, err)
+		e.answer(raw, response, failure)
 	}()
-	response, err = e.handlers[request.Method](ctx, request)
+	response, err := e.handlers[request.Method](ctx, request)
+	// An error's methods are the user's code too, and may panic.
+	failure = statusOf(err)
+}
+
+func statusOf(err error) *Status {
+	if status, _ := errors.AsType[*Status](err); status != nil || err == nil {
+		return status
+	}
+	return &Status{Message: describe(err)}
+}
+
+// describe never panics, as fmt does if a value's method panics with another such value.
+func describe(value any) (text string) {
+	defer func() {
+		if recover() != nil {
+			text = fmt.Sprintf("a %T that cannot be printed", value)
+		}
+	}()
+	return fmt.Sprint(value)
 }
 
 type shortResponse struct {
@@ -117,9 +137,9 @@ func respondTogether(batch []shortResponse) {
 }
 
 // answer frees the request. If the answer is unusable, the caller learns that there was none.
-func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
+func (e *Endpoint) answer(raw *C.lb_request, response []byte, failure *Status) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
-	if err == nil && length <= copyBytes {
+	if failure == nil && length <= copyBytes {
 		if e.responses.add(shortResponse{raw, response}) {
 			e.responses.sendInTurn(e.unstarted.Load() > 0, respondTogether)
 		}
@@ -127,13 +147,9 @@ func (e *Endpoint) answer(raw *C.lb_request, response []byte, err error) {
 	}
 	args := new(arguments)
 	switch {
-	case err != nil:
-		status, _ := errors.AsType[*Status](err)
-		if status == nil {
-			status = &Status{Message: fmt.Sprint(err)}
-		}
-		message := strings.ReplaceAll(strings.ToValidUTF8(status.Message, "\uFFFD"), "\x00", "\uFFFD")
-		C.lb_error_free(C.lb_fail(raw, C.uint16_t(status.Code), args.text(message)))
+	case failure != nil:
+		message := strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "\uFFFD"), "\x00", "\uFFFD")
+		C.lb_error_free(C.lb_fail(raw, C.uint16_t(failure.Code), args.text(message)))
 	default:
 		args.Pin(data)
 		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {
