@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak::fork::Process;
 use lanebreak::{Endpoint, Handler, Job, Reader};
-use lanebreak_completion::{Loans, Operation};
+use lanebreak_completion::{HeldSignals, Loans, Operation};
 
 use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
@@ -194,8 +194,13 @@ pub unsafe extern "C" fn lb_poll(
         }
         let (began, timeout) =
             (Instant::now(), timeout_ms.try_into().map_or(Duration::MAX, Duration::from_millis));
+        let signals = (!timeout.is_zero()).then(HeldSignals::on_this_thread);
         while *count == 0 {
-            let events = this.queue.drain(capacity, timeout.saturating_sub(began.elapsed()));
+            let left = timeout.saturating_sub(began.elapsed());
+            let events = match &signals {
+                Some(signals) => this.queue.drain_until_signal(capacity, left, signals),
+                None => this.queue.drain(capacity, left),
+            };
             if events.is_empty() {
                 return if this.queue.has_ended() { Err(error::closed()) } else { Ok(()) };
             }

@@ -1,9 +1,8 @@
 //! Keeps the program's signals away from the library's threads. A new thread inherits the mask of the thread that starts it.
 
-use std::{panic, thread};
+use std::{mem, panic, thread};
 
-use nix::sys::signal::SigSet;
-use nix::sys::signal::Signal::{SIGBUS, SIGFPE, SIGILL, SIGPROF, SIGSEGV, SIGSYS, SIGTRAP};
+use lanebreak_completion::HeldSignals;
 
 use crate::error::{Result, setup};
 
@@ -18,11 +17,7 @@ pub fn open_aside<T: Send>(open: impl FnOnce() -> Result<T> + Send) -> Result<Bo
     })
 }
 
-/// Blocks every signal on this thread, except those that crash handlers and profilers need on the thread that caused them.
+/// Blocks the program's signals on this thread for good.
 pub fn block_signals() {
-    let mut signals = SigSet::all();
-    for signal in [SIGBUS, SIGFPE, SIGILL, SIGPROF, SIGSEGV, SIGSYS, SIGTRAP] {
-        signals.remove(signal);
-    }
-    signals.thread_block().expect("the set is valid");
+    mem::forget(HeldSignals::on_this_thread());
 }

@@ -4,11 +4,13 @@
 #include <lanebreak.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { LONG = 8 << 20, PATIENCE_MS = 20000 };
@@ -368,6 +370,39 @@ static void a_signal_ends_a_poll(void) {
     assert(count == 0);
 }
 
+static atomic_bool has_polled;
+
+// Pings keep the poller spinning. Once it has spun for a while it gets one signal.
+static void *signal_a_spinner(void *poller) {
+    clockid_t clock;
+    struct timespec began, now;
+    pthread_getcpuclockid(*(pthread_t *)poller, &clock);
+    clock_gettime(clock, &began);
+    do {
+        ping(lb_address(server));
+        clock_gettime(clock, &now);
+    } while ((now.tv_sec - began.tv_sec) * 1000000000 + now.tv_nsec - began.tv_nsec < 50000000);
+    pthread_kill(*(pthread_t *)poller, SIGALRM);
+    for (time_t signalled = time(NULL); !has_polled; ping(lb_address(server))) assert(time(NULL) - signalled < PATIENCE_MS / 1000);
+    return NULL;
+}
+
+static void one_signal_ends_a_poll_that_spins_or_reads(void) {
+    lb_free(server);
+    OK(lb_open("127.0.0.1:0", (lb_setting[]){{"serve", "work"}, {"polling", "busy"}}, 2, &server));
+    signal(SIGALRM, ignore);
+    pthread_t poller = pthread_self(), signaller;
+    pthread_create(&signaller, NULL, signal_a_spinner, &poller);
+    lb_completion completion;
+    size_t count;
+    OK(lb_poll(server, &completion, 1, -1, &count));
+    has_polled = true;
+    pthread_join(signaller, NULL);
+    sigset_t mask;
+    pthread_sigmask(SIG_BLOCK, NULL, &mask);
+    assert(count == 0 && !sigismember(&mask, SIGALRM));
+}
+
 static void *open_call_and_serve(void *unused) {
     lb_free(client);
     client = open_endpoint();
@@ -417,6 +452,7 @@ int main(void) {
         a_child_of_fork_is_refused_and_harms_nothing,
         a_signal_that_is_blocked_after_opening_waits_for_the_program,
         a_signal_ends_a_poll,
+        one_signal_ends_a_poll_that_spins_or_reads,
         a_stack_of_64_kb_is_enough,
     };
     for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {

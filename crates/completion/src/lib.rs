@@ -10,8 +10,10 @@ mod kind;
 mod loans;
 mod operation;
 mod queue;
+mod signals;
 
 pub use self::kind::Kind;
 pub use self::loans::{COPY_BYTES, Loans, Overlap, Room, Writable};
 pub use self::operation::Operation;
 pub use self::queue::{Completion, Queue};
+pub use self::signals::HeldSignals;

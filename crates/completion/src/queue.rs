@@ -17,7 +17,7 @@ use lanebreak::Reader;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
-use crate::Operation;
+use crate::{HeldSignals, Operation};
 
 /// How many descriptors one pass attends to.
 const MAX_EVENTS: usize = 16;
@@ -134,6 +134,25 @@ impl<T: Send + 'static> Queue<T> {
     /// Reads packets, and takes up to `most` completions. If there is none it waits, for at most `timeout`, unless the queue
     /// [has ended](Self::has_ended) or a signal comes. Any number of threads may do so at once, and a completion wakes one.
     pub fn drain(&self, most: usize, timeout: Duration) -> Vec<Completion<T>> {
+        self.drain_with(most, timeout, None)
+    }
+
+    /// Like [`drain`](Self::drain), which notices a signal only while it sleeps. This misses none.
+    pub fn drain_until_signal(
+        &self,
+        most: usize,
+        timeout: Duration,
+        signals: &HeldSignals,
+    ) -> Vec<Completion<T>> {
+        self.drain_with(most, timeout, Some(signals))
+    }
+
+    fn drain_with(
+        &self,
+        most: usize,
+        timeout: Duration,
+        signals: Option<&HeldSignals>,
+    ) -> Vec<Completion<T>> {
         let (began, mut left) = (Instant::now(), timeout);
         let mut seat = None;
         loop {
@@ -141,7 +160,7 @@ impl<T: Send + 'static> Queue<T> {
             seat =
                 seat.or_else(|| self.spinning.try_lock().ok()).filter(|_| readers.iter().any(|it| it.spin()));
             drop(readers);
-            let Ok(has_more) = self.read(if seat.is_some() { Duration::ZERO } else { left }) else {
+            let Ok(has_more) = self.read(if seat.is_some() { Duration::ZERO } else { left }, signals) else {
                 return Vec::new();
             };
             // An event loop polls for as long as its descriptor stays readable.
@@ -173,10 +192,13 @@ impl<T: Send + 'static> Queue<T> {
     }
 
     /// Sleeps until a descriptor is ready, and reads for those that are. Returns whether more may be. Only a signal makes it fail.
-    fn read(&self, timeout: Duration) -> io::Result<bool> {
+    fn read(&self, timeout: Duration, signals: Option<&HeldSignals>) -> io::Result<bool> {
         let sleep = Timespec::try_from(timeout.min(LONGEST_SLEEP));
         let mut events = [MaybeUninit::uninit(); MAX_EVENTS];
-        let (events, _) = epoll::wait(&self.epoll, &mut events, sleep.ok().as_ref())?;
+        let events = match signals {
+            Some(signals) => signals.wait(self.epoll.as_fd(), &mut events, timeout)?,
+            None => epoll::wait(&self.epoll, &mut events, sleep.ok().as_ref())?.0,
+        };
         let mut state = lock(&self.state);
         state.is_expected = true;
         let readers = state.readers.clone();
