@@ -32,9 +32,6 @@ import (
 	"lanebreak"
 )
 
-// OutcomeKey is in the trailers of each status that the transport made, as "not-executed", "executed" or "unknown".
-const OutcomeKey = "lanebreak-outcome"
-
 const (
 	// A message begins with a flag for compression, and its length.
 	prefixBytes = 5
@@ -78,10 +75,16 @@ func NewClient(target string, options ...grpc.DialOption) (*grpc.ClientConn, err
 // and under half of their deadline.
 func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 	return grpc.WithChainUnaryInterceptor(func(
-		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, options ...grpc.CallOption,
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, byHTTP2 grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
 		call := unaryCall{endpoint: endpoint, conn: conn, maxSend: math.MaxInt32, maxReceive: maxReceiveBytes}
 		err := call.invoke(ctx, lanebreak.Call{Peer: peer, Method: method}, request, reply, options)
+		outcome := strings.Join(call.trailers[OutcomeKey], ",")
+		if outcome == notExecuted && status.Code(err) == codes.Unauthenticated {
+			// The server wants the connection's credentials.
+			return byHTTP2(ctx, method, request, reply, conn, options...)
+		}
+		err = withClaim(err, outcome)
 		for _, option := range options {
 			switch option := option.(type) {
 			case grpc.HeaderCallOption:

@@ -183,6 +183,7 @@ func TestAUnaryCallLooksTheSameAsOverHTTP2(t *testing.T) {
 func TestAPolicyJudgesEachMethodAndTheRoleCannotBeForged(t *testing.T) {
 	address, server := freeAddress(t), lbgrpc.NewServer()
 	server.Config.Allow = map[string][]string{"tester": {pb.TestService_EmptyCall_FullMethodName}}
+	server.AllowWithoutKey = func(method string) bool { return method == pb.TestService_EmptyCall_FullMethodName }
 	serve(t, server, address, func(ctx context.Context) error {
 		if role, _ := lbgrpc.Role(ctx); role != "tester" {
 			return status.Error(codes.Unauthenticated, role)

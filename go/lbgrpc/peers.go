@@ -17,7 +17,7 @@ func (peerTyper) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Contex
 	caller, isKnown := peer.FromContext(ctx)
 	if _, onLanebreak := Role(ctx); onLanebreak && isKnown {
 		if address, err := netip.ParseAddrPort(caller.Addr.String()); err == nil {
-			return peer.NewContext(ctx, &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)})
+			return peer.NewContext(ctx, &peer.Peer{Addr: net.TCPAddrFromAddrPort(address), LocalAddr: caller.LocalAddr})
 		}
 	}
 	return ctx

@@ -4,16 +4,22 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"lanebreak"
 )
@@ -24,7 +30,15 @@ type Server struct {
 	*grpc.Server
 	// Config has the settings of the endpoint. It may be changed before Serve.
 	Config lanebreak.Config
+	// AllowWithoutKey says which methods may be called by HTTP/2, as streams are. Such a caller has no key, and so no role. If
+	// this is nil, all may be called unless Config has an Allow, and then none may.
+	AllowWithoutKey func(fullMethod string) bool
+	// KeysReplaceCredentials lets a key's holder call a server whose transport credentials check clients, as mutual TLS does.
+	// Without it, such a server takes every call by HTTP/2.
+	KeysReplaceCredentials bool
 
+	// tap is the user's own tap handle, if there is one.
+	tap  tap.ServerInHandle
 	jobs jobs
 
 	mutex     sync.Mutex
@@ -34,7 +48,11 @@ type Server struct {
 
 // NewServer is [grpc.NewServer], with unary methods on Lanebreak too.
 func NewServer(options ...grpc.ServerOption) *Server {
-	return &Server{Server: grpc.NewServer(append([]grpc.ServerOption{grpc.StatsHandler(peerTyper{})}, options...)...)}
+	s := &Server{Server: grpc.NewServer(append([]grpc.ServerOption{grpc.StatsHandler(peerTyper{})}, options...)...)}
+	handle := setting[tap.ServerInHandle](s.Server, "opts", "inTapHandle")
+	s.tap, *handle = *handle, s.admitWithoutKey
+	mendStatuses(s.Server)
+	return s
 }
 
 // Serve serves HTTP/2 on the listener, and Lanebreak on the UDP port of the same number and the next. A listener that has no
@@ -43,7 +61,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if listener.Addr().Network() != "tcp" {
 		return s.Server.Serve(listener)
 	}
-	endpoint, err := s.open(listener.Addr().String())
+	endpoint, err := s.open(listener.Addr())
 	if err != nil {
 		listener.Close()
 		return err
@@ -83,14 +101,18 @@ func (s *Server) closeEndpoints(ctx context.Context) {
 	}
 }
 
-func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
+func (s *Server) open(address net.Addr) (*lanebreak.Endpoint, error) {
+	if s.needsHTTP2() {
+		slog.Warn("lbgrpc: every call goes by HTTP/2, since the server's credentials check clients; see KeysReplaceCredentials")
+	}
+	handle := func(ctx context.Context, request *lanebreak.Request) []byte { return s.handle(ctx, address, request) }
 	config := s.Config
 	config.Handlers = map[string]lanebreak.Handler{}
 	maps.Copy(config.Handlers, s.Config.Handlers)
 	for name, service := range s.GetServiceInfo() {
 		for _, method := range service.Methods {
 			if !method.IsClientStream && !method.IsServerStream {
-				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(s.handle)
+				config.Handlers["/"+name+"/"+method.Name] = s.jobs.handler(handle)
 			}
 		}
 	}
@@ -100,33 +122,42 @@ func (s *Server) open(address string) (*lanebreak.Endpoint, error) {
 	if s.stopped {
 		return nil, grpc.ErrServerStopped
 	}
-	endpoint, err := lanebreak.Open(address, config)
+	endpoint, err := lanebreak.Open(address.String(), config)
 	if err == nil {
 		s.endpoints = append(s.endpoints, endpoint)
 	}
 	return endpoint, err
 }
 
-type roleKey struct{}
-
-// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
-func Role(ctx context.Context) (role string, onLanebreak bool) {
-	role, onLanebreak = ctx.Value(roleKey{}).(string)
-	return role, onLanebreak
-}
-
 // handle gives a call to the gRPC server as a request of HTTP/2.
-func (s *Server) handle(ctx context.Context, request *lanebreak.Request) []byte {
+func (s *Server) handle(ctx context.Context, local net.Addr, request *lanebreak.Request) []byte {
+	if s.needsHTTP2() {
+		return failure(codes.Unauthenticated, notExecuted, "lbgrpc: the server's credentials need HTTP/2")
+	}
 	md, _ := parseLines(string(request.Metadata))
+	maps.DeleteFunc(md, func(name string, _ []string) bool { return strings.ToLower(name) == roleHeader })
+	if request.Role != "" {
+		md.Set(roleHeader, request.Role)
+	}
 	header := make(http.Header, len(md))
 	for name, values := range md {
-		header[http.CanonicalHeaderKey(name)] = values
+		header[http.CanonicalHeaderKey(name)] = slices.Clone(values)
+	}
+	if err := decodeBinary(md); err != nil {
+		return failure(codes.Internal, notExecuted, err.Error())
+	}
+	ctx = context.WithValue(context.WithValue(ctx, roleKey{}, request.Role), http.LocalAddrContextKey, local)
+	remote, _ := netip.ParseAddrPort(request.Peer)
+	ctx = peer.NewContext(ctx, &peer.Peer{Addr: net.TCPAddrFromAddrPort(remote), LocalAddr: local})
+	ctx, err := s.admit(ctx, &tap.Info{FullMethodName: request.Method, Header: md})
+	if err != nil {
+		return failure(status.Code(err), "", status.Convert(err).Message())
 	}
 	response := recorder{header: http.Header{}}
 	s.ServeHTTP(&response, (&http.Request{
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: header,
 		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
-	}).WithContext(context.WithValue(ctx, roleKey{}, request.Role)))
+	}).WithContext(ctx))
 	if response.refused {
 		return failure(codes.Internal, "not-executed", response.body.String())
 	}

@@ -1,0 +1,53 @@
+package lbgrpc
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+)
+
+// The metadata in which a handler finds its caller's role.
+const roleHeader = "lanebreak-role"
+
+type roleKey struct{}
+
+// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
+func Role(ctx context.Context) (role string, onLanebreak bool) {
+	role, onLanebreak = ctx.Value(roleKey{}).(string)
+	return role, onLanebreak
+}
+
+// admitWithoutKey is the tap handle of the HTTP/2 listener, so it comes before all of the user's code.
+func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
+	isAllowed := s.Config.Allow == nil
+	if s.AllowWithoutKey != nil {
+		isAllowed = s.AllowWithoutKey(call.FullMethodName)
+	}
+	if !isAllowed {
+		return nil, status.Error(codes.PermissionDenied,
+			"lbgrpc: a call by HTTP/2 has no key, and the server's AllowWithoutKey does not admit this method")
+	}
+	delete(call.Header, roleHeader)
+	return s.admit(ctx, call)
+}
+
+// admit asks the user's own tap handle, for either listener.
+func (s *Server) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if ctx = metadata.NewIncomingContext(ctx, call.Header); s.tap == nil {
+		return ctx, nil
+	}
+	ctx, err := s.tap(ctx, call)
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = status.Error(codes.PermissionDenied, err.Error())
+	}
+	return ctx, err
+}
+
+// needsHTTP2 reports whether the server's credentials may refuse a client, which they can do only in their own handshake.
+func (s *Server) needsHTTP2() bool {
+	return !s.KeysReplaceCredentials && !admitsAnyClient(*setting[credentials.TransportCredentials](s.Server, "opts", "creds"))
+}
