@@ -32,8 +32,7 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
         # As bytes, since NumPy lacks bfloat16 and the 8-bit floats.
         return given.detach().as_strided([given.numel()], [1]).view(torch.uint8).numpy()
     if numpy and isinstance(given, numpy.ndarray) and given.flags.c_contiguous:
-        if given.dtype.hasobject:
-            raise TypeError(f"an array of {given.dtype} holds pointers, not data: serialize it")
+        check_records(given)
         if given.flags.writeable or not writable:
             # The buffer protocol has no word for its type, such as a date.
             return given.reshape(-1).view(numpy.uint8)
@@ -42,3 +41,52 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
         raise TypeError(f"a message is bytes, an array, a CPU tensor or another buffer, not {name}: {advice}")
     needed = "writable and C-contiguous, like a bytearray" if writable else "C-contiguous: copy it first"
     raise ValueError(f"this {name} cannot be used ({refusal}); it must be {needed}")
+
+
+def check_records(given: Any) -> None:
+    """Refuses records whose memory holds pointers, or more than their fields. Their format tells of neither."""
+    numpy, ctypes = sys.modules.get("numpy"), sys.modules.get("ctypes")
+    arrays = (numpy.ndarray, numpy.void) if numpy else ()
+    if not isinstance(given, arrays):
+        given = memoryview(given)
+    while isinstance(given, memoryview):
+        given = given.obj
+    if ctypes and _has_objects(type(given), ctypes):
+        raise TypeError(f"a {type(given).__name__} holds pointers, not data: serialize it")
+    if isinstance(given, arrays):
+        if given.dtype.hasobject:
+            raise TypeError(
+                f"an array of {given.dtype} holds pointers, not data: serialize it, or copy its other columns "
+                "with numpy.lib.recfunctions.repack_fields"
+            )
+        if _skips_columns(given, numpy):
+            raise ValueError(
+                "some columns of an array are not C-contiguous: copy them with numpy.lib.recfunctions.repack_fields"
+            )
+
+
+def _has_objects(kind: Any, ctypes: Any) -> bool:
+    if issubclass(kind, ctypes.Array):
+        return _has_objects(kind._type_, ctypes)
+    if issubclass(kind, ctypes.Structure | ctypes.Union):
+        fields = (field for base in kind.__mro__ for field in vars(base).get("_fields_", ()))
+        return any(_has_objects(field[1], ctypes) for field in fields)
+    return issubclass(kind, ctypes.py_object)
+
+
+def _skips_columns(array: Any, numpy: Any) -> bool:
+    """Whether the gaps between its fields hold the other columns of a wider array, and are not just padding."""
+    kind, whole = array.dtype, array
+    fields = [(name, kind[name]) for name in kind.names or ()]
+    if not fields or sum(field.itemsize for _, field in fields) >= kind.itemsize:
+        return False
+    while isinstance(whole.base, numpy.ndarray):
+        whole = whole.base
+    if whole.dtype.names:
+        return not _has_part(whole.dtype, kind)
+    # Plain bytes do not say what they were first viewed as, so only a C compiler's padding passes.
+    return bool(kind != numpy.dtype(fields, align=True))
+
+
+def _has_part(whole: Any, part: Any) -> bool:
+    return bool(whole == part) or any(_has_part(whole[name].base, part) for name in whole.names or ())
