@@ -1,6 +1,7 @@
 //! One message on several threads and ports at each end.
 
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
 
 use lanebreak::internal::{BuilderExt, Tuning};
 use lanebreak::{Lane, ReceiveBuffer, Scatter};
@@ -73,4 +74,25 @@ fn a_call_that_is_dropped_amid_its_stripes_gives_back_its_request_and_its_buffer
         eventually("both came back", || gone.try_recv() == Err(mpsc::TryRecvError::Disconnected));
     }
     eventually("no memory is held", || server.stats().held_bytes == 0);
+}
+
+#[test]
+fn a_close_amid_stripes_gives_back_all_that_was_lent_though_the_endpoint_is_kept() {
+    for round in 0..20 {
+        let (alive, gone) = mpsc::channel();
+        let [request, buffer, response] =
+            [alive.clone(), alive.clone(), alive].map(|_alive| Halves { bytes: vec![1; LENGTH], _alive });
+        let (caller, server) = (striping(4), striping(4));
+        let response = Arc::new(Mutex::new(Bytes::from_owner(response)));
+        let unsent = response.clone();
+        server.handle("lend", Handler::inline(move |_| Ok(std::mem::take(&mut response.lock().unwrap()))));
+        let call = caller.call_into(server.address(), "lend", Bytes::from_owner(request), buffer);
+        eventually("stripes began", || {
+            [&caller, &server][round % 2].stats().counters.bulk_bytes_received > 500_000
+        });
+        caller.close();
+        server.close();
+        drop((call, std::mem::take(&mut *unsent.lock().unwrap())));
+        eventually("all came back", || gone.try_recv() == Err(mpsc::TryRecvError::Disconnected));
+    }
 }

@@ -323,3 +323,10 @@ impl Reassembler {
             && self.feedback.is_empty()
     }
 }
+
+/// The registry outlives a closed lane, and whoever has lent a buffer waits to have it back.
+impl Drop for Reassembler {
+    fn drop(&mut self) {
+        self.tags.values().for_each(|&tag| _ = self.egress.arriving.remove(tag));
+    }
+}
