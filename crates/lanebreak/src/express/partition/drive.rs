@@ -160,9 +160,10 @@ impl Partition {
             && !shared.lag.is_behind()
     }
 
-    /// Helps with the sends that have been shared, until there are none.
+    /// Helps with the sends that have been shared so far. Whoever shares more comes here too.
     pub fn send_shared(&self) {
-        while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
+        let shared = &self.shared().sender.shared;
+        for (transmit, bytes) in (0..shared.len()).map_while(|_| shared.pop()) {
             self.send(&transmit, &bytes);
         }
     }

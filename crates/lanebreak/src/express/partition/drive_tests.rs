@@ -413,3 +413,19 @@ fn a_pass_opens_a_bounded_number_of_packets_and_those_that_waited_come_first() {
     assert_eq!(client.stats().counters.dropped_malformed, PACKETS_PER_PASS as u64);
     assert!(unopened.take().map(|(_, packet)| packet.len()).eq([42, 43]));
 }
+
+#[test]
+fn a_reader_whose_time_is_up_leaves_the_rest_of_a_backlog_in_the_socket() {
+    const PACKETS: usize = 4 * lanebreak_proto::driver::BATCHES_PER_READ;
+    let (endpoint, (socket, _)) = (endpoint(), silent_peer());
+    let (_stopped, server) = (stop_background(&endpoint), endpoint.lanes().servers().next().unwrap());
+    // A backlog is read in rounds once handlers have proved quick.
+    server.shared().slow_jobs.store(0, Relaxed);
+    let mut packet = [0; 40];
+    packet[0] = lanebreak_proto::Route::FROM_CALLER;
+    (0..PACKETS).for_each(|_| _ = socket.send_to(&packet, endpoint.address()).unwrap());
+    // These use up the first pass's time, as dear sends do.
+    (0..1_000_000).for_each(|_| server.post(crate::express::Command::RepeatSuspects));
+    let progress = server.read();
+    assert!(progress.batches <= PACKETS / 4 && !progress.is_finished, "it read {}", progress.batches);
+}

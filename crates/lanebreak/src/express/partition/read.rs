@@ -74,10 +74,11 @@ impl Partition {
         self.send_shared();
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (clock.now(), Progress::default());
-        let (mut reads, mut was_locked) = (self.reads_before_jobs(began), false);
-        while reads > 0 && !progress.is_finished && !was_locked {
-            was_locked =
-                self.read_socket(if progress.batches == 0 { began } else { clock.now() }, &mut progress);
+        let (mut reads, mut was_locked, mut now) = (self.reads_before_jobs(began), false, began);
+        // Each read makes a pass and its sends, however dear those are.
+        while reads > 0 && !progress.is_finished && !was_locked && now < began + DRIVE_TIME {
+            was_locked = self.read_socket(now, &mut progress);
+            now = clock.now();
             reads = if shared.jobs.len() < ROUND_REQUESTS { reads - 1 } else { 0 };
         }
         progress.requests = self.run_jobs(Time(shared.read_through.load(Relaxed)) + MAX_SOCKET_WAIT);
