@@ -1,7 +1,7 @@
 //! Applies the endpoint's policy to gRPC's own methods, and tells a service who called.
 
 use http::{HeaderMap, HeaderValue, Uri};
-use lanebreak::{Access, Method};
+use lanebreak::Access;
 
 /// The metadata in which a service finds its caller's role. What a client sends under this key is dropped.
 pub const ROLE_KEY: &str = "lanebreak-role";
@@ -9,10 +9,12 @@ pub const ROLE_KEY: &str = "lanebreak-role";
 /// Whether the policy has `/package.Service/Method` or `/package.Service/*`.
 pub fn allows(access: &Access, uri: &Uri) -> bool {
     // With any query, since a server behind the proxy may take that for a part of the name.
-    let path = uri.path_and_query().map_or("", |path| path.as_str());
-    // A caller's text must not fill the table of methods' names.
-    let allows = |name: &str| access.allows(Method::named(name));
-    allows(path) || path.rsplit_once('/').is_some_and(|(service, _)| allows(&format!("{service}/*")))
+    access.allows(uri.path_and_query().map_or("", |path| path.as_str()))
+}
+
+/// Whether the policy has any such rule.
+pub fn allows_any(access: &Access) -> bool {
+    access.allows_any("/")
 }
 
 pub fn label(access: &Access, headers: &mut HeaderMap) {

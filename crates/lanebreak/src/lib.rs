@@ -143,7 +143,7 @@ pub use self::memory::{ReceiveBuffer, Scatter};
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
 pub use self::quorum::Quorum;
-pub use self::roles::{Access, RoleGuard};
+pub use self::roles::{Access, Permission, RoleGuard};
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::service::{Choice, Service, ServiceError, WithBackup};
 pub use self::slow_steps::{CallTimes, SlowStep};

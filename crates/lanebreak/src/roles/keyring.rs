@@ -22,6 +22,8 @@ pub(crate) struct Keyring {
 
 struct Held {
     keys: Keys,
+    /// One for each of the keys that a caller has shown. Its callers' [`Access`] sees it go.
+    standings: FxHashMap<KeyId, Arc<()>>,
     /// One role for each guard that names the peer. The last counts.
     roles_by_peer: FxHashMap<SocketAddr, Vec<Arc<str>>>,
     serial: u64,
@@ -29,7 +31,8 @@ struct Held {
 
 impl Keyring {
     pub fn new(keys: Keys, policy: Policy) -> Self {
-        let held = Held { keys, roles_by_peer: FxHashMap::default(), serial: 0 };
+        let held =
+            Held { keys, standings: FxHashMap::default(), roles_by_peer: FxHashMap::default(), serial: 0 };
         Self { held: held.into(), policy, edition: 1.into() }
     }
 
@@ -40,6 +43,7 @@ impl Keyring {
     /// This and the next two return what the partitions must be given.
     pub fn replace(&self, keys: Keys) -> Keys {
         self.change(|held| {
+            held.standings.retain(|&key, _| keys.role_of(key).is_some());
             held.keys = keys;
             self.edition.fetch_add(1, Release);
         })
@@ -91,7 +95,10 @@ impl AccessCache {
             self.by_key.clear();
         }
         self.by_key.get(&key).cloned().or_else(|| {
-            let access = keyring.policy.access_of(keyring.held().keys.role_of(key)?);
+            let Held { keys, standings, .. } = &mut *keyring.held();
+            let access = keyring
+                .policy
+                .access_of(keys.role_of(key)?, Arc::downgrade(standings.entry(key).or_default()));
             self.by_key.insert(key, access.clone());
             Some(access)
         })

@@ -8,5 +8,5 @@ mod policy;
 
 pub use self::keyring::RoleGuard;
 pub(crate) use self::keyring::{AccessCache, Keyring};
-pub use self::policy::Access;
 pub(crate) use self::policy::Policy;
+pub use self::policy::{Access, Permission};

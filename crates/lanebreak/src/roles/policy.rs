@@ -1,7 +1,9 @@
 //! Which roles may call which methods. With no rule all is allowed, and with any rule the rest is denied.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 
+use derive_more::From;
 use lanebreak_proto::{Keys, Method};
 use rustc_hash::FxHashSet;
 
@@ -38,13 +40,13 @@ impl Policy {
         Ok(())
     }
 
-    pub fn access_of(&self, role: Option<&str>) -> Access {
+    /// The caller counts as [expelled](Access::is_expelled) once its key's `standing` has been dropped.
+    pub fn access_of(&self, role: Option<&str>, standing: Weak<()>) -> Access {
         let rules = self.0.iter().filter(|(named, _)| named == ALL || Some(named.as_str()) == role);
-        let methods: FxHashSet<_> =
-            rules.flat_map(|(_, names)| names).map(|name| Method::named(name)).collect();
-        let methods =
-            Some(methods).filter(|methods| !self.0.is_empty() && !methods.contains(&Method::named(ALL)));
-        Access::new(role, methods)
+        let names: BTreeSet<_> = rules.flat_map(|(_, names)| names).cloned().collect();
+        let only = (!self.0.is_empty() && !names.contains(ALL))
+            .then(|| Allowed { methods: names.iter().map(|name| Method::named(name)).collect(), names });
+        Access(Some(Arc::new(Rights { role: role.map(Box::from), only, standing })))
     }
 }
 
@@ -58,23 +60,60 @@ pub struct Access(Option<Arc<Rights>>);
 struct Rights {
     role: Option<Box<str>>,
     /// `None` for all.
-    methods: Option<FxHashSet<Method>>,
+    only: Option<Allowed>,
+    standing: Weak<()>,
+}
+
+#[derive(Debug)]
+struct Allowed {
+    names: BTreeSet<String>,
+    methods: FxHashSet<Method>,
+}
+
+/// What [`Access::allows`] is asked about. Give it that by which the call is dispatched.
+#[derive(Clone, Copy, Debug, From)]
+pub enum Permission<'a> {
+    /// Compared as text, so a caller may choose it.
+    Name(&'a str),
+    /// Compared as a number. Anybody can make up another name with the same number.
+    Method(Method),
 }
 
 impl Access {
-    fn new(role: Option<&str>, methods: Option<FxHashSet<Method>>) -> Self {
-        let is_default = role.is_none() && methods.is_none();
-        Self((!is_default).then(|| Arc::new(Rights { role: role.map(Box::from), methods })))
-    }
-
     /// The name that this server's keys give to the caller's key, if it has one.
     pub fn role(&self) -> Option<&str> {
         self.0.as_ref()?.role.as_deref()
     }
 
-    /// Whether the policy allows `method`. A handler may also ask about names of its own, for finer permissions.
-    pub fn allows(&self, method: impl Into<Method>) -> bool {
-        let methods = self.0.as_ref().and_then(|rights| rights.methods.as_ref());
-        methods.is_none_or(|methods| methods.contains(&method.into()))
+    /// Whether the policy allows a method, by its own rule or by its gRPC service's. A handler may also ask about names of
+    /// its own, for finer permissions.
+    pub fn allows<'a>(&self, permission: impl Into<Permission<'a>>) -> bool {
+        self.only().is_none_or(|Allowed { names, methods }| match permission.into() {
+            Permission::Method(method) => methods.contains(&method),
+            Permission::Name(name) => {
+                names.contains(name) || rule_of_service(name).is_some_and(|rule| names.contains(&rule))
+            }
+        })
     }
+
+    /// Whether the policy allows any name that begins with `prefix`.
+    pub fn allows_any(&self, prefix: &str) -> bool {
+        self.only().is_none_or(|only| only.names.iter().any(|name| name.starts_with(prefix)))
+    }
+
+    /// Whether the server has since lost the key that the caller showed.
+    pub fn is_expelled(&self) -> bool {
+        self.0.as_ref().is_some_and(|rights| rights.standing.strong_count() == 0)
+    }
+
+    fn only(&self) -> Option<&Allowed> {
+        self.0.as_ref()?.only.as_ref()
+    }
+}
+
+/// `/package.Service/*` for `/package.Service/Method`. A server may read anything but a plain name as a way to another service.
+fn rule_of_service(path: &str) -> Option<String> {
+    let (service, method) = path.rsplit_once('/')?;
+    let is_plain = method.chars().all(|it| it.is_alphanumeric() || "_-.:".contains(it));
+    (is_plain && !method.starts_with('.')).then(|| format!("{service}/{ALL}"))
 }
