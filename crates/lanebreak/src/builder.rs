@@ -85,7 +85,7 @@ impl Builder {
     }
 
     /// Uses the keys in this file, instead of the one that `LANEBREAK_KEY_FILE` names. The endpoint follows a change to
-    /// either within a second, and keeps its keys while the file is unusable.
+    /// either within a second. While the file is unusable it keeps its keys, but for those whose lines are gone.
     pub fn key_file(mut self, path: impl Into<PathBuf>) -> Self {
         self.keys = Some(KeySource::File(path.into()));
         self
@@ -248,7 +248,7 @@ impl Builder {
         let endpoint = match self.keys.or_else(from_environment).ok_or(BindError::NoKey)? {
             KeySource::Given(keys) => start(&keys),
             KeySource::File(path) => {
-                let file = KeyFile::read(&path);
+                let file = KeyFile::open(&path)?;
                 let endpoint = start(&file.keys()?)?;
                 file.follow(endpoint.lanes()).map(|()| endpoint).map_err(BindError::Threads)
             }

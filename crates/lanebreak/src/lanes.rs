@@ -14,7 +14,7 @@ use crate::crew::Crew;
 use crate::express::{self, Command, ExpressLane, Lanes, Port, dialled};
 use crate::health::Health;
 use crate::roles::Keyring;
-use crate::serve::{Accounting, Routes};
+use crate::serve::{Accounting, KeyHold, Routes};
 use crate::settings::Settings;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;
@@ -63,6 +63,7 @@ impl Lanes {
             accounting,
             slow_steps: SlowSteps::default(),
             key_reloads: OnceLock::new(),
+            key_hold: KeyHold::new(),
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));
         express::start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;

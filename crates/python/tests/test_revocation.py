@@ -1,6 +1,10 @@
 """What a change of a server's key file does to work that is under way."""
 
 import os
+import signal
+import subprocess
+import sys
+import textwrap
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -107,3 +111,60 @@ def test_a_file_of_the_first_release_opens_whole_and_its_keys_have_only_everybod
                 assert client.call(server.address, "get") == b"None"
                 calls = [(server.address, "clear", bytes(size), b"own metadata") for size in [0, 1_000_000]]
                 assert [type(result) for result in client.step(calls)] == [errors.Forbidden] * 2
+
+
+def test_a_removed_keys_long_call_that_waits_for_a_thread_never_starts(keys):
+    release, ran = threading.Event(), []
+    note = lanebreak.long_running(lambda request: ran.append(request.role))
+    handlers = {"hold": lambda _: release.wait() and b"", "note": note}
+    with (
+        lanebreak.Endpoint("127.0.0.1:0", handlers, handler_threads=1) as server,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["reader"]) as reader,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["writer"]) as writer,
+        ThreadPoolExecutor() as pool,
+    ):
+        writer.send(server.address, "hold", b"")
+        try:
+            pool.submit(reader.long_call, server.address, "note", b"")
+            eventually(lambda: 'lanebreak_calls_total{outcome="ok"} 0' not in reader.metrics())
+            server.set_keys(keys["writer"])
+            for _ in range(70):  # A host that stands still holds up these steps as it does the server.
+                time.sleep(0.01)
+        finally:
+            release.set()
+        writer.long_call(server.address, "note")
+        assert ran == ["writer"]
+
+
+PAUSED_SERVER = """
+    import sys, lanebreak
+    ran = []
+    with lanebreak.Endpoint("127.0.0.1:0", {"note": lambda request: ran.append(request.role)}) as server:
+        print(server.address, flush=True)
+        sys.stdin.read()
+    print(*ran)
+"""
+
+
+def test_a_server_that_wakes_from_a_pause_runs_no_call_of_a_key_that_was_removed_meanwhile(keys):
+    command = [sys.executable, "-c", textwrap.dedent(PAUSED_SERVER)]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["reader"]) as reader,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["writer"]) as writer,
+        ThreadPoolExecutor() as pool,
+    ):
+        address = server.stdout.readline().strip()
+        for client in [reader, writer]:
+            client.connect(address)
+        server.send_signal(signal.SIGSTOP)
+        try:
+            rewrite(keys["writer"])
+            time.sleep(1.1)
+            removed, kept = (pool.submit(client.call, address, "note") for client in [reader, writer])
+            time.sleep(0.05)
+        finally:
+            server.send_signal(signal.SIGCONT)
+        kept.result()
+        assert isinstance(removed.exception(), errors.CallError)
+        assert server.communicate()[0] == "writer\n"

@@ -96,6 +96,7 @@ pub(crate) struct Lanes {
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.
     pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
+    pub key_hold: crate::serve::KeyHold,
     pub keyring: Keyring,
     pub health: Health,
     #[cfg(feature = "admin")]

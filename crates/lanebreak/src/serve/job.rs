@@ -43,7 +43,7 @@ impl Job {
             return None;
         }
         let expired = now >= request.start_by;
-        if expired || responder.is_cancelled() {
+        if expired || responder.is_cancelled() || request.access.is_expelled() {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
         }

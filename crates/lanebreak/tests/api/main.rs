@@ -12,6 +12,7 @@ mod failover;
 mod fairness;
 mod giving_way;
 mod handlers;
+mod key_files;
 mod lifecycle;
 mod memory;
 mod metadata;

@@ -9,13 +9,18 @@ use aws_lc_rs::{constant_time, hmac};
 use derive_more::{From, Into};
 use hex::FromHex;
 use lanebreak_cipher::Width;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 use zerocopy::network_endian::U32;
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
 use crate::units::WireAddress;
+
+/// A line with so many of a key's digits in a row is that key's, with a slip in it. One slip leaves at least 31.
+const KNOWN_BY_DIGITS: usize = 24;
+/// A text with no run of so many digits is no list of keys, but what a failed write has left.
+const LIST_BY_DIGITS: usize = 48;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, derive_more::Debug, PartialEq, Eq, From, Into)]
@@ -141,6 +146,28 @@ impl Keys {
         Self { by_peer: Arc::new(by_peer.collect()), serial, ..self.clone() }
     }
 
+    /// These keys, less those whose lines are plainly gone from all of `texts`, which need not be usable. `None` if none is gone.
+    /// If no key of the first key's role is left, calls use one that nobody holds.
+    #[doc(hidden)]
+    pub fn less_those_gone_from(&self, texts: &[&str]) -> Option<Self> {
+        fn runs(text: &str) -> impl Iterator<Item = &[u8]> {
+            text.as_bytes().split(|byte| !byte.is_ascii_hexdigit())
+        }
+        texts.iter().all(|text| runs(text).any(|run| run.len() >= LIST_BY_DIGITS)).then_some(())?;
+        let digits = texts.iter().flat_map(|text| lines_without_comments(text)).flat_map(runs);
+        let parts: FxHashSet<_> =
+            digits.flat_map(|run| run.windows(KNOWN_BY_DIGITS)).map(<[u8]>::to_ascii_lowercase).collect();
+        let has_line = |it: &&Arc<Credential>| {
+            it.key.to_hex().as_bytes().windows(KNOWN_BY_DIGITS).any(|it| parts.contains(it))
+        };
+        let left = Vec::from_iter(self.by_id.values().filter(has_line));
+        (left.len() < self.by_id.len()).then_some(())?;
+        let first = left.iter().filter(|it| it.role == self.first.role).min_by_key(|it| it.position);
+        let first = first.map_or_else(|| Credential::new(None, Key::generate()).into(), |&it| it.clone());
+        let by_id = Arc::new(left.into_iter().chain([&first]).map(|it| (it.id, it.clone())).collect());
+        Some(Self { first, by_id, ..Self::none() })
+    }
+
     pub(crate) fn first(&self) -> &Credential {
         &self.first
     }
@@ -186,7 +213,6 @@ impl FromStr for Keys {
     /// `KEY` or `ROLE KEY` on each line. Blank lines, and all from a `#` on, are skipped.
     fn from_str(text: &str) -> Result<Self, ParseKeyError> {
         let add = |all, line: &str| {
-            let line = line.split('#').next().unwrap_or_default();
             let mut words =
                 line.split(|it: char| it.is_whitespace() || it == '\u{feff}').filter(|it| !it.is_empty());
             match (words.next(), words.next(), words.next()) {
@@ -201,11 +227,12 @@ impl FromStr for Keys {
         };
         let numbered =
             |all, (line, text)| add(all, text).map_err(|error| ParseKeyError { line: Some(line), ..error });
-        (1..)
-            .zip(text.lines().flat_map(|line| line.split('\r')))
-            .try_fold(None, numbered)?
-            .ok_or(ParseKeyError::NO_KEY)
+        (1..).zip(lines_without_comments(text)).try_fold(None, numbered)?.ok_or(ParseKeyError::NO_KEY)
     }
+}
+
+fn lines_without_comments(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split('\r')).map(|line| line.split('#').next().unwrap_or_default())
 }
 
 /// One key, or the lack of one, ready for handshakes.

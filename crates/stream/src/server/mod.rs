@@ -140,6 +140,7 @@ impl Server {
     async fn answer(self: Arc<Self>, call: Request) -> Result<Bytes, HandlerError> {
         let (id, ask) = Ask::decode(call.body().clone())?;
         let key = Key { client: ClientId::of(&call), id };
+        self.table.note_key(&call);
         let stream = || self.table.find(key, heard_at(&call));
         Ok(match ask {
             Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk).await.encode(),
@@ -195,6 +196,7 @@ impl Server {
         if answer.end.is_none() {
             // Never sooner than its client gives it up, which then knows the reason.
             self.table.keep(key, stream, handler, Deadline::after(time_left, arrived));
+            self.table.note_key(call);
         }
         answer
     }
@@ -209,6 +211,7 @@ fn heard_at(call: &Request) -> Instant {
 fn answer_heartbeat(table: &Table, call: &Request) -> Result<Bytes, HandlerError> {
     let ((id, ask), heard_at) = (Ask::decode(call.body().clone())?, heard_at(call));
     let client = ClientId::of(call);
+    table.note_key(call);
     let find = |id| table.find(Key { client, id }, heard_at);
     if ask == Ask::Close {
         find(id)?.close();

@@ -1,19 +1,19 @@
 //! The streams that a server keeps between one Lanebreak call and the next.
 //!
 //! Each has a task, which owns its handler and is the only one to remove it: on `Close`, at its deadline, or
-//! when its client is out of touch. A `Push` or `Pull` that comes again changes nothing, and gets the same bytes.
+//! when its client is out of touch or expelled. A `Push` or `Pull` that comes again changes nothing, and gets the same bytes.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak::layers::CallerId;
-use lanebreak::{CallError, Failure, Fault, Request};
+use lanebreak::{Access, CallError, Failure, Fault, Request};
 use tokio::sync::{self, Notify, OwnedSemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
@@ -23,6 +23,8 @@ use crate::wire::{self, Chunk, Malformed, Offset, StreamId, Wanted};
 
 /// A handler whose requests were cut short runs for this long more, to read that they were.
 const LAST_WORD: Duration = Duration::from_millis(50);
+/// A part of the second within which a removed key's calls end.
+const CHECK_KEY_EVERY: Duration = Duration::from_millis(100);
 
 /// Why a client must give a stream up.
 #[derive(Debug, thiserror::Error)]
@@ -63,7 +65,10 @@ pub struct Table(Mutex<HashMap<ClientId, ClientStreams>>);
 struct ClientStreams {
     /// The latest for any of them.
     heard_at: Instant,
+    /// That of its latest call, since a stream outlives a rotation of keys.
+    access: Access,
     streams: HashMap<StreamId, Arc<Stream>>,
+    _key_checks: Task<()>,
 }
 
 impl Table {
@@ -72,7 +77,12 @@ impl Table {
         stream.welcomed_at = Instant::now();
         let stream = Arc::new(stream);
         let mut clients = self.clients();
-        let first = || ClientStreams { heard_at: stream.heard.when(), streams: HashMap::new() };
+        let first = || ClientStreams {
+            heard_at: stream.heard.when(),
+            access: Access::default(),
+            streams: HashMap::new(),
+            _key_checks: Task::spawn(close_once_expelled(Arc::downgrade(self), key.client)),
+        };
         let client = clients.entry(key.client).or_insert_with(first);
         // An `Open` that has waited in an overload is old news of a client that its other streams show to live. One that was
         // only held counts for itself.
@@ -104,6 +114,13 @@ impl Table {
         Ok(stream)
     }
 
+    /// Ties the streams of a call's client to the key that it has shown.
+    pub fn note_key(&self, call: &Request) {
+        if let Some(client) = self.clients().get_mut(&ClientId::of(call)) {
+            client.access = call.access().clone();
+        }
+    }
+
     pub fn count(&self) -> usize {
         self.clients().values().map(|client| client.streams.len()).sum()
     }
@@ -122,6 +139,16 @@ impl Table {
 
     fn clients(&self) -> MutexGuard<'_, HashMap<ClientId, ClientStreams>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn close_once_expelled(table: Weak<Table>, client: ClientId) {
+    loop {
+        sleep(CHECK_KEY_EVERY).await;
+        let Some(table) = table.upgrade() else { return };
+        if let Some(client) = table.clients().get(&client).filter(|client| client.access.is_expelled()) {
+            client.streams.values().for_each(|stream| stream.close());
+        }
     }
 }
 

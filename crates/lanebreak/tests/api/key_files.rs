@@ -1,0 +1,139 @@
+//! A key that has left its file does nothing, whatever else is wrong with the file.
+
+use std::path::PathBuf;
+use std::{fs, thread};
+
+use lanebreak::{Failure, Refusal};
+use lanebreak_test_support::expect_failure;
+
+use super::*;
+
+const KEPT: u8 = 0x1a;
+const REMOVED: u8 = 0x2b;
+
+fn hex(key: u8) -> String {
+    Key::from([key; 32]).to_hex()
+}
+
+struct Server {
+    endpoint: Endpoint,
+    folder: tempfile::TempDir,
+}
+
+impl Server {
+    fn with(text: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("keys"), text).unwrap();
+        Self { endpoint: bind(builder().key_file(folder.path().join("keys"))), folder }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.folder.path().join("keys")
+    }
+
+    fn replace(&self, text: impl AsRef<[u8]>) {
+        fs::write(self.folder.path().join("new"), text).unwrap();
+        fs::rename(self.folder.path().join("new"), self.path()).unwrap();
+    }
+
+    /// Returns once the file has been read.
+    fn reload(&self) {
+        let (tell, told) = std::sync::mpsc::channel();
+        assert!(self.endpoint.reload_keys(move |_| tell.send(()).unwrap()));
+        told.recv().unwrap();
+    }
+
+    fn accepts(&self, key: u8) -> bool {
+        match bind(builder().keys(Key::from([key; 32]))).ping(self.endpoint.address(), "").wait() {
+            Ok(_) => true,
+            Err(error) => {
+                assert_eq!(error.failure, Failure::NotExecuted(Refusal::KeyMismatch));
+                false
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_whose_line_is_gone_does_not_survive_a_slip_in_another_line() {
+    let (kept, removed, short) = (hex(KEPT), hex(REMOVED), &hex(3)[1..]);
+    for after in [
+        format!("{kept}\n{short}\n").into_bytes(),
+        format!("{kept}\n# {removed}\nremoved on Friday\n").into_bytes(),
+        format!("{}\n", &kept[1..]).into_bytes(),
+        [kept.as_bytes(), b"\n# retir\xe9\n"].concat(),
+    ] {
+        let server = Server::with(&format!("{kept}\n{removed}\n"));
+        server.replace(&after);
+        server.reload();
+        assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false], "{}", after.escape_ascii());
+    }
+}
+
+#[test]
+fn the_only_key_stops_working_while_it_is_commented_out() {
+    let server = Server::with(&hex(REMOVED));
+    for (text, works) in [(format!("# {}\n", hex(REMOVED)), false), (hex(REMOVED), true)] {
+        server.replace(text);
+        server.reload();
+        assert_eq!(server.accepts(REMOVED), works);
+    }
+}
+
+#[test]
+fn what_a_failed_write_leaves_removes_no_key() {
+    let server = Server::with(&hex(KEPT));
+    for text in ["", "# From the vault\n", "Error: permission denied\n"] {
+        server.replace(text);
+        server.reload();
+        assert!(server.accepts(KEPT), "{text:?}");
+    }
+    fs::remove_file(server.path()).unwrap();
+    server.reload();
+    assert!(server.accepts(KEPT));
+}
+
+#[test]
+fn deleting_the_only_key_expels_its_holders() {
+    let server = Server::with(&hex(REMOVED));
+    server.replace("");
+    server.reload();
+    assert!(!server.accepts(KEPT));
+    expect_failure("bug-an-emptied-key-file-leaves-its-keys-working", "still works", || {
+        assert!(!server.accepts(REMOVED), "the key still works")
+    });
+}
+
+#[test]
+fn an_endpoint_whose_first_key_leaves_a_bad_file_does_not_call_with_another_roles() {
+    let both = format!("reader {}\nadmin {}\n", hex(REMOVED), hex(KEPT));
+    let (caller, server) = (Server::with(&both), Server::with(&both));
+    caller.replace(format!("reader {}\nadmin {}\n", &hex(3)[1..], hex(KEPT)));
+    caller.reload();
+    let error = caller.endpoint.ping(server.endpoint.address(), "").wait().unwrap_err();
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::KeyMismatch));
+}
+
+/// Time is counted in edits, which a host that stands still holds up as it does the endpoint.
+#[test]
+fn a_removed_key_stops_working_though_its_file_goes_on_changing() {
+    let server = Server::with(&format!("{}\n{}\n", hex(KEPT), hex(REMOVED)));
+    let edit = |number| {
+        server.replace(format!("{}\n# edit {number}\n", hex(KEPT)));
+        thread::sleep(Duration::from_millis(5));
+    };
+    (0..200).for_each(edit);
+    thread::scope(|scope| {
+        let verdicts = scope.spawn(|| [REMOVED, KEPT].map(|key| server.accepts(key)));
+        (200..).take_while(|_| !verdicts.is_finished()).for_each(edit);
+        assert_eq!(verdicts.join().unwrap(), [false, true]);
+    });
+}
+
+#[test]
+fn a_key_that_is_given_in_place_of_its_file_is_not_printed() {
+    for path in [hex(KEPT), format!("reader {}\n", hex(KEPT))] {
+        let error = lanebreak::read_keys(path).unwrap_err();
+        assert!(!format!("{error} {error:?}").contains(&hex(KEPT)[..16]), "{error}");
+    }
+}

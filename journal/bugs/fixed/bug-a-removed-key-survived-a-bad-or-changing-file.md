@@ -1,0 +1,34 @@
+# A removed key went on working while its file had a bad line, or kept changing
+
+Found as: an independent review, grpc-7, record-8 and C21
+
+## How it showed
+
+A key was removed, and the new file had a key that lacked a digit, or a comment in Latin-1, or only a key that was commented out. The removed key worked for good.
+It also worked for 3 s while a script added a role every 70 ms.
+
+## Cause
+
+A reading counted wholly or not at all: only if it was UTF-8, had no bad line, and was the same 100 ms later.
+
+## Fix
+
+Adding keys still needs all of that, but for the encoding of comments. Removing one needs less: its line is plainly gone from a settled text, or from five readings in a row of a changing one.
+A line that has 24 of a key's digits in a row is that key's with a slip, so a typo costs no caller its access. A text with no trace of a key removes none, which [stays open](../open/bug-an-emptied-key-file-leaves-its-keys-working.md).
+If the first key goes, and no other has its role, the endpoint calls with a key that nobody holds, and not with another role's.
+
+The file is read every 250 ms, so that five readings fit in the promised second. An error no longer prints a key that was given in place of a path.
+
+## What else was considered
+
+Dropping a key that two readings lack, as the review proposed. A loop that writes a file in place would then expel other roles after only 100 ms. Using the good lines of a bad file: a typo in the first line would change the key that calls.
+
+## Test
+
+    cargo test -p lanebreak --test api key_files
+
+Five of these seven failed without the fix. The other two show what must not change.
+
+## Cost
+
+Two more wakings a second for each endpoint that follows a file. A file that is written in place, line by line, for over 400 ms now loses its later keys until their lines are there. So does one that a full disk cuts in the middle of a line, as one that is cut at a line's end always did.
