@@ -1,6 +1,6 @@
 //! `lanebreak cp`: copies a file or a folder to or from a folder that `lanebreak serve` serves.
 
-use std::net::SocketAddr;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use lanebreak::{CallError, Endpoint, Failure, Refusal};
+use lanebreak::Endpoint;
 use lanebreak_transfer::{EndpointExt, Progress, Share, Source, Transfer, TransferError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -18,8 +18,6 @@ use crate::log::say;
 use crate::network::ClientArguments;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(10);
-/// A try at a server that is still away fails within two seconds. One that has lasted longer was answered.
-const LONGEST_TRY: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,15 +57,14 @@ impl Arguments {
         let (output, Progress { done_bytes, resumed_bytes, .. }) =
             follow(transfer, &self.signal, Duration::from_secs(self.wait))?;
         let (sent, seconds) = (done_bytes - resumed_bytes, began.elapsed().as_secs_f64());
-        print!(
-            "copied {} in {seconds:.2} s at {:.2} Gbit/s",
-            DecimalBytes(sent),
-            sent as f64 * 8e-9 / seconds
-        );
+        let rate = sent as f64 * 8e-9 / seconds;
+        let mut summary = format!("copied {} in {seconds:.2} s at {rate:.2} Gbit/s", DecimalBytes(sent));
         if resumed_bytes > 0 {
-            print!("; another {} had arrived before", DecimalBytes(resumed_bytes));
+            summary += &format!("; another {} had arrived before", DecimalBytes(resumed_bytes));
         }
-        println!();
+        if let Err(error) = writeln!(std::io::stdout(), "{summary}") {
+            say(format_args!("lanebreak: the copy is complete, but its summary cannot be written: {error}"));
+        }
         Ok(output)
     }
 
@@ -87,14 +84,14 @@ impl Arguments {
     }
 
     fn push_folder(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
-        let real_path =
-            Path::new(&self.from).canonicalize().with_context(|| format!("cannot read {}", self.from))?;
-        anyhow::ensure!(real_path.is_dir(), "{} is not a folder; copy it without -r", self.from);
-        let own_name =
-            Path::new(&self.from).file_name().or(real_path.file_name()).unwrap_or_default().to_string_lossy();
+        let path = Path::new(&self.from);
+        let facts = path.metadata().with_context(|| format!("cannot read {}", self.from))?;
+        anyhow::ensure!(facts.is_dir(), "{} is not a folder; copy it without -r", self.from);
+        let named = if path.file_name().is_some() { path.into() } else { path.canonicalize()? };
+        let own_name = named.file_name().unwrap_or_default().to_string_lossy();
         let name = [name, if name.is_empty() || name.ends_with('/') { &own_name } else { "" }].concat();
         let (endpoint, peer) = self.reach(peer)?;
-        Ok(endpoint.push_folder(peer, &name, real_path))
+        Ok(endpoint.push_folder(peer, &name, path))
     }
 
     /// Only the spelling says that the copy goes inside a folder. So a second run never puts a copy inside the first.
@@ -121,14 +118,16 @@ impl Arguments {
     }
 
     /// From now on a signal is only noted. A second ends the process at once.
-    fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, SocketAddr)> {
-        let (reached, stopping) = (self.client.reach(peer)?, Arc::<AtomicBool>::default());
+    fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, String)> {
+        let ((endpoint, address), stopping) = (self.client.reach(peer)?, Arc::<AtomicBool>::default());
         for signal in [SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)) {
             signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
             signal_hook::flag::register(signal, stopping.clone())?;
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
-        Ok(reached)
+        // By its name, the copy follows a server that comes back at another address.
+        let is_first = endpoint.resolve(peer).is_ok_and(|addresses| addresses.first() == Some(&address));
+        Ok((endpoint, if is_first { peer.into() } else { address.to_string() }))
     }
 }
 
@@ -164,15 +163,6 @@ fn stop<T>(mut transfer: Transfer<T>, signal: usize) -> ! {
     std::process::abort()
 }
 
-/// Whether the server may only be cut off, paused or restarting.
-fn is_an_outage(error: &TransferError) -> bool {
-    matches!(
-        error,
-        TransferError::Silent { .. }
-            | TransferError::Call(CallError { failure: Failure::NotExecuted(Refusal::Draining), .. })
-    )
-}
-
 /// Draws a bar, on a terminal, until the transfer ends. Once the server has answered, each outage is given `wait`.
 fn follow<T: Send + 'static>(
     mut transfer: Transfer<T>,
@@ -182,26 +172,20 @@ fn follow<T: Send + 'static>(
     let template = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
     let bar =
         ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("it is valid"));
-    // When the outage was noticed, and when and where the last try in it failed.
-    let mut outage: Option<(Instant, Instant, Progress)> = None;
     loop {
         if let signal @ 1.. = signal.load(SeqCst) {
             bar.finish_and_clear();
             stop(transfer, signal);
         }
-        let (result, progress, now) = (transfer.try_result(), transfer.progress(), Instant::now());
+        let (result, progress) = (transfer.try_result(), transfer.progress());
         if let Some(result) = result {
-            let same =
-                outage.filter(|(_, tried_at, reached)| now - *tried_at < LONGEST_TRY && *reached == progress);
-            let since = same.map_or(now, |(since, ..)| since);
-            if !(result.as_ref().is_err_and(is_an_outage)
-                && progress.total_bytes.is_some()
-                && now - since < wait)
-            {
+            let Some(outage) =
+                transfer.outage().filter(|&outage| outage < wait && transfer.has_reached_peer())
+            else {
                 bar.finish_and_clear();
                 return result.map(|output| (output, progress));
-            }
-            if same.is_none() {
+            };
+            if outage.is_zero() {
                 bar.suspend(|| {
                     say(format_args!(
                         "lanebreak: the server is away; waiting up to {} s for it",
@@ -209,7 +193,6 @@ fn follow<T: Send + 'static>(
                     ))
                 });
             }
-            outage = Some((since, now, progress));
             transfer.resume();
         }
         bar.set_length(progress.total_bytes.unwrap_or(0));

@@ -78,7 +78,7 @@ pub fn start_with<C: clap::Subcommand>(line: impl IntoIterator<Item = OsString>)
         #[command(subcommand)]
         command: C,
     }
-    exit_quietly_on_a_broken_pipe();
+    exit_if_printing_fails();
     log_if_asked();
     CommandLine::parse_from(line).command
 }
@@ -89,15 +89,18 @@ pub fn fail(error: &anyhow::Error, code: ExitCode) -> ExitCode {
     code
 }
 
-/// Printing panics once its reader has gone, as in `lanebreak bench | head`. Letting SIGPIPE end the process instead
-/// would also end a proxy whose client hangs up.
-fn exit_quietly_on_a_broken_pipe() {
+/// Printing panics if the disk is full, or once its reader has gone, as in `lanebreak bench | head`. Letting SIGPIPE end
+/// the process instead would also end a proxy whose client hangs up.
+fn exit_if_printing_fails() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let message = panic.payload().downcast_ref::<String>().map_or("", String::as_str);
         if message.starts_with("failed printing to") && message.contains("Broken pipe") {
             // As a shell reports a death by SIGPIPE.
             std::process::exit(141);
+        } else if message.starts_with("failed printing to") {
+            log::say(format_args!("lanebreak: {message}"));
+            std::process::exit(1);
         }
         report(panic);
     }));

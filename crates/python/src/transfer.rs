@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Progress, Source, Transfer, TransferError};
 use pyo3::IntoPyObjectExt;
@@ -155,23 +155,16 @@ fn follow<T: Send + 'static, U: Send + 'static>(
     operation.with_gauge(gauge)
 }
 
-/// Resumes the transfer until its peer has been silent for `limit` on end.
+/// Resumes the transfer until its peer has been away for `limit` on end.
 async fn outlast_silence<T: Send + 'static>(
     running: &Mutex<Running<T>>,
     limit: Duration,
 ) -> Result<T, TransferError> {
-    let mut silence: Option<(Instant, u64)> = None;
     loop {
         let result =
             std::future::poll_fn(|context| Pin::new(&mut lock(running).transfer).poll(context)).await;
         let mut running = lock(running);
-        let done_bytes = running.transfer.progress().done_bytes;
-        silence.take_if(|&mut (_, done_before)| done_bytes > 0 && done_bytes != done_before);
-        let (since, _) = silence.get_or_insert((Instant::now(), done_bytes));
-        if !matches!(result, Err(TransferError::Silent { .. }))
-            || since.elapsed() >= limit
-            || running.is_cancelled
-        {
+        if running.is_cancelled || running.transfer.outage().is_none_or(|outage| outage >= limit) {
             return result;
         }
         running.transfer.resume();

@@ -62,7 +62,6 @@ impl Allowance {
         Self::among(COMMITS.get(), any, SPARE_FOR_A_STEP, SPARE_FOR_STEPS)
     }
 
-    /// Counts the spare ones by copying `any` to one after another.
     fn among(
         holders: &'static AtomicUsize,
         any: impl AsFd,
@@ -70,10 +69,22 @@ impl Allowance {
         spare: usize,
     ) -> io::Result<Self> {
         let (others, allowance) = (holders.fetch_add(1, Relaxed), Self(holders));
-        let next_free = |from, _| fcntl_dupfd_cloexec(&any, from).map(|copy| copy.as_raw_fd() + 1);
-        (0..if others == 0 { if_alone } else { spare }).try_fold(0, next_free).map_err(|_| Errno::MFILE)?;
-        Ok(allowance)
+        if are_free(any, if others == 0 { if_alone } else { spare }) {
+            Ok(allowance)
+        } else {
+            Err(Errno::MFILE.into())
+        }
     }
+}
+
+/// Whether one may be kept that is not needed. That leaves enough for a draft to be opened.
+pub(crate) fn has_many_to_spare(any: impl AsFd) -> bool {
+    are_free(any, 2 * SPARE)
+}
+
+/// Counts them by copying `any` to one after another.
+fn are_free(any: impl AsFd, count: usize) -> bool {
+    (0..count).try_fold(0, |from, _| fcntl_dupfd_cloexec(&any, from).map(|copy| copy.as_raw_fd() + 1)).is_ok()
 }
 
 impl Drop for Allowance {

@@ -48,6 +48,15 @@ pub enum TransferError {
 }
 
 impl TransferError {
+    /// Whether the peer may only be cut off, paused or restarting.
+    pub(crate) fn is_an_outage(&self) -> bool {
+        matches!(
+            self,
+            Self::Silent { .. }
+                | Self::Call(CallError { failure: Failure::NotExecuted(Refusal::Draining), .. })
+        )
+    }
+
     /// For a push that has asked to commit. That its last call was not executed says nothing of the commit.
     pub(crate) fn after_a_commit(mut self) -> Self {
         if let Self::Call(CallError { failure, .. }) = &mut self
@@ -148,14 +157,18 @@ impl From<io::Error> for ServerError {
 pub(crate) enum AttemptError {
     /// Another attempt, with a new ticket, may succeed.
     Stale,
+    /// The same, if this process has descriptors to spare by then.
+    Short(io::Error),
     Failed(TransferError),
 }
 
 impl AttemptError {
     /// For an error of a pull's draft, which may only have to be opened anew.
     pub fn of_draft(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StaleNetworkFileHandle || is_shortage(&error) {
+        if error.kind() == io::ErrorKind::StaleNetworkFileHandle {
             Self::Stale
+        } else if is_shortage(&error) {
+            Self::Short(error)
         } else {
             error.into()
         }

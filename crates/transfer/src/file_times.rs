@@ -2,6 +2,7 @@
 //! relies on a time therefore holds the file open until its tick is over: any later version has a later time.
 
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// The kernel's own clock, at its coarsest.
@@ -21,9 +22,17 @@ pub(crate) fn wait_out_tick(file: impl AsFd, seconds: i64, nanoseconds: i64) {
         0 => Duration::from_secs(if is_fat() { 2 } else { 1 }),
         _ => CLOCK_TICK,
     };
-    let time = UNIX_EPOCH.checked_add(Duration::new(seconds.max(0) as u64, nanoseconds as u32));
-    if let Some(age) = time.and_then(|time| time.elapsed().ok()) {
+    if let Some(age) = age(seconds, nanoseconds) {
         // A tick begins a little before the clock that we read says so.
         std::thread::sleep((tick + CLOCK_TICK).saturating_sub(age));
     }
+}
+
+/// A write moves both times, so the older counts. It is zero if both are ahead of this host's clock.
+pub(crate) fn unwritten_for(file: &std::fs::Metadata) -> Duration {
+    age(file.mtime(), file.mtime_nsec()).max(age(file.ctime(), file.ctime_nsec())).unwrap_or_default()
+}
+
+fn age(seconds: i64, nanoseconds: i64) -> Option<Duration> {
+    UNIX_EPOCH.checked_add(Duration::new(seconds.max(0) as u64, nanoseconds as u32))?.elapsed().ok()
 }

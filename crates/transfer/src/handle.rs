@@ -7,15 +7,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
-use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Peer, block_for};
+use lanebreak::{Endpoint, ToPeer, block_for};
 
 use crate::commit::Decision;
 use crate::link::Link;
+use crate::outage::Outage;
+use crate::route::Route;
 use crate::watchdog::{Watchdog, Watched};
 use crate::withdrawal::AskedCommit;
 use crate::{TransferError, lock};
@@ -47,11 +49,10 @@ type Work<T> = Box<dyn FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send>;
 struct Job<T> {
     endpoint: Endpoint,
     peer: String,
-    /// If the peer is a service: how to choose its member, and the address of the one that all runs keep to.
-    member: Option<(Choice, OnceLock<String>)>,
+    route: Route,
     name: String,
     /// It then needs a watchdog.
-    is_file: bool,
+    uses_disk: bool,
     work: Mutex<Work<T>>,
     controls: Controls,
     result: Mutex<Option<Result<T, TransferError>>>,
@@ -71,6 +72,7 @@ pub(crate) struct Controls {
     pub unanswered_commit: Mutex<Option<AskedCommit>>,
     /// How many runs have ended because the peer was silent.
     pub silences: AtomicUsize,
+    pub outage: Outage,
     /// The transfer's thread.
     pub worker: AtomicWaker,
 }
@@ -92,21 +94,17 @@ impl Controls {
 impl<T: Send + 'static> Transfer<T> {
     pub(crate) fn start(
         endpoint: &Endpoint,
-        peer: Peer<'_>,
+        route: impl ToPeer,
         name: &str,
-        is_file: bool,
+        uses_disk: bool,
         work: impl FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send + 'static,
     ) -> Self {
         let job = Arc::new(Job {
             endpoint: endpoint.clone(),
-            peer: peer.to_string(),
-            member: if let Peer::Service(choice) = peer {
-                Some((choice.clone(), OnceLock::new()))
-            } else {
-                None
-            },
+            peer: route.to_peer().to_string(),
+            route: route.into(),
             name: name.into(),
-            is_file,
+            uses_disk,
             work: Mutex::new(Box::new(work)),
             controls: Controls::default(),
             result: Mutex::default(),
@@ -150,6 +148,17 @@ impl<T> Transfer<T> {
         *self.job.controls.progress()
     }
 
+    /// If the last error was that the peer is silent or shutting down, for how long the transfer has been
+    /// [resumed](Self::resume) in vain. That is zero at the first such error, and again if the peer has been back meanwhile.
+    pub fn outage(&self) -> Option<Duration> {
+        self.job.controls.outage.length()
+    }
+
+    /// Whether the peer had ever answered before the last result. If not, its address may be wrong.
+    pub fn has_reached_peer(&self) -> bool {
+        self.job.controls.outage.has_ever_been_there()
+    }
+
     /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.
     ///
     /// Once this has returned, a pull replaces no file. A push tells its peer not to. If the destination had been
@@ -174,7 +183,7 @@ impl<T: Send + 'static> Job<T> {
     fn spawn(self: &Arc<Self>) {
         let (job, span) = (self.clone(), tracing::info_span!("transfer", peer = self.peer, name = self.name));
         let run = move || {
-            let watchdog = job.is_file.then(|| Watchdog::start(job.clone()));
+            let watchdog = job.uses_disk.then(|| Watchdog::start(job.clone()));
             let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run(watchdog.clone()))));
             if watchdog.is_some_and(|watchdog| watchdog.dismiss()) {
                 return;
@@ -187,7 +196,7 @@ impl<T: Send + 'static> Job<T> {
     }
 
     fn run(&self, watchdog: Option<Arc<Watchdog>>) -> Result<T, TransferError> {
-        let mut link = Link::new(&self.endpoint, self.peer()?, &self.name, &self.controls)?;
+        let mut link = Link::new(&self.endpoint, &self.route, &self.name, &self.controls)?;
         link.watchdog = watchdog;
         // An earlier run may still be at the disk.
         let result = link.at_disk(|_| lock(&self.work))?(&mut link);
@@ -201,22 +210,11 @@ impl<T: Send + 'static> Job<T> {
         result
     }
 
-    fn peer(&self) -> Result<&str, TransferError> {
-        let Some((choice, chosen)) = &self.member else { return Ok(&self.peer) };
-        if let Some(address) = chosen.get() {
-            return Ok(address);
-        }
-        let mut call = self.endpoint.with_timeout(MAX_TIMEOUT).connect(choice);
-        block_for(Pin::new(&mut call), Duration::MAX)
-            .expect("it has no timeout")
-            .map_err(TransferError::Call)?;
-        Ok(chosen.get_or_init(|| call.peer().expect("a call that was answered has a peer").to_string()))
-    }
-
     fn end(&self, result: Result<T, TransferError>) {
         if matches!(result, Err(TransferError::Silent { .. })) {
             self.controls.silences.fetch_add(1, SeqCst);
         }
+        self.controls.outage.on_end_of_run(result.as_ref().err());
         let has_asked_to_commit = self.controls.has_asked_to_commit.load(SeqCst);
         *self.result() =
             Some(if has_asked_to_commit { result.map_err(TransferError::after_a_commit) } else { result });

@@ -27,14 +27,16 @@ use crate::handle::Controls;
 use crate::message::{
     Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
 };
-use crate::ping::{PING_TIMEOUT, Watch};
+use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
+use crate::route::{Location, Route};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 use crate::watchdog::{Duty, Watchdog};
 
 /// A long message that does not get through is refused shortly before its deadline. So a refusal that has taken this
 /// long is a timeout, and no proof of load.
 const LATE_REFUSAL: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
-/// A peer that has just restarted may be bound a moment before it is given its store.
+/// A peer that has just restarted may be bound a moment before it is given its store. Under a policy it then forbids
+/// a transfer's calls, since only their handlers know which rights they need.
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// A peer that is shutting down may be restarting. It has as long to come back as one that went without a word.
 const RESTART_GRACE: Duration = PING_TIMEOUT;
@@ -45,6 +47,10 @@ const LONGEST_GAP_IN_A_DRAIN: Duration = PAUSE.saturating_mul(5);
 /// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
 /// [`STALLED_AFTER`] too.
 const MAX_ATTEMPTS: usize = 16;
+/// A pull ends after so many versions that have not settled. A file that grows would take each attempt further, for ever.
+const MAX_UNSETTLED: usize = 8;
+/// A name that leaves out the address that has just answered so often gives only some of its addresses at a time.
+const MAX_MOVES: usize = 2;
 
 /// A call under way.
 pub(crate) type Pending = Pin<Box<dyn Future<Output = Result<Bytes, CallError>>>>;
@@ -63,14 +69,23 @@ pub(crate) struct Link<'a> {
     pub peer: SocketAddr,
     /// Those of the peer's name, of which `peer` is one.
     pub addresses: Arc<[SocketAddr]>,
+    route: Route,
+    /// When its name last led to `peer`. `None` if the peer may have restarted since.
+    located_at: Option<Instant>,
+    /// Whether `peer` is left from a run that has failed.
+    is_inherited: bool,
+    /// How many answers have come from an address that the name no longer had.
+    moves: usize,
+    /// How many versions it has waited for to settle.
+    unsettled: usize,
     pub name: &'a str,
     /// Whether its pieces go to the peer.
     pub is_push: bool,
     pub controls: &'a Controls,
     waker: Waker,
-    /// Only a transfer to or from a file has one.
+    /// Only a transfer to or from a disk has one.
     pub watchdog: Option<Arc<Watchdog>>,
-    watch: Watch,
+    pub watch: Watch,
     /// Since when every call has been lost. It moves on by the time that is spent on refusals.
     lost_since: Option<Instant>,
     /// The peer's port that a call has found blocked since the last answer.
@@ -93,7 +108,7 @@ impl<'a> Link<'a> {
     /// Belongs to the thread that makes it.
     pub fn new(
         endpoint: &Endpoint,
-        peer: &str,
+        route: &(impl Clone + Into<Route>),
         name: &'a str,
         controls: &'a Controls,
     ) -> Result<Self, TransferError> {
@@ -101,14 +116,21 @@ impl<'a> Link<'a> {
             let reason = format!("an object's name may have at most {MAX_NAME_BYTES} bytes");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, reason).into());
         }
-        let addresses = endpoint.resolve(peer).map_err(TransferError::Call)?;
-        let peer = choose(addresses.clone(), controls.silences.load(SeqCst), endpoint);
+        let route: Route = route.clone().into();
+        let last = route.last();
+        let is_inherited = last.is_some();
+        let Location { peer, addresses } = last.map_or_else(|| route.locate(endpoint, controls, None), Ok)?;
         let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
-            watch: Watch::new(&endpoint, peer),
+            watch: Watch::new(&endpoint, peer).reporting_to(&controls.outage.was_heard),
             endpoint,
             peer,
-            addresses: addresses.into(),
+            addresses,
+            route,
+            located_at: (!is_inherited).then(Instant::now),
+            is_inherited,
+            moves: 0,
+            unsettled: 0,
             name,
             is_push: false,
             controls,
@@ -131,15 +153,17 @@ impl<'a> Link<'a> {
         in_vain: TransferError,
         mut attempt: impl FnMut(&mut Self) -> Result<T, AttemptError>,
     ) -> Result<T, TransferError> {
-        let (mut furthest_bytes, mut attempts) = (0, 0);
+        let (mut furthest_bytes, mut attempts, mut shortage) = (0, 0, None);
         while attempts < MAX_ATTEMPTS || self.furthest_at.elapsed() < STALLED_AFTER {
             let paused = if attempts < MAX_ATTEMPTS { Ok(()) } else { self.pause(PAUSE) };
             match paused.and_then(|()| attempt(self)) {
                 Ok(output) => return Ok(output),
                 Err(AttemptError::Failed(error)) => return Err(error),
                 Err(AttemptError::Stale) => {
-                    tracing::debug!("the peer restarted or the object changed; comparing again")
+                    tracing::debug!("the peer restarted or the object changed; comparing again");
+                    (self.located_at, shortage) = (None, None);
                 }
+                Err(AttemptError::Short(error)) => shortage = Some(error),
             }
             attempts += 1;
             let done_bytes = self.controls.progress().done_bytes;
@@ -147,7 +171,34 @@ impl<'a> Link<'a> {
                 (furthest_bytes, attempts, self.furthest_at) = (done_bytes, 0, Instant::now());
             }
         }
-        Err(in_vain)
+        Err(shortage.map_or(in_vain, TransferError::Local))
+    }
+
+    /// Follows the peer's name. Returns whether that leads elsewhere now.
+    fn locate(&mut self) -> Result<bool, TransferError> {
+        let preferred = (!self.is_inherited).then_some(self.peer);
+        let Location { peer, addresses } = self.route.locate(&self.endpoint, self.controls, preferred)?;
+        let has_moved = std::mem::replace(&mut self.peer, peer) != peer;
+        if has_moved {
+            self.watch = Watch::new(&self.endpoint, peer).reporting_to(&self.controls.outage.was_heard);
+        }
+        (self.addresses, self.located_at, self.is_inherited) = (addresses, Some(Instant::now()), false);
+        Ok(has_moved)
+    }
+
+    /// For the answer to a request that has no ticket, which any server would answer. It counts only if the peer's name still leads
+    /// to the address that it came from. No server takes another's place within [`PING_AFTER`].
+    pub fn vouch_for<T>(&mut self, answer: Result<T, AttemptError>) -> Result<T, AttemptError> {
+        use TransferError::{NotFound, Refused, Superseded};
+        let is_in_doubt = matches!(
+            answer,
+            Ok(_) | Err(AttemptError::Failed(NotFound { .. } | Refused { .. } | Superseded))
+        ) && self.located_at.is_none_or(|at| at.elapsed() > PING_AFTER);
+        if is_in_doubt && self.moves < MAX_MOVES && self.locate()? {
+            self.moves += 1;
+            return Err(AttemptError::Stale);
+        }
+        answer
     }
 
     pub fn header(&self, verb: Verb, ticket: Ticket, range: Range<u64>) -> Vec<u8> {
@@ -170,7 +221,16 @@ impl<'a> Link<'a> {
         self.ask_of(METHOD, request)
     }
 
+    /// The same for a request that has no ticket.
+    pub fn ask_by_name(&mut self, request: &[u8]) -> Result<Bytes, AttemptError> {
+        let answer = self.ask(request);
+        self.vouch_for(answer)
+    }
+
     pub fn ask_of(&mut self, method: &str, request: &[u8]) -> Result<Bytes, AttemptError> {
+        if self.located_at.is_none() {
+            self.locate()?;
+        }
         loop {
             match self.finish(Box::pin(self.endpoint.call(self.peer, method, request.to_vec())))? {
                 Reply::Answer(answer) => return Ok(answer),
@@ -185,7 +245,7 @@ impl<'a> Link<'a> {
     }
 
     pub fn find(&mut self) -> Result<Offer, AttemptError> {
-        let answer = self.ask(&self.header(Verb::Find, Ticket::default(), 0..0))?;
+        let answer = self.ask_by_name(&self.header(Verb::Find, Ticket::default(), 0..0))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
     }
 
@@ -242,8 +302,26 @@ impl<'a> Link<'a> {
         self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
     }
 
+    /// Waits until a version that is being pulled [has settled](crate::source::SETTLING_TIME), if nobody has written to it.
+    pub fn let_settle(&mut self, until: Instant) -> Result<(), AttemptError> {
+        self.unsettled += 1;
+        if self.unsettled > MAX_UNSETTLED {
+            return Err(TransferError::Changed.into());
+        }
+        self.pause(until.saturating_duration_since(Instant::now()))
+    }
+
+    /// For long work [at the disk](Self::at_disk) to ask before each step whether it should give up.
+    pub fn stop_at_disk(&self) -> impl Fn() -> bool + Sync + use<'a> {
+        let (controls, watchdog) = (self.controls, self.watchdog.clone());
+        move || {
+            watchdog.iter().for_each(|watchdog| watchdog.on_step());
+            controls.is_cancelled()
+        }
+    }
+
     /// Runs `work`, which may wait for this host's disk, while the watchdog watches the peer and the application.
-    pub fn at_disk<T>(&mut self, work: impl FnOnce(&Self) -> T) -> Result<T, TransferError> {
+    pub fn at_disk<T>(&self, work: impl FnOnce(&Self) -> T) -> Result<T, TransferError> {
         if self.watchdog.is_some() {
             self.check_ping()?;
         }
@@ -259,8 +337,28 @@ impl<'a> Link<'a> {
         self.under_watchdog(Some(decision.clone()), |_| work())
     }
 
+    /// Waits for the disk to end the work of an attempt. If that has failed, a disk that hangs does not hold up its `result`.
+    pub fn leave_disk(
+        &self,
+        result: Result<(), AttemptError>,
+        wait: impl FnOnce(),
+    ) -> Result<(), AttemptError> {
+        let decision = Some(self.controls.decision());
+        self.under_watchdog(decision, |link| {
+            let result = match (result, &link.watchdog) {
+                (Err(AttemptError::Failed(error)), Some(watchdog)) => {
+                    watchdog.report(error);
+                    Ok(())
+                }
+                (result, _) => result,
+            };
+            wait();
+            result
+        })?
+    }
+
     fn under_watchdog<T>(
-        &mut self,
+        &self,
         commit: Option<Arc<Decision>>,
         work: impl FnOnce(&Self) -> T,
     ) -> Result<T, TransferError> {
@@ -318,7 +416,10 @@ impl<'a> Link<'a> {
         has_just_come: bool,
     ) -> Result<Reply, AttemptError> {
         let reply = match result {
-            Ok(answer) => Reply::Answer(answer),
+            Ok(answer) => {
+                self.controls.outage.on_served();
+                Reply::Answer(answer)
+            }
             Err(error) => match &error.failure {
                 // Neither of these need have come from the peer.
                 Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
@@ -338,10 +439,12 @@ impl<'a> Link<'a> {
                 Failure::Executed(Fault::Handler(status)) => {
                     self.on_server_error(ServerError::from(status))?
                 }
+                Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden)
+                    if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE =>
+                {
+                    return Ok(Reply::Later(PAUSE));
+                }
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
-                    if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
-                        return Ok(Reply::Later(PAUSE));
-                    }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a memory store or a folder (`serve_memory`, `serve_folder`)".into()));
                 }
                 Failure::NotExecuted(Refusal::Draining) if self.waits_for_drain() => {
@@ -383,14 +486,6 @@ impl<'a> Link<'a> {
     pub fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
-}
-
-/// One of a name's addresses. As with calls, each silence moves it on to the next. A suspect is the last resort.
-fn choose(mut addresses: Vec<SocketAddr>, silences: usize, endpoint: &Endpoint) -> SocketAddr {
-    let count = addresses.len();
-    addresses.rotate_left(silences % count);
-    let suspects = if count > 1 { endpoint.suspects() } else { Vec::new() };
-    *addresses.iter().find(|address| !suspects.contains(address)).unwrap_or(&addresses[0])
 }
 
 /// Whether a lane refused the call's request or its response.

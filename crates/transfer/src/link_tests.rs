@@ -138,3 +138,13 @@ fn a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are()
         assert!(link.finish(ready_answer()).is_ok());
     }
 }
+
+#[test]
+fn attempts_that_fail_for_want_of_descriptors_end_with_that_error() {
+    let (endpoint, controls) = (endpoint(&Key::generate()), Controls::default());
+    let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
+    link.furthest_at -= STALLED_AFTER;
+    let shortage = || AttemptError::of_draft(io::Error::from_raw_os_error(libc::EMFILE));
+    let error = link.persist(TransferError::Changed, |_| Err::<(), _>(shortage())).unwrap_err();
+    assert!(error.to_string().contains("Too many open files"), "{error}");
+}

@@ -7,6 +7,8 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -36,6 +38,8 @@ pub(crate) struct Watch {
     state: Arc<Mutex<State>>,
     /// Earlier pings are not held against its peer.
     began: Instant,
+    /// Set whenever the peer turns out to have been there since then.
+    was_heard: Arc<AtomicBool>,
 }
 
 /// What the transfers of one endpoint know of one peer.
@@ -59,7 +63,16 @@ impl Watch {
         let state =
             contacts.get(&peer).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(State::new(began).into()));
         contacts.insert(peer, Arc::downgrade(&state));
-        Self { peer, state, began }
+        Self { peer, state, began, was_heard: Arc::default() }
+    }
+
+    pub fn reporting_to(self, was_heard: &Arc<AtomicBool>) -> Self {
+        Self { was_heard: was_heard.clone(), ..self }
+    }
+
+    /// Holds none of the pings so far against the peer.
+    pub fn begin_again(&mut self) {
+        self.began = Instant::now();
     }
 
     /// Learns that the peer has just answered a call.
@@ -77,6 +90,7 @@ impl Watch {
         let (peer, mut state) = (self.peer, lock(&self.state));
         let now = Instant::now();
         state.poll(now, waker, || endpoint.suspects().contains(&peer));
+        self.was_heard.fetch_or(state.heard_at > self.began, SeqCst);
         match &state.failed {
             Some((sent_at, failure)) if *sent_at > state.heard_at.max(self.began) => {
                 return Err(if is_silence(failure) {
@@ -155,7 +169,7 @@ impl State {
     }
 }
 
-fn is_silence(failure: &Failure) -> bool {
+pub(crate) fn is_silence(failure: &Failure) -> bool {
     matches!(
         failure,
         Failure::Unknown(Doubt::TimedOut) | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired)

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Instant;
 
 use bytes::Bytes;
 
@@ -12,13 +13,22 @@ use crate::error::AttemptError;
 use crate::link::{Link, Pending};
 use crate::message::{Ticket, Verb, length_of};
 use crate::pass::{self, Direction};
+use crate::source::SETTLING_TIME;
+
+/// An object that has been replaced so often before it could settle is published by renaming, and would never settle.
+const MAX_UNSETTLED_FILES: usize = 2;
 
 pub(crate) fn run<D: Destination>(
     link: &mut Link<'_>,
     destination: &mut D,
 ) -> Result<D::Output, TransferError> {
+    let mut unsettled_files = Vec::new();
     link.persist(TransferError::Changed, |link| {
         let object = link.find()?;
+        unsettled_files.extend(object.unsettled.map(|it| it.file));
+        unsettled_files.dedup();
+        let unsettled = object.unsettled.filter(|_| unsettled_files.len() <= MAX_UNSETTLED_FILES);
+        let settles_at = unsettled.map(|it| Instant::now() + it.time_left.min(SETTLING_TIME));
         let draft = loop {
             let destination = &mut *destination;
             match link.at_disk(move |_| destination.draft(object.bytes))? {
@@ -28,10 +38,14 @@ pub(crate) fn run<D: Destination>(
         };
         if object.bytes == 0 {
             // No piece will show whether the object was replaced during the wait for the draft.
-            link.ask(&link.header(Verb::HashObject, object.ticket, 0..0))?;
+            check_unchanged(link, object.ticket)?;
         }
         let held = draft.held();
         pass::run(link, Pull { draft, ticket: object.ticket }, object.bytes, held)?;
+        if let Some(at) = settles_at {
+            link.let_settle(at)?;
+            check_unchanged(link, object.ticket)?;
+        }
         if object.may_change_unseen
             && !pass::confirm(link, Pull { draft, ticket: object.ticket }, object.bytes)?
         {
@@ -39,6 +53,10 @@ pub(crate) fn run<D: Destination>(
         }
         destination.finish(object.bytes, link)
     })
+}
+
+fn check_unchanged(link: &mut Link<'_>, ticket: Ticket) -> Result<(), AttemptError> {
+    link.ask(&link.header(Verb::HashObject, ticket, 0..0)).map(drop)
 }
 
 struct Pull<'a> {

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use bytes::Bytes;
 
@@ -47,6 +48,10 @@ impl Push {
                 // No piece has shown whether the file has changed.
                 self.source.hash(&(0..0))?;
             }
+            if let Some(at) = self.source.settles_at() {
+                link.pause(at.saturating_duration_since(Instant::now()))?;
+                link.at_disk(|_| self.source.check_unwritten())??;
+            }
             self.commit(link, draft.ticket)
         });
         match (result, self.last_commit.clone()) {
@@ -85,7 +90,7 @@ impl Push {
             none => none.insert(new_claim(link)?),
         };
         let header = link.header(Verb::Begin, Ticket::default(), 0..self.source.length);
-        let answer = link.ask(&[header, claim.encode()].concat())?;
+        let answer = link.ask_by_name(&[header, claim.encode()].concat())?;
         let (admitted, draft) = answer.split_at_checked(Claim::BYTES).ok_or_else(|| link.garbled())?;
         *claim = Claim::parse(admitted).ok_or_else(|| link.garbled())?;
         Offer::parse(draft).ok_or_else(|| link.garbled())
@@ -117,7 +122,7 @@ fn again_if_removed(error: AttemptError) -> AttemptError {
 }
 
 fn new_claim(link: &mut Link<'_>) -> Result<Claim, AttemptError> {
-    let answer = link.ask(&link.header(Verb::Claim, Ticket::default(), 0..0))?;
+    let answer = link.ask_by_name(&link.header(Verb::Claim, Ticket::default(), 0..0))?;
     Claim::parse(&answer).ok_or_else(|| link.garbled())
 }
 

@@ -40,6 +40,8 @@ struct State {
     /// What it has found, and not yet reported.
     failure: Option<TransferError>,
     has_given_result: bool,
+    /// When work of many steps last began one.
+    stepped_at: Option<Instant>,
 }
 
 /// What is known of the peer.
@@ -60,6 +62,16 @@ impl Watchdog {
 
     pub fn take_over(&self, duty: Duty) {
         lock(&self.state).duty = Some((duty, Instant::now()));
+    }
+
+    /// The transfer has failed, and only waits for its disk to let go.
+    pub fn report(&self, failure: TransferError) {
+        lock(&self.state).failure = Some(failure);
+    }
+
+    /// Learns that the disk does not hang, however long the work takes.
+    pub fn on_step(&self) {
+        lock(&self.state).stepped_at = Some(Instant::now());
     }
 
     /// After an error the transfer must end.
@@ -85,14 +97,14 @@ impl Watchdog {
     /// Returns whether to go on.
     fn tick(&self) -> bool {
         let mut state = lock(&self.state);
-        let State { duty: Some((duty, since)), failure, .. } = &mut *state else { return true };
+        let State { duty: Some((duty, since)), failure, stepped_at, .. } = &mut *state else { return true };
         if failure.is_none() && duty.commit.is_none() {
             *failure = duty.watch.check(self.transfer.endpoint(), Waker::noop()).err();
         }
         let error = match since.elapsed() {
             held_up if held_up < HELD_UP_AFTER => None,
             _ if self.transfer.is_cancelled() => Some(TransferError::Cancelled),
-            held_up if held_up < MAX_WAIT => failure.take(),
+            _ if stepped_at.map_or(*since, |at| at.max(*since)).elapsed() < MAX_WAIT => failure.take(),
             _ => Some(std::io::Error::new(std::io::ErrorKind::TimedOut, "this host's disk hangs").into()),
         };
         let may_end = |_: &_| duty.commit.as_ref().is_none_or(|commit| commit.withdraw());

@@ -87,6 +87,14 @@ impl Choice {
         }
     }
 
+    /// The [named member](Service::member) that a call has reached at `address`, for later calls that must reach the same one
+    /// wherever it moves. `None` if no member is there any more.
+    pub fn member_at(&self, address: SocketAddr) -> Option<Self> {
+        let members = self.service.read();
+        let index = self.first(&members, |index| members.all[index].is_at(address))?;
+        Some(self.service.member(&members.names[index]))
+    }
+
     /// Tells the service of a failure that it has not seen itself, as when a server says in a response that it is draining.
     /// Calls avoid the error's peer for a tenth of a second, and then until it answers a ping from `endpoint`.
     pub fn avoid(&self, endpoint: &Endpoint, error: &CallError) {

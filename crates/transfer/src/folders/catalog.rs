@@ -3,23 +3,27 @@
 //! A puller is given the result of a survey that began after it first asked, so it never gets an outdated version. Pullers
 //! that come together share one survey, and a folder that has not changed is not hashed again.
 
-use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use cap_std::fs::MetadataExt;
+
 use super::holder::Holder;
 use super::manifest::ManifestId;
 use super::members::Members;
-use super::survey::{Survey, Tree};
-use super::wire::{Introductions, List, Listing};
+use super::parallel::Stop;
+use super::survey::{Survey, SurveyError, TRIES, Tree};
+use super::wire::{Found, Introductions, List, Listing, Location};
 use crate::error::ServerError;
 use crate::folder::checked;
 use crate::lease::Keeper;
 use crate::lock;
 use crate::root::Root;
+use crate::source::SETTLING_TIME;
+use crate::store::if_found;
 
 const MAX_FOLDERS: usize = 16;
 /// A folder that nobody has asked about for so long makes way for another, and its survey stops.
@@ -46,16 +50,29 @@ struct Listed {
     used_at: Instant,
     is_being_surveyed: bool,
     /// The number and the result of its last survey.
-    last: Option<(u64, Result<Arc<Offered>, ServerError>)>,
+    last: Option<(u64, Surveyed)>,
 }
+
+/// Nothing is offered of a folder that is being removed.
+type Surveyed = Result<(Location, Option<Arc<Offered>>), ServerError>;
 
 pub struct Offered {
     pub holder: Arc<Holder>,
-    survey: Mutex<Survey>,
+    survey: Mutex<Arc<Survey>>,
     members: Mutex<Members>,
 }
 
 impl Offered {
+    fn survey(&self) -> Arc<Survey> {
+        lock(&self.survey).clone()
+    }
+
+    fn describe(&self) -> Found {
+        let Survey { manifest, settles_at, .. } = &*self.survey();
+        let settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
+        Found { id: manifest.id, manifest_bytes: manifest.encoded.len(), settles_in }
+    }
+
     pub fn join(&self, host: SocketAddr, is_pulling: bool) -> Introductions {
         self.holder.make_offers();
         let (mut members, now) = (lock(&self.members), Instant::now());
@@ -68,7 +85,14 @@ impl Offered {
 
 impl Listed {
     fn offered(&self) -> Option<&Arc<Offered>> {
-        self.last.as_ref()?.1.as_ref().ok().filter(|offered| !offered.holder.is_spoilt.load(SeqCst))
+        self.last
+            .as_ref()?
+            .1
+            .as_ref()
+            .ok()?
+            .1
+            .as_ref()
+            .filter(|offered| !offered.holder.is_spoilt.load(SeqCst))
     }
 
     fn offers(&self, id: ManifestId) -> bool {
@@ -108,9 +132,8 @@ impl Catalog {
             let number = shelf.surveys_begun + 1;
             let listed = shelf.place_of(&path)?;
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
-                let manifest = &result.clone()?.holder.manifest;
-                let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
-                return Ok(Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name });
+                let (location, offered) = result.clone()?;
+                return Ok(Listing::Ready(location, offered.map(|offered| offered.describe())));
             }
             if !listed.is_being_surveyed {
                 let (catalog, path, earlier) = (self.clone(), path.clone(), listed.offered().cloned());
@@ -126,41 +149,54 @@ impl Catalog {
     }
 
     fn run(&self, number: u64, path: PathBuf, earlier: Option<Arc<Offered>>) {
-        let with_listed = |act: &mut dyn FnMut(&mut Listed) -> bool| {
-            lock(&self.shelf).folders.iter_mut().find(|listed| listed.path == path).is_some_and(act)
-        };
         let was_abandoned = std::sync::OnceLock::new();
-        let is_abandoned = || {
-            with_listed(&mut |listed| listed.used_at.elapsed() > IDLE_AFTER)
-                && *was_abandoned.get_or_init(|| true)
-        };
-        let result = self
-            .survey(path.clone(), earlier, &is_abandoned)
-            .map_err(|error| ServerError::Other(error.to_string()));
-        with_listed(&mut |listed| {
-            listed.last = was_abandoned.get().is_none().then(|| (number, result.clone()));
-            std::mem::take(&mut listed.is_being_surveyed)
-        });
+        let is_idle = |listed: &Listed| listed.path == path && listed.used_at.elapsed() > IDLE_AFTER;
+        let is_abandoned =
+            || lock(&self.shelf).folders.iter().any(is_idle) && *was_abandoned.get_or_init(|| true);
+        let result = self.survey(&path, earlier, &is_abandoned);
+        let mut shelf = lock(&self.shelf);
+        // To the next survey the remains could look like a version. So those who wait for that are told too.
+        let is_shrinking = matches!(result, Ok((_, None)));
+        shelf.surveys_begun += u64::from(is_shrinking);
+        let number = if is_shrinking { shelf.surveys_begun } else { number };
+        if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
+            listed.last = was_abandoned.get().is_none().then_some((number, result));
+            listed.is_being_surveyed = false;
+        }
         self.surveyed.notify_all();
     }
 
-    fn survey(
-        &self,
-        path: PathBuf,
-        earlier: Option<Arc<Offered>>,
-        stop: super::parallel::Stop<'_>,
-    ) -> io::Result<Arc<Offered>> {
-        let tree = Tree { root: self.root.folder()?.try_clone()?, path, leases: self.leases.clone() };
-        if let Some(earlier) = earlier.clone().filter(|it| tree.is_still(&lock(&it.survey), stop)) {
-            return Ok(earlier);
+    fn survey(&self, path: &Path, earlier: Option<Arc<Offered>>, stop: Stop<'_>) -> Surveyed {
+        let root = self.root.folder()?.try_clone()?;
+        let tree = Tree { path: path.into(), leases: self.leases.clone(), ..Tree::of(root) };
+        let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
+        for tries in 0..TRIES {
+            // If the folder has gone, the puller's name may lead to another.
+            let inode = if_found(tree.root.metadata(path))?.ok_or(ServerError::Stale)?.ino();
+            let location = Location { name: name.clone(), inode };
+            if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
+                return Ok((location, earlier));
+            }
+            let mut survey = match tree.survey(stop) {
+                Ok(survey) => survey,
+                Err(SurveyError::Changed) => continue,
+                Err(SurveyError::Shrinking) => return Ok((location, None)),
+                Err(SurveyError::Unreadable(error)) => return Err(error.into()),
+            };
+            if tries > 0 {
+                survey.settles_at = Some(Instant::now() + SETTLING_TIME);
+            }
+            if let Some(earlier) = earlier.filter(|it| it.holder.manifest.id == survey.manifest.id) {
+                *lock(&earlier.survey) = survey.into();
+                return Ok((location, Some(earlier)));
+            }
+            let (holder, members) =
+                (Holder::of_all(survey.manifest.clone(), tree), Members::new(Instant::now()));
+            let offered =
+                Offered { holder: holder.into(), survey: Arc::new(survey).into(), members: members.into() };
+            return Ok((location, Some(offered.into())));
         }
-        let survey = tree.survey(stop)?;
-        if let Some(earlier) = earlier.filter(|it| it.holder.manifest.id == survey.manifest.id) {
-            *lock(&earlier.survey) = survey;
-            return Ok(earlier);
-        }
-        let holder = Arc::new(Holder::of_all(survey.manifest.clone(), tree));
-        Ok(Arc::new(Offered { holder, survey: survey.into(), members: Members::new(Instant::now()).into() }))
+        Err(ServerError::Other("the folder keeps changing; copy it once it is complete".into()))
     }
 }
 

@@ -12,6 +12,7 @@ use lanebreak::MAX_TIMEOUT;
 use super::manifest::Part;
 use super::patience::Patience;
 use super::throughput::Throughput;
+use super::window::Window;
 use super::wire::Introductions;
 use crate::message::Ticket;
 
@@ -50,7 +51,21 @@ pub struct Crowd {
     unwritten: Vec<Claim>,
     patience: Patience,
     received: Throughput,
+    window: Window,
     random: fastrand::Rng,
+}
+
+/// What a puller remembers of its crowd from one attempt to the next. Only the source could introduce them again.
+#[derive(Default)]
+pub struct Acquaintances {
+    others: usize,
+    neighbours: Vec<SocketAddr>,
+}
+
+impl Acquaintances {
+    pub fn are_any(&self) -> bool {
+        self.others > 0
+    }
 }
 
 /// An offer that has been taken.
@@ -79,8 +94,17 @@ impl Crowd {
             unwritten,
             patience,
             received,
+            window: Window::new(MAX_PIECES),
             random,
         }
+    }
+
+    pub fn knowing(self, Acquaintances { others, neighbours }: Acquaintances) -> Self {
+        Self { others, neighbours, ..self }
+    }
+
+    pub fn acquaintances(&self) -> Acquaintances {
+        Acquaintances { others: self.others, neighbours: self.neighbours.clone() }
     }
 
     /// Replaces the neighbours that have failed, and the oldest: as large a part as is new in the crowd, so that those are asked too.
@@ -123,6 +147,10 @@ impl Crowd {
         self.room(SPARE_PIECES, now) > 0
     }
 
+    pub fn waits_for_the_disk(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
     pub fn is_coming(&self, piece: usize, now: Instant) -> bool {
         self.on_time(now).chain(&self.unwritten).any(|claim| claim.part.piece == piece)
     }
@@ -141,8 +169,17 @@ impl Crowd {
         self.unwritten.push(claim);
         self.patience.note(now - claim.began);
         self.received.on_piece(now);
+        self.window.on_piece(now - claim.began);
         if now > claim.late_at {
             self.on_failure(claim.host, now);
+        }
+    }
+
+    /// A peer that fails may only have left, so just the source's pieces tell of the link.
+    pub fn on_loss(&mut self, claim: Claim, now: Instant) {
+        self.release(claim);
+        if claim.host == self.source {
+            self.window.on_failure(now - claim.began);
         }
     }
 
@@ -169,6 +206,7 @@ impl Crowd {
         let among_peers = PIECES_AMONG_PEERS + spare + self.received.recent_pieces(now);
         let wanted = if self.others_pulling == 0 { TIMES_MORE_ALONE * among_peers } else { among_peers };
         wanted
+            .min(self.window.pieces())
             .saturating_sub(self.on_time(now).count())
             .min(MAX_PIECES - self.coming.len() - self.unwritten.len())
     }

@@ -6,6 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::{Mutex, mpsc};
+use std::task::Waker;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,23 +15,24 @@ use futures_channel::oneshot;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
-use lanebreak::{CallError, Failure, Fault, Refusal, block_for};
+use lanebreak::{CallError, Failure, Fault, MAX_TIMEOUT, Refusal, block_for};
 
-use super::crowd::{Claim, Crowd};
+use super::crowd::{Acquaintances, Claim, Crowd};
 use super::draft::Draft;
 use super::headway::Headway;
 use super::manifest::Part;
-use super::members::join_interval;
+use super::members::{JOIN_EVERY, join_interval};
 use super::parallel::hashing_threads;
 use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
 use crate::error::AttemptError;
 use crate::link::Link;
+use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
 use crate::{TransferError, lock};
 
 /// A cancellation is noticed within this long.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
-/// With neither a word from the source nor a piece from anyone.
-const SILENT_AFTER: Duration = Duration::from_millis(1_800);
+/// A source that is shutting down has as long to come back as a silent one, from the first call that it can have refused.
+const DRAINED_AFTER: Duration = PING_TIMEOUT.saturating_add(JOIN_EVERY);
 
 /// A piece to check and write, and where to say whether it was right.
 type Unchecked = (Part, Bytes, oneshot::Sender<io::Result<bool>>);
@@ -48,17 +50,30 @@ pub struct Fetch<'a> {
     pub crowd: Crowd,
     events: FuturesUnordered<LocalBoxFuture<'static, Event>>,
     headway: Headway,
-    silent_for: Duration,
+    watch: Watch,
+    served_at: Instant,
     has_gained: bool,
     pub source_is_wrong: bool,
     pub failed_write: Option<io::Error>,
 }
 
 impl<'a> Fetch<'a> {
-    pub fn new(link: &'a Link<'a>, draft: &'a Draft) -> Self {
-        let (events, headway, silent_for, has_gained, source_is_wrong, failed_write) = Default::default();
-        let crowd = Crowd::new(link.peer);
-        Self { link, draft, crowd, events, headway, silent_for, has_gained, source_is_wrong, failed_write }
+    pub fn new(link: &'a Link<'a>, draft: &'a Draft, acquaintances: Acquaintances) -> Self {
+        let (events, headway, has_gained, source_is_wrong, failed_write) = Default::default();
+        let (crowd, watch, served_at) =
+            (Crowd::new(link.peer).knowing(acquaintances), link.watch.clone(), Instant::now());
+        Self {
+            link,
+            draft,
+            crowd,
+            events,
+            headway,
+            watch,
+            served_at,
+            has_gained,
+            source_is_wrong,
+            failed_write,
+        }
     }
 
     pub fn run(&mut self) -> Result<(), AttemptError> {
@@ -74,12 +89,16 @@ impl<'a> Fetch<'a> {
         };
         thread::scope(|scope| {
             let to_check = to_check;
-            for _ in 0..hashing_threads() {
-                thread::Builder::new().name("lb-check".into()).spawn_scoped(scope, check)?;
-            }
+            let spawn = |_| thread::Builder::new().name("lb-check".into()).spawn_scoped(scope, check);
+            let checkers = (0..hashing_threads()).map(spawn).collect::<io::Result<Vec<_>>>()?;
             let result = self.fill(&to_check);
             self.events.clear();
-            result
+            drop(to_check);
+            self.link.leave_disk(result, || {
+                for checker in checkers {
+                    checker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                }
+            })
         })
     }
 
@@ -94,13 +113,14 @@ impl<'a> Fetch<'a> {
                 controls.progress().done_bytes = holder.held_bytes();
                 return Ok(());
             }
+            self.check_silence()?;
             holder.make_offers();
             let now = Instant::now();
             if !is_joining && now >= joined_at + pause {
-                let (hasty, request) =
-                    (endpoint.with_timeout(SILENT_AFTER / 2), wire::encode(&(holder.manifest.id, true)));
-                self.events
-                    .push(hasty.call(self.link.peer, wire::JOIN, request).map(Event::Joined).boxed_local());
+                let request = wire::encode(&(holder.manifest.id, true));
+                self.events.push(
+                    endpoint.call(self.link.peer, wire::JOIN, request).map(Event::Joined).boxed_local(),
+                );
                 is_joining = true;
             }
             while let Some(host) = self.crowd.next_to_ask(now)
@@ -112,7 +132,7 @@ impl<'a> Fetch<'a> {
             match block_for(pin!(events.next()), rest.min(CHECK_EVERY)).flatten() {
                 Some(Event::Joined(answer)) => {
                     // A time in which this host was paused does not count.
-                    self.on_joined(answer, joined_at.elapsed().min(SILENT_AFTER / 2))?;
+                    self.on_joined(answer, joined_at.elapsed().min(MAX_TIMEOUT))?;
                     // Hosts that start together meet soon.
                     let interval = join_interval(self.crowd.others);
                     pause = (2 * pause).clamp(interval / 8, interval);
@@ -127,7 +147,7 @@ impl<'a> Fetch<'a> {
                     self.events.push(checked.map(move |it| Event::Checked(claim, it)).boxed_local());
                 }
                 Some(Event::Arrived(claim, Err(error))) => {
-                    self.crowd.release(claim);
+                    self.crowd.on_loss(claim, Instant::now());
                     self.on_failure(claim.host, &error);
                 }
                 Some(Event::Checked(claim, verdict)) => self.on_verdict(claim, verdict)?,
@@ -137,28 +157,44 @@ impl<'a> Fetch<'a> {
     }
 
     fn on_joined(&mut self, answer: Result<Bytes, CallError>, took: Duration) -> Result<(), AttemptError> {
-        let (silent_for, has_gained) =
-            (std::mem::take(&mut self.silent_for), std::mem::take(&mut self.has_gained));
         match answer {
-            Ok(answer) => self.crowd.meet(wire::decode_answer(self.link, &answer)?, Instant::now()),
+            Ok(answer) => {
+                self.watch.on_answer();
+                self.on_served();
+                self.crowd.meet(wire::decode_answer(self.link, &answer)?, Instant::now());
+            }
             Err(error) => match &error.failure {
-                // It has restarted, or has another version.
-                Failure::Executed(Fault::Handler(_)) | Failure::NotExecuted(Refusal::UnknownMethod) => {
+                // It has restarted, and may have no store yet, or it has another version. A listing will tell.
+                Failure::Executed(Fault::Handler(_))
+                | Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden | Refusal::KeyMismatch) => {
                     return Err(AttemptError::Stale);
                 }
-                Failure::NotExecuted(Refusal::Closed | Refusal::Forbidden | Refusal::KeyMismatch) => {
+                Failure::NotExecuted(Refusal::Closed) => return Err(TransferError::Call(error).into()),
+                Failure::NotExecuted(Refusal::Draining) if self.served_at.elapsed() > DRAINED_AFTER => {
                     return Err(TransferError::Call(error).into());
                 }
-                Failure::NotExecuted(Refusal::Overloaded { .. }) => {}
-                _ if has_gained => {}
-                _ => self.silent_for = silent_for + took,
+                _ => {}
             },
         }
-        if self.silent_for >= SILENT_AFTER {
-            return Err(TransferError::Silent { peer: self.link.peer }.into());
+        self.headway.has_met_load |= !self.crowd.asks_the_source || self.crowd.waits_for_the_disk();
+        Ok(self.headway.check(self.link.peer, std::mem::take(&mut self.has_gained), took)?)
+    }
+
+    /// The source has answered, or anybody has given a piece. While pieces come, the source is not needed.
+    fn on_served(&mut self) {
+        self.served_at = Instant::now();
+        self.watch.begin_again();
+        self.link.controls.outage.on_served();
+    }
+
+    fn check_silence(&self) -> Result<(), TransferError> {
+        let unserved_for = self.served_at.elapsed();
+        if unserved_for < PING_AFTER {
+            return Ok(());
         }
-        self.headway.has_met_load |= !self.crowd.asks_the_source;
-        Ok(self.headway.check(self.link.peer, has_gained, took)?)
+        // Pings to a peer that is known to be gone fail at once.
+        let watched = self.watch.check(&self.link.endpoint, Waker::noop());
+        if unserved_for < PING_TIMEOUT { Ok(()) } else { watched }
     }
 
     fn wanted(&self) -> Option<Wanted> {
@@ -200,6 +236,7 @@ impl<'a> Fetch<'a> {
         match verdict {
             Ok(true) => {
                 self.has_gained = true;
+                self.on_served();
                 self.crowd.on_right_piece(claim.host, Instant::now());
             }
             Ok(false) => {

@@ -1,113 +1,112 @@
-//! Pulls a folder: asks the source for its version, fills a draft of that, and commits it. If the source's folder changes
-//! meanwhile, it goes on with the new version.
+//! Pulls a folder: asks the source for its version, fills a draft of that, asks once more, and commits the draft. If the
+//! source's folder has changed meanwhile, it goes on with the version that its [`Origin`] chooses.
 
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 
+use super::crowd::Acquaintances;
 use super::draft::Draft;
 use super::fetch::Fetch;
-use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
+use super::origin::{Chosen, Origin};
 use super::share::{Share, Sharing};
-use super::wire::{self, List, Listing};
 use crate::error::{AttemptError, at_path};
 use crate::link::Link;
 use crate::place::Place;
 use crate::{Progress, TransferError};
 
+const HAS_DRAFT: &str = "a pull has a draft from its opening until that fails";
+
 pub(crate) struct Pull {
     path: PathBuf,
+    /// Found at once, since the working directory may change.
+    place: io::Result<Place>,
+    origin: Origin,
     /// Kept from one attempt to the next, so that a restart of the source costs no second look at what has come.
     draft: Option<(Draft, Sharing)>,
-    doubted: Option<ManifestId>,
-    /// Where the name first led. The pull keeps to that folder for as long as it exists, though a link be switched.
-    resolved: Option<String>,
+    /// Those who pull the draft's version.
+    acquaintances: Acquaintances,
 }
 
 impl Pull {
     pub fn new(path: PathBuf) -> Self {
-        // Without a `/` at its end, and wherever the process goes later.
-        let path = std::path::absolute(&path).unwrap_or(path).components().collect();
-        Self { path, draft: None, doubted: None, resolved: None }
+        // Without a `/` at its end, and with a name of its own.
+        let path = if path.file_name().is_some() { path } else { std::path::absolute(&path).unwrap_or(path) };
+        let path = PathBuf::from_iter(path.components());
+        let (origin, draft, acquaintances) = Default::default();
+        Self { place: Place::local(&path), path, origin, draft, acquaintances }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<Share, TransferError> {
-        let result = link.persist(TransferError::Changed, |link| self.attempt(link));
-        let draft = self.draft.take_if(|_| !matches!(result, Err(TransferError::Silent { .. })));
+        // The source may still be away, and other pullers may have the rest.
+        let mut resumed = self.origin.last().filter(|_| self.draft.is_some() && self.acquaintances.are_any());
+        let result = link.persist(TransferError::Changed, |link| {
+            let chosen = resumed.take().map_or_else(|| self.origin.look(link), Ok)?;
+            self.attempt(link, &chosen)
+        });
+        let draft = self.draft.take_if(|_| !result.as_ref().is_err_and(TransferError::is_an_outage));
         match result {
-            Ok(has_company) => Ok(draft.expect("it was committed").1.linger(link, has_company)),
+            Ok(()) => Ok(draft.expect(HAS_DRAFT).1.linger(link, self.acquaintances.are_any())),
             Err(TransferError::Local(_)) if link.controls.is_cancelled() => Err(TransferError::Cancelled),
             Err(TransferError::Local(error)) => Err(at_path(&self.path, &error).into()),
             Err(error) => Err(error),
         }
     }
 
-    /// Returns whether other hosts may want pieces.
-    fn attempt(&mut self, link: &mut Link<'_>) -> Result<bool, AttemptError> {
-        let (controls, (id, manifest_bytes)) = (link.controls, self.list(link)?);
-        let is_cancelled = || controls.is_cancelled();
-        self.draft.take_if(|(draft, _)| draft.holder.manifest.id != id);
+    fn attempt(&mut self, link: &mut Link<'_>, chosen: &Chosen) -> Result<(), AttemptError> {
+        let (stop, decision) = (link.stop_at_disk(), link.controls.decision());
+        self.draft.take_if(|(draft, _)| draft.holder.manifest.id != chosen.manifest.id);
         if self.draft.is_none() {
-            let manifest = fetch_manifest(link, id, manifest_bytes)?;
-            *controls.progress() =
-                Progress { total_bytes: Some(manifest.total_bytes()), ..Progress::default() };
-            let draft = Draft::open(Place::local(&self.path)?, manifest, true, &is_cancelled)
-                .map_err(AttemptError::of_draft)?;
-            controls.progress().resumed_bytes = draft.holder.held_bytes();
-            let sharing = Sharing::begin(&link.endpoint, &draft.holder);
-            self.draft = Some((draft, sharing));
+            link.at_disk(|link| self.open(link, chosen))?.map_err(AttemptError::of_draft)?;
         }
-        let (draft, _) = self.draft.as_ref().expect("it has just been opened");
-        let mut fetch = Fetch::new(link, draft);
+        self.fetch(link)?;
+        link.at_commit(&decision, || self.on_draft(|draft| Ok(draft.sync(&stop)?)))??;
+        self.confirm(link, chosen)?;
+        link.at_commit(&decision, || self.on_draft(|draft| draft.commit(&decision)))?
+    }
+
+    fn open(&mut self, link: &Link<'_>, Chosen { manifest, .. }: &Chosen) -> io::Result<()> {
+        *link.controls.progress() =
+            Progress { total_bytes: Some(manifest.total_bytes()), ..Progress::default() };
+        let place = self.place.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
+        let draft = Draft::open(place.clone(), manifest.clone(), true, &link.stop_at_disk())?;
+        link.controls.progress().resumed_bytes = draft.holder.held_bytes();
+        let sharing = Sharing::begin(&link.endpoint, &draft.holder);
+        (self.draft, self.acquaintances) = (Some((draft, sharing)), Acquaintances::default());
+        Ok(())
+    }
+
+    fn fetch(&mut self, link: &Link<'_>) -> Result<(), AttemptError> {
+        let (draft, _) = self.draft.as_ref().expect(HAS_DRAFT);
+        let mut fetch = Fetch::new(link, draft, std::mem::take(&mut self.acquaintances));
         let fetched = fetch.run();
-        self.doubted = fetch.source_is_wrong.then_some(id);
-        let has_company = fetch.crowd.others > 0;
-        let written = { fetch }.failed_write.map_or(Ok(()), Err);
-        if written.is_ok() {
-            fetched?;
-        }
-        let synced = written.and_then(|()| draft.sync(&is_cancelled));
-        match synced.map_err(TransferError::Local).and_then(|()| draft.commit(&controls.decision())) {
-            Ok(()) => Ok(has_company),
-            Err(error) => {
-                self.draft = None;
-                Err(if let TransferError::Local(error) = error {
-                    AttemptError::of_draft(error)
-                } else {
-                    error.into()
-                })
-            }
+        self.origin.doubted = fetch.source_is_wrong.then_some(draft.holder.manifest.id);
+        self.acquaintances = fetch.crowd.acquaintances();
+        match ({ fetch }.failed_write, fetched) {
+            (Some(error), Err(AttemptError::Stale)) => self.on_draft(|_| Err(error.into())),
+            (_, fetched) => fetched,
         }
     }
 
-    fn list(&mut self, link: &mut Link<'_>) -> Result<(ManifestId, usize), AttemptError> {
-        let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
-        let mut request = List { name, survey: None, doubted: self.doubted.take() };
-        loop {
-            match wire::ask(link, wire::LIST, &wire::encode(&request)) {
-                Ok(Listing::Pending(survey)) => (request.survey, request.doubted) = (Some(survey), None),
-                Ok(Listing::Ready { id, manifest_bytes, name }) => {
-                    self.resolved = name;
-                    return Ok((id, manifest_bytes));
-                }
-                Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.resolved.is_some() => {
-                    self.resolved = None;
-                    return Err(AttemptError::Stale);
-                }
-                Err(error) => return Err(error),
-            }
+    /// Fails unless the source still has `chosen`. Files that are added, or change where they have been sent, show in no other way.
+    fn confirm(&mut self, link: &mut Link<'_>, chosen: &Chosen) -> Result<(), AttemptError> {
+        chosen.settles_at.map_or(Ok(()), |at| link.let_settle(at))?;
+        match self.origin.look(link) {
+            Ok(now) if now.manifest.id == chosen.manifest.id => Ok(()),
+            Ok(_) => Err(AttemptError::Stale),
+            // Pullers finish without their source. No newer version is to be had.
+            Err(AttemptError::Failed(error)) if error.is_an_outage() && chosen.settles_at.is_none() => Ok(()),
+            Err(error) => Err(error),
         }
     }
-}
 
-fn fetch_manifest(link: &mut Link<'_>, id: ManifestId, bytes: usize) -> Result<Arc<Manifest>, AttemptError> {
-    let mut encoded = Vec::new();
-    for offset in (0..bytes.min(MAX_ENCODED_BYTES)).step_by(wire::MANIFEST_PART_BYTES) {
-        let part = link.ask_of(wire::MANIFEST, &wire::encode(&(id, offset)))?;
-        encoded.extend_from_slice(&part[..part.len().min(wire::MANIFEST_PART_BYTES)]);
-    }
-    match Manifest::decode(encoded.into()) {
-        Ok(manifest) if manifest.id == id => Ok(manifest.into()),
-        Ok(_) => Err(link.refused("its manifest is not the one that it named".into())),
-        Err(error) => Err(link.refused(error.to_string())),
+    /// A draft that fails is not used again.
+    fn on_draft(
+        &mut self,
+        work: impl FnOnce(&Draft) -> Result<(), TransferError>,
+    ) -> Result<(), AttemptError> {
+        work(&self.draft.as_ref().expect(HAS_DRAFT).0).map_err(|error| {
+            self.draft = None;
+            if let TransferError::Local(error) = error { AttemptError::of_draft(error) } else { error.into() }
+        })
     }
 }

@@ -1,58 +1,109 @@
 //! Pushes a folder: asks the server what it wants next, and gives it that, until the folder has been committed.
 
 use std::io;
-use std::path::Path;
-use std::sync::Mutex;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use cap_std::fs::Dir;
 use lanebreak::{MAX_TIMEOUT, Payload};
+use rustix::fs::{CWD, Mode, OFlags, openat};
 
 use super::headway::Headway;
+use super::hub::tree_to_push;
 use super::manifest::{Manifest, Part};
-use super::parallel;
-use super::survey::Tree;
+use super::parallel::{self, Stop};
+use super::survey::{Survey, SurveyError, Tree};
+use super::window::Window;
 use super::wire::{self, MANIFEST_PART_BYTES, PUSH, Push, Stage};
 use crate::buffers::Buffers;
+use crate::descriptors::patiently;
 use crate::error::AttemptError;
 use crate::link::Link;
 use crate::message::Ticket;
+use crate::place::working_directory;
 use crate::{Progress, TransferError, lock};
 
 const PIECES_AT_ONCE: usize = 8;
 /// After a piece has failed, or the server had no room for it.
 const PAUSE: Duration = Duration::from_millis(50);
 
-pub(crate) fn push(link: &mut Link<'_>, path: &Path) -> Result<(), TransferError> {
-    let controls = link.controls;
-    let surveyed = open(path).and_then(|tree| Ok((tree.survey(&|| controls.is_cancelled())?, tree)));
-    let (survey, tree) = surveyed.map_err(|error| match controls.is_cancelled() {
-        true => TransferError::Cancelled,
-        false => io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into(),
-    })?;
-    link.is_push = true;
-    link.persist(TransferError::Restarting { peer: link.peer }, |link| attempt(link, &tree, &survey.manifest))
+pub(crate) struct FolderPush {
+    path: PathBuf,
+    /// The working directory as the push began, if the path is relative.
+    base: Option<Arc<Dir>>,
+    /// Each is made once. Whenever the push is resumed, it sends that version of that folder or fails.
+    tree: Option<Tree>,
+    survey: Option<Survey>,
 }
 
-/// No link may lead out of the folder, or a push could give away any file of the sender's. A model hub's cache keeps a folder
-/// as `snapshots/REVISION`, with links into `blobs`, so there the two count as one.
-fn open(path: &Path) -> io::Result<Tree> {
-    let path = path.canonicalize()?;
-    let snapshots =
-        path.ancestors().find(|it| it.ends_with("snapshots") && it.with_file_name("blobs").is_dir());
-    let root = snapshots.and_then(Path::parent).unwrap_or(&path);
-    let path = Path::new(".").join(path.strip_prefix(root).expect("the root is an ancestor"));
-    Ok(Tree { path, ..Tree::of(Dir::open_ambient_dir(root, cap_std::ambient_authority())?) })
+impl FolderPush {
+    pub fn new(path: PathBuf) -> Self {
+        let base = path.is_relative().then(working_directory).and_then(Result::ok);
+        let path = if base.is_some() { path } else { std::path::absolute(&path).unwrap_or(path) };
+        Self { path, base, tree: None, survey: None }
+    }
+
+    pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
+        let (stop, controls, path) = (link.stop_at_disk(), link.controls, self.path.clone());
+        let explain = |error| match error {
+            _ if controls.is_cancelled() => TransferError::Cancelled,
+            SurveyError::Shrinking | SurveyError::Changed => TransferError::Changed,
+            SurveyError::Unreadable(error) => {
+                io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into()
+            }
+        };
+        let (tree, survey) = link.at_disk(|_| self.surveyed(&stop))?.map_err(explain)?;
+        // Once is enough. It can take so long that the server forgets the push, which then begins again.
+        let mut is_confirmed = false;
+        let mut confirm = |link: &mut Link<'_>| {
+            if !is_confirmed {
+                link.pause(
+                    survey
+                        .settles_at
+                        .map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())),
+                )?;
+                link.at_disk(|_| tree.confirm(survey, &stop))?.map_err(explain)?;
+                is_confirmed = true;
+            }
+            Ok(())
+        };
+        link.is_push = true;
+        link.persist(TransferError::Restarting { peer: link.peer }, |link| {
+            attempt(link, tree, &survey.manifest, &mut confirm)
+        })
+    }
+
+    fn surveyed(&mut self, stop: Stop<'_>) -> Result<(&Tree, &Survey), SurveyError> {
+        let tree = self.tree.take().map_or_else(|| self.open().map_err(SurveyError::Unreadable), Ok)?;
+        let tree = self.tree.insert(tree);
+        let survey = self.survey.take().map_or_else(|| tree.survey(stop), Ok)?;
+        Ok((tree, self.survey.insert(survey)))
+    }
+
+    fn open(&self) -> io::Result<Tree> {
+        let base = self.base.as_ref().map_or(CWD, |base| base.as_fd());
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        patiently(|| tree_to_push(openat(base, &self.path, flags, Mode::empty())?.into(), &self.path))
+    }
 }
 
-fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), AttemptError> {
+/// `confirm` fails if the folder has changed. Files that are added, or change where they have been sent, show in no other way.
+fn attempt(
+    link: &mut Link<'_>,
+    tree: &Tree,
+    manifest: &Manifest,
+    mut confirm: impl FnMut(&mut Link<'_>) -> Result<(), AttemptError>,
+) -> Result<(), AttemptError> {
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
     let (name, manifest_bytes) = (link.name.trim_end_matches('/'), manifest.encoded.len());
     let ask = |link: &mut Link<'_>, push: Push<'_>, data: &[u8]| {
         wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
     };
     let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::default());
+    let window = Mutex::new(Window::new(PIECES_AT_ONCE));
     let mut note = |done_bytes| {
         let resumed_bytes = *first_held.get_or_insert(done_bytes);
         *controls.progress() = Progress { total_bytes: Some(total_bytes), done_bytes, resumed_bytes };
@@ -61,19 +112,21 @@ fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), 
         stage = match stage {
             Stage::Manifest(offset) => {
                 let rest = manifest.encoded.get(offset..).unwrap_or_default();
-                ask(
+                let stage = ask(
                     link,
                     Push::Manifest { name, manifest_bytes, offset },
                     &rest[..rest.len().min(MANIFEST_PART_BYTES)],
-                )?
+                );
+                if offset == 0 { link.vouch_for(stage)? } else { stage? }
             }
             Stage::Working => ask(link, Push::Status, &[])?,
             Stage::Wants { parts, held_bytes } => {
                 note(held_bytes);
-                put(link, (ticket, tree, manifest), &parts, &headway)?;
+                link.at_disk(|link| put(link, (ticket, tree, manifest), &parts, (&headway, &window)))??;
                 ask(link, Push::Status, &[])?
             }
             Stage::Synced => {
+                confirm(link)?;
                 // In this order, so that a cancellation either stops the commit or knows that it may not have.
                 controls.has_asked_to_commit.store(true, SeqCst);
                 if controls.is_cancelled() {
@@ -89,29 +142,39 @@ fn attempt(link: &mut Link<'_>, tree: &Tree, manifest: &Manifest) -> Result<(), 
     }
 }
 
-/// Sends `parts` until one fails. The server's next answer says what became of that.
+/// Sends `parts` until one fails, or the window changes. The server's next answer says what became of that.
 fn put(
     link: &Link<'_>,
     (ticket, tree, manifest): (u64, &Tree, &Manifest),
     parts: &[Part],
-    headway: &Mutex<Headway>,
+    (headway, window): (&Mutex<Headway>, &Mutex<Window>),
 ) -> Result<(), TransferError> {
-    let (endpoint, peer, controls) = (&link.endpoint, link.peer, link.controls);
+    let (endpoint, peer, controls, watch) = (&link.endpoint, link.peer, link.controls, &link.watch);
     let (began, done_before, buffers) = (Instant::now(), controls.progress().done_bytes, Buffers::default());
-    let sent = parallel::for_each(parts.len(), PIECES_AT_ONCE, &|| controls.is_cancelled(), |number| {
-        let part = parts[number];
-        let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
-        let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))), data.clone()]);
-        let Err(error) = endpoint.call(peer, PUSH, request).wait() else {
-            controls.progress().done_bytes += data.len() as u64;
-            return Ok(());
-        };
-        if !manifest.is_part(part, &data) {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        std::thread::sleep(PAUSE);
-        if lock(headway).on_failure(&error.failure) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-    });
+    let (pieces, stop) = (lock(window).pieces(), link.stop_at_disk());
+    let sent =
+        parallel::for_each(parts.len(), pieces, &|| stop() || lock(window).pieces() != pieces, |number| {
+            let part = parts[number];
+            let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
+            let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))), data.clone()]);
+            let sent_at = Instant::now();
+            let Err(error) = endpoint.call(peer, PUSH, request).wait() else {
+                watch.on_answer();
+                lock(window).on_piece(sent_at.elapsed());
+                controls.progress().done_bytes += data.len() as u64;
+                return Ok(());
+            };
+            if !manifest.is_part(part, &data) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            lock(window).on_failure(sent_at.elapsed());
+            std::thread::sleep(PAUSE);
+            if lock(headway).on_failure(&error.failure) {
+                Ok(())
+            } else {
+                Err(io::ErrorKind::Interrupted.into())
+            }
+        });
     match sent.as_ref().map_err(io::Error::kind) {
         Ok(()) | Err(io::ErrorKind::Interrupted) => {
             let has_gained = controls.progress().done_bytes > done_before;

@@ -22,7 +22,7 @@ const EARLIER_VERSIONS: usize = 3;
 /// How many files are looked for in a folder, to see whether it is an earlier version.
 const SAMPLED_FILES: usize = 64;
 
-/// The folders in `parent` that have most of the manifest's names with the same lengths, and of those the newest.
+/// The folders in `parent` that have the most bytes under the manifest's names, and of those the newest.
 pub fn earlier_versions(parent: &Dir, manifest: &Manifest) -> Vec<Tree> {
     let dated = |entry: cap_std::fs::DirEntry| {
         let is_draft = entry.file_name().as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes());
@@ -34,8 +34,9 @@ pub fn earlier_versions(parent: &Dir, manifest: &Manifest) -> Vec<Tree> {
     let files = Vec::from_iter(manifest.entries.iter().filter(|entry| entry.bytes > Some(0)));
     let likeness = |folder: &Dir| {
         let sample = files.iter().step_by(files.len().div_ceil(SAMPLED_FILES).max(1));
-        let is_there = |path: &str, bytes| folder.metadata(path).is_ok_and(|facts| facts.len() == bytes);
-        sample.filter_map(|file| file.bytes.filter(|&bytes| is_there(&file.path, bytes))).sum::<u64>()
+        let lengths = sample.filter_map(|file| Some((file.bytes?, folder.metadata(&file.path).ok()?.len())));
+        // A file of another length is less likely to have the same blocks.
+        lengths.map(|(new, old)| if new == old { 2 * new } else { new.min(old) }).sum::<u64>()
     };
     let newest = folders.iter().rev().take(NEIGHBOURS);
     let mut alike =

@@ -6,20 +6,25 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::{Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large};
 use super::parallel::{self, Stop};
-use crate::descriptors::patiently;
+use crate::descriptors::{has_many_to_spare, is_shortage, patiently};
 use crate::drafts::DRAFT_PREFIX;
 use crate::lease::Keeper;
 use crate::message::Ticket;
+use crate::page_cache::fresh_metadata;
+use crate::store::if_found;
 use crate::{Source, lock};
 
 /// A folder that changes during so many surveys in a row is still being written.
-const TRIES: usize = 3;
+pub const TRIES: usize = 3;
 /// One thread hashes so many blocks of a file for each opening of it.
 const BLOCKS_A_TASK: usize = 32;
 
@@ -27,25 +32,68 @@ const BLOCKS_A_TASK: usize = 32;
 pub struct Tree {
     pub root: Dir,
     pub path: PathBuf,
+    /// If there are any, links may lead only into these parts of the root.
+    pub bounds: Vec<PathBuf>,
     pub leases: Arc<Keeper>,
 }
 
 pub struct Survey {
     pub manifest: Arc<Manifest>,
+    /// When the last of its files will have [settled](Source::settles_at).
+    pub settles_at: Option<Instant>,
     /// Of the file at each opening.
     versions: Vec<Ticket>,
 }
 
+pub enum SurveyError {
+    /// The folder has lost entries, and gained none, as one does that is being removed.
+    Shrinking,
+    /// It has changed in another way.
+    Changed,
+    Unreadable(io::Error),
+}
+
+impl From<io::Error> for SurveyError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::Shrinking,
+            io::ErrorKind::StaleNetworkFileHandle => Self::Changed,
+            _ => Self::Unreadable(error),
+        }
+    }
+}
+
+#[derive(PartialEq)]
+struct Walk {
+    entries: Vec<Entry>,
+    /// For each entry that is a file.
+    written_at: Vec<Option<SystemTime>>,
+}
+
 impl Tree {
     pub fn of(folder: Dir) -> Self {
-        Self { root: folder, path: ".".into(), leases: Arc::default() }
+        Self { root: folder, path: ".".into(), bounds: Vec::new(), leases: Arc::default() }
     }
 
     pub fn open(&self, path: &str) -> io::Result<File> {
         // Opening a named pipe would otherwise wait for a writer.
+        self.open_as(path, libc::O_NONBLOCK)
+    }
+
+    fn open_as(&self, path: &str, flags: i32) -> io::Result<File> {
         let mut options = OpenOptions::new();
-        options.read(true).custom_flags(libc::O_NONBLOCK);
-        patiently(|| self.root.open_with(self.path.join(path), &options)).map(cap_std::fs::File::into_std)
+        options.read(true).custom_flags(flags);
+        patiently(|| self.root.open_with(self.admitted(path)?, &options)).map(cap_std::fs::File::into_std)
+    }
+
+    /// The way from the root to `path`, unless that leads out of bounds.
+    fn admitted(&self, path: &str) -> io::Result<PathBuf> {
+        if self.bounds.is_empty() {
+            return Ok(self.path.join(path));
+        }
+        let real_path = self.root.canonicalize(self.path.join(path))?;
+        let is_within = self.bounds.iter().any(|bound| real_path.starts_with(bound));
+        if is_within { Ok(real_path) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
 
     /// Reads `part`, and does not check it.
@@ -56,29 +104,41 @@ impl Tree {
         })
     }
 
-    pub fn survey(&self, stop: Stop<'_>) -> io::Result<Survey> {
-        let mut last = None;
+    /// A file whose times move, as when a backup links to it, is hashed again.
+    pub fn survey(&self, stop: Stop<'_>) -> Result<Survey, SurveyError> {
+        let (walk, mut last) = (self.dated_walk()?, None);
         for _ in 0..TRIES {
-            let entries = self.walk()?;
-            let hashes = Mutex::new(vec![Hash::default(); blocks_of(&entries)?.len()]);
-            let versions = self.scan(&entries, Some(&hashes), stop);
-            if self.walk()? == entries {
-                let survey =
-                    Survey { versions: versions?, manifest: Manifest::new(&entries, &lock(&hashes))?.into() };
-                if last.replace(survey.manifest.id) == last || self.is_still(&survey, stop) {
-                    return Ok(survey);
-                }
+            let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
+            let scanned = self.scan(&walk.entries, Some(&hashes), stop);
+            match self.dated_walk()? {
+                now if are_remains(&now.entries, &walk.entries) => return Err(SurveyError::Shrinking),
+                now if now != walk => return Err(SurveyError::Changed),
+                _ => {}
+            }
+            let (versions, settles_at) = match scanned {
+                Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => continue,
+                scanned => scanned?,
+            };
+            let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
+            let survey = Survey { manifest, settles_at, versions };
+            if last.replace(survey.manifest.id) == last || self.is_still(&survey, stop) {
+                return Ok(survey);
             }
         }
-        Err(io::Error::new(
-            io::ErrorKind::ResourceBusy,
-            "the folder keeps changing; copy it once it is complete",
-        ))
+        Err(SurveyError::Changed)
     }
 
-    pub fn is_still(&self, Survey { manifest, versions }: &Survey, stop: Stop<'_>) -> bool {
+    pub fn is_still(&self, Survey { manifest, versions, .. }: &Survey, stop: Stop<'_>) -> bool {
         self.has_shape_of(manifest)
-            && self.scan(&manifest.entries, None, stop).is_ok_and(|now| now == *versions)
+            && self.scan(&manifest.entries, None, stop).is_ok_and(|(now, _)| now == *versions)
+    }
+
+    /// Fails unless the folder still holds what `survey` found. That takes hashing only if a file's times have moved.
+    pub fn confirm(&self, survey: &Survey, stop: Stop<'_>) -> Result<(), SurveyError> {
+        let is_same = self.is_still(survey, stop)
+            || self.walk()? == survey.manifest.entries
+                && self.survey(stop)?.manifest.id == survey.manifest.id;
+        if is_same { Ok(()) } else { Err(SurveyError::Changed) }
     }
 
     /// Whether it has the names and lengths of `manifest`, and no others.
@@ -87,9 +147,20 @@ impl Tree {
     }
 
     pub fn walk(&self) -> io::Result<Vec<Entry>> {
+        self.dated_walk().map(|walk| walk.entries)
+    }
+
+    /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
+    fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
         while let Some(folder) = folders.pop() {
-            for item in patiently(|| self.root.read_dir(self.path.join(&folder))).map_err(naming(&folder))? {
+            let items = match patiently(|| self.root.read_dir(self.admitted(&folder)?)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
+                    return Err(error);
+                }
+                items => if_found(items).map_err(naming(&folder))?,
+            };
+            for item in items.into_iter().flatten() {
                 let name = item?
                     .file_name()
                     .into_string()
@@ -97,32 +168,33 @@ impl Tree {
                 if name.starts_with(DRAFT_PREFIX) {
                     continue;
                 }
-                let entry = self.look_at(folder.clone() + &name)?;
+                let Some((entry, written_at)) = self.look_at(folder.clone() + &name)? else { continue };
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
-                found.push(entry);
+                found.push((entry, written_at));
                 if found.len() > MAX_ENTRIES {
                     return Err(too_large());
                 }
             }
         }
-        found.sort_by(|one, other| one.path.cmp(&other.path));
-        Ok(found)
+        found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
+        let (entries, written_at) = found.into_iter().unzip();
+        Ok(Walk { entries, written_at })
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.
-    fn look_at(&self, path: String) -> io::Result<Entry> {
-        let whole_path = self.path.join(&path);
-        let facts =
-            patiently(|| self.root.metadata(&whole_path)).map_err(|error| self.explain(error, &whole_path));
-        let facts = facts.map_err(naming(&path))?;
+    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Option<SystemTime>)>> {
+        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| fresh_metadata(&file));
+        let facts = if_found(facts.map_err(|error| self.explain(error, &self.path.join(&path))));
+        let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
         if !facts.is_file() && !facts.is_dir() {
             return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
         }
-        Ok(Entry { path, bytes: facts.is_file().then(|| facts.len()) })
+        let written_at = facts.modified().ok().filter(|_| facts.is_file());
+        Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, written_at)))
     }
 
     fn explain(&self, error: io::Error, path: &Path) -> io::Error {
-        if self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
+        if !is_shortage(&error) && self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
             io::Error::other(format!(
                 "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed"
             ))
@@ -131,13 +203,13 @@ impl Tree {
         }
     }
 
-    /// Opens every file, gives its version at each opening, and fills any `hashes`.
+    /// Opens every file, and fills any `hashes`. It gives the version at each opening, and when all will have settled.
     fn scan(
         &self,
         entries: &[Entry],
         hashes: Option<&Mutex<Vec<Hash>>>,
         stop: Stop<'_>,
-    ) -> io::Result<Vec<Ticket>> {
+    ) -> io::Result<(Vec<Ticket>, Option<Instant>)> {
         let blocks = Vec::from_iter(blocks_of(entries)?.into_iter().enumerate());
         let files = blocks.chunk_by(|(_, one), (_, next)| one.entry == next.entry);
         let tasks = files
@@ -148,10 +220,21 @@ impl Tree {
             tasks.chain(entries.iter().filter(|it| it.bytes == Some(0)).map(|it| (it, &[][..]))),
         );
         let versions = Mutex::new(vec![Ticket::default(); tasks.len()]);
+        let (settles_at, keeps_leases) = (Mutex::new(None), AtomicBool::new(true));
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
             let (Entry { path, .. }, blocks) = tasks[task];
             let source = self.open(path).and_then(Source::of).map_err(naming(path))?;
-            self.leases.keep(source.lease());
+            // A lease that is kept only saves hashing again, and takes a descriptor.
+            if source.lease().is_some_and(|lease| lease.ticket.is_some()) && keeps_leases.load(Relaxed) {
+                match has_many_to_spare(&self.root) {
+                    true => self.leases.keep(source.lease()),
+                    false => keeps_leases.store(false, Relaxed),
+                }
+            }
+            if let Some(at) = source.settles_at() {
+                let mut latest = lock(&settles_at);
+                *latest = latest.max(Some(at));
+            }
             lock(&versions)[task] = source.ticket();
             let Some(hashes) = hashes else { return Ok(()) };
             for &(number, block) in blocks {
@@ -162,13 +245,23 @@ impl Tree {
             }
             Ok(())
         })?;
-        Ok(std::mem::take(&mut lock(&versions)))
+        Ok((std::mem::take(&mut lock(&versions)), *lock(&settles_at)))
     }
 }
 
-/// The error's kind is dropped, since a missing file within a folder must not read as a missing folder.
+/// Whether a folder has lost some of its `earlier` entries, and has gained none. Both are in order.
+pub fn are_remains(entries: &[Entry], earlier: &[Entry]) -> bool {
+    let was_there = |entry: &Entry| earlier.binary_search_by(|it| it.path.cmp(&entry.path)).is_ok();
+    entries.len() < earlier.len() && entries.iter().all(was_there)
+}
+
+/// An error that may pass is left as it is. Any other loses its kind, since a missing file within a folder must not read as a
+/// missing folder.
 fn naming(path: &str) -> impl Fn(io::Error) -> io::Error {
     move |error| {
+        if is_shortage(&error) || error.kind() == io::ErrorKind::StaleNetworkFileHandle {
+            return error;
+        }
         io::Error::other(format!("cannot read {:?}: {error}", if path.is_empty() { "." } else { path }))
     }
 }

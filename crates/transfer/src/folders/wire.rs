@@ -2,6 +2,7 @@
 //! data follows.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -49,12 +50,24 @@ pub struct List<'a> {
 pub enum Listing {
     /// Ask again, for this survey or a later one.
     Pending(u64),
-    Ready {
-        id: ManifestId,
-        manifest_bytes: usize,
-        /// The folder's name with no link in it.
-        name: Option<String>,
-    },
+    /// There is no version if the folder lost files during the survey.
+    Ready(Location, Option<Found>),
+}
+
+/// Tells one served folder from another, and from one that takes its name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    /// The folder's name with no link in it.
+    pub name: Option<String>,
+    pub inode: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    pub id: ManifestId,
+    pub manifest_bytes: usize,
+    /// If it may still have a writer, after how long to look at it again.
+    pub settles_in: Option<Duration>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -2,9 +2,15 @@
 
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
+mod changes;
 mod copying;
 mod crowds;
+mod limits;
+mod outages;
+mod paths;
+mod peers;
 mod versions;
+mod writers;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -213,3 +213,15 @@ fn no_file_in_shared_memory_stays_open_after_its_push_has_ended_or_its_server_ha
     server.endpoint.close();
     assert!(are_soon_closed(&server));
 }
+
+#[test]
+fn blocks_are_taken_from_a_file_that_has_since_got_a_new_header_and_grown() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    write(server.path("model/weights"), 6 * MIB);
+    finish(client.pull(&server, "model", "step-1")).unwrap();
+    let file = fs::File::options().write(true).open(server.path("model/weights")).unwrap();
+    [0, 6 * MIB as u64].into_iter().for_each(|offset| file.write_all_at(b"changed", offset).unwrap());
+    drop(file);
+    assert_eq!(finish(client.pull(&server, "model", "step-2")).unwrap().resumed_bytes, 5 * MIB as u64);
+    assert!(client.has("step-2", &contents(&server.path("model"))));
+}

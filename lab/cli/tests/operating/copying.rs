@@ -225,3 +225,20 @@ fn a_push_that_is_interrupted_in_its_commit_replaces_nothing_afterwards() {
         assert!(fs::read(site.path("served/file")).unwrap() == old, "it was replaced afterwards");
     }
 }
+
+/// Tries are made slow here by stopping `cp`, as its own disk could.
+#[test]
+fn tries_that_take_long_do_not_renew_a_copys_wait() {
+    let site = Site::new();
+    let ((server, peer), _) =
+        (site.serve(&own_address().to_string(), SLOW), site.write_random("file", LENGTH));
+    let mut copy = site.start(&format!("cp file {peer}/file --wait 3"));
+    wait_for_draft(&site, "served");
+    drop(server);
+    assert_says(&copy.wait_for("lanebreak: "), "waiting up to 3 s");
+    copy.signal(Signal::STOP);
+    std::thread::sleep(Duration::from_secs(4));
+    copy.signal(Signal::CONT);
+    assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
+    assert_eq!(copy.wait().code(), Some(1));
+}

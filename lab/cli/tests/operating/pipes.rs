@@ -80,3 +80,14 @@ fn a_server_reloads_and_drains_though_its_log_is_gone_full_or_stuck() {
         assert_eq!(status().unwrap().code(), Some(0), "{words}");
     }
 }
+
+#[test]
+fn a_command_whose_output_is_on_a_full_disk_says_so_and_a_good_copy_still_succeeds() {
+    let site = Site::new();
+    let (_server, peer) = site.serve("127.0.0.1:0", "");
+    for (words, code) in [(format!("cp keys {peer}/"), 0), ("keygen".into(), 1), (format!("ping {peer}"), 1)]
+    {
+        let said = expect_exit(site.command(&words).stdout(File::create("/dev/full").unwrap()), code);
+        assert!(said.contains("No space left") && !said.contains("panicked"), "{said}");
+    }
+}

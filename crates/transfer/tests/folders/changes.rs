@@ -1,0 +1,160 @@
+//! Folders that change, or go, while they are being copied.
+
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+
+use super::*;
+
+/// Has 24 MiB as `model`, which take it two seconds to send, and a link to that as `latest`.
+fn sender() -> Host {
+    let host = Host::server(builder().link_gbps(0.1));
+    (0..4).for_each(|shard| write(host.path(&format!("model/shard-{shard}")), 6 * MIB));
+    write(host.path("next/shard-0"), 10);
+    symlink("model", host.path("latest")).unwrap();
+    host
+}
+
+fn switch_latest(host: &Host) {
+    symlink("next", host.path("new link")).unwrap();
+    fs::rename(host.path("new link"), host.path("latest")).unwrap();
+}
+
+/// What `rm -r` leaves while it frees a large file.
+fn remove_the_last_shard(host: &Host) {
+    fs::remove_file(host.path("model/shard-3")).unwrap();
+}
+
+fn add_an_index(host: &Host) {
+    write(host.path("model/index"), 10);
+}
+
+fn change_what_has_been_sent(host: &Host) {
+    let file = fs::File::options().write(true).open(host.path("model/shard-0")).unwrap();
+    file.write_all_at(b"changed", 0).unwrap();
+}
+
+#[test]
+fn a_pull_does_not_take_the_remains_of_its_folder_for_a_version() {
+    let (client, server) = (Host::client(), sender());
+    let pull = client.pull(&server, "latest", "copy");
+    has_begun(&pull);
+    remove_the_last_shard(&server);
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    assert!(!client.path("copy").exists());
+}
+
+#[test]
+fn a_pull_whose_folder_is_being_removed_goes_where_its_link_leads_now() {
+    let (client, server) = (Host::client(), sender());
+    let pull = client.pull(&server, "latest", "copy");
+    has_begun(&pull);
+    switch_latest(&server);
+    remove_the_last_shard(&server);
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&server.path("next"))));
+}
+
+#[test]
+fn a_pull_takes_the_new_version_though_none_of_its_pieces_shows_the_change() {
+    let (client, server) = (Host::client(), sender());
+    let pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    add_an_index(&server);
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
+}
+
+#[test]
+fn a_push_fails_though_none_of_its_pieces_shows_the_change() {
+    for change in [add_an_index, change_what_has_been_sent] {
+        let (client, archive) = (sender(), Host::server(builder()));
+        let push = client.push(&archive, "model", "kept");
+        eventually("the first shard arrives", || push.progress().done_bytes >= 8 * MIB as u64);
+        change(&client);
+        let result = finish(push);
+        assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+        assert!(!archive.path("kept").exists());
+    }
+}
+
+#[test]
+fn a_backup_by_hard_links_fails_no_copy() {
+    let (host, other) = (sender(), Host::server(builder()));
+    let (push, pull) = (host.push(&other, "model", "pushed/copy"), other.pull(&host, "model", "pulled"));
+    has_begun(&push);
+    fs::hard_link(host.path("model/shard-0"), host.path("backup")).unwrap();
+    finish(push).and(finish(pull)).unwrap();
+    let sent = contents(&host.path("model"));
+    assert!(other.has("pushed/copy", &sent) && other.has("pulled", &sent));
+}
+
+#[test]
+fn a_push_that_is_resumed_sends_the_version_that_it_began_with_or_fails() {
+    for (change, is_intact) in [(switch_latest as fn(&Host), true), (remove_the_last_shard, false)] {
+        let (client, mut archive) = (sender(), Host::server(builder()));
+        let (sent, mut push) = (contents(&client.path("model")), client.push(&archive, "latest", "kept"));
+        has_begun(&push);
+        archive.endpoint.close();
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        change(&client);
+        archive.restart();
+        push.resume();
+        match finish(push) {
+            Ok(_) => assert!(is_intact && archive.has("kept", &sent), "it sent another version"),
+            Err(error) => assert!(!is_intact && matches!(error, TransferError::Changed), "{error}"),
+        }
+    }
+}
+
+/// Runs `change` once a survey has opened `model/held`, and before that survey can end: it waits for this file's writer.
+fn during_the_survey<T>(
+    host: &Host,
+    begin: impl FnOnce() -> Transfer<T>,
+    change: impl FnOnce(),
+) -> Transfer<T> {
+    let writer = fs::File::create(host.path("model/held")).unwrap();
+    let transfer = begin();
+    wait_for_a_reader(&host.path("model/held"));
+    change();
+    drop(writer);
+    transfer
+}
+
+fn wait_for_a_reader(path: &Path) {
+    let is_a_reader = |link: &Path| {
+        fs::read_link(link).is_ok_and(|file| file == path)
+            && link.symlink_metadata().is_ok_and(|facts| facts.permissions().mode() & 0o400 != 0)
+    };
+    eventually("the file is opened to read", || {
+        fs::read_dir("/proc/self/fd").unwrap().flatten().any(|descriptor| is_a_reader(&descriptor.path()))
+    });
+}
+
+#[test]
+fn a_removal_that_begins_while_a_folder_is_hashed_fails_its_copy() {
+    let (host, other) = (sender(), Host::server(builder()));
+    let pulled = finish(during_the_survey(
+        &host,
+        || other.pull(&host, "model", "copy"),
+        || remove_the_last_shard(&host),
+    ));
+    assert!(matches!(pulled, Err(TransferError::Changed)), "{pulled:?}");
+    let host = sender();
+    let pushed = finish(during_the_survey(
+        &host,
+        || host.push(&other, "model", "copy"),
+        || remove_the_last_shard(&host),
+    ));
+    assert!(matches!(pushed, Err(TransferError::Changed)), "{pushed:?}");
+}
+
+#[test]
+fn a_backup_by_hard_links_while_a_folder_is_hashed_fails_no_pull() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    fs::create_dir(server.path("model")).unwrap();
+    fs::File::create(server.path("model/weights")).unwrap().set_len(256 * MIB as u64).unwrap();
+    let pull = client.pull(&server, "model", "copy");
+    wait_for_a_reader(&server.path("model/weights"));
+    fs::hard_link(server.path("model/weights"), server.path("backup")).unwrap();
+    assert_eq!(finish(pull).unwrap().done_bytes, 256 * MIB as u64);
+}

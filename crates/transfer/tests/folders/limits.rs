@@ -1,0 +1,54 @@
+//! Slow links, and few descriptors.
+
+use lanebreak_test_support::in_own_process;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::*;
+
+#[test]
+fn a_folder_gets_through_a_link_that_carries_only_one_piece_in_a_calls_time() {
+    for is_a_push in [true, false] {
+        let (slow, other) = (Host::server(builder().link_gbps(0.008)), Host::server(builder()));
+        write(slow.path("model/weights"), 8 * MIB);
+        let result = match is_a_push {
+            true => finish(slow.push(&other, "model", "copy")),
+            false => finish(other.pull(&slow, "model", "copy")),
+        };
+        assert!(result.is_ok() && other.has("copy", &contents(&slow.path("model"))), "{result:?}");
+        let received = other.endpoint.stats().counters.bulk_bytes_received as usize;
+        assert!(received < 12 * MIB, "{received} bytes were sent");
+    }
+}
+
+/// Takes all of this process's descriptors but `free`.
+fn leave_descriptors(free: usize) -> Vec<fs::File> {
+    setrlimit(Resource::Nofile, Rlimit { current: Some(1_024), ..getrlimit(Resource::Nofile) }).unwrap();
+    let mut taken = Vec::from_iter(std::iter::from_fn(|| fs::File::open("/dev/null").ok()));
+    taken.split_off(free)
+}
+
+#[test]
+fn a_server_that_is_short_of_descriptors_for_its_survey_has_the_pull_wait() {
+    in_own_process(|| {
+        let (client, server) = (Host::client(), Host::server(builder()));
+        write(server.path("model/weights"), 10);
+        client.endpoint.ping(server.endpoint.address(), "").wait().unwrap();
+        let taken = leave_descriptors(2);
+        let pull = client.pull(&server, "model", "copy");
+        // A survey tries for two seconds.
+        std::thread::sleep(Duration::from_secs(3));
+        drop(taken);
+        finish(pull).unwrap();
+    });
+}
+
+#[test]
+fn a_push_from_shared_memory_leaves_its_program_descriptors() {
+    in_own_process(|| {
+        let client = Host { root: TempDir::new_in("/dev/shm").unwrap(), ..Host::client() };
+        let server = Host::server(builder());
+        (0..300).for_each(|number| write(client.path(&format!("model/{number}")), 10));
+        let _taken = leave_descriptors(120);
+        finish(client.push(&server, "model", "copy")).unwrap();
+    });
+}

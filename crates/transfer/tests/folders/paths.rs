@@ -1,0 +1,57 @@
+//! Where a folder may be, and where its links may lead.
+
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use lanebreak_test_support::{in_own_process, skip};
+
+use super::*;
+
+#[test]
+fn a_push_follows_links_into_a_hubs_shared_blobs_and_nowhere_else_in_its_cache() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    let (snapshot, blob) = ("models--a--b/snapshots/main", client.path("models--a--b/blobs/1f"));
+    for name in [
+        "blobs/f5/f548",
+        "token",
+        "models--c--d/blobs/2e",
+        "models--a--b/blobs/3d",
+        &format!("{snapshot}/config"),
+    ] {
+        write(client.path(name), 10);
+    }
+    symlink("../../blobs/1f", client.path(snapshot).join("weights")).unwrap();
+    for target in ["../../token", "../../models--c--d/blobs/2e", "../../models--c--d", "../../blobs/../token"]
+    {
+        symlink(target, &blob).unwrap();
+        let error = finish(client.push(&server, snapshot, "copy")).unwrap_err();
+        assert!(error.to_string().contains("stay within"), "{error}");
+        fs::remove_file(&blob).unwrap();
+    }
+    symlink("../../blobs/f5/f548", blob).unwrap();
+    finish(client.push(&server, snapshot, "copy")).unwrap();
+    assert!(server.has("copy", &contents(&client.path(snapshot))));
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn relative_paths_work_below_a_folder_that_may_not_be_entered() {
+    in_own_process(|| {
+        let closed = TempDir::new().unwrap();
+        let here = closed.path().join("here");
+        fs::create_dir(&here).and_then(|()| std::env::set_current_dir(&here)).unwrap();
+        for (folder, mode) in [(closed.path(), 0o700), (&here, 0o777)] {
+            fs::set_permissions(folder, fs::Permissions::from_mode(mode)).unwrap();
+        }
+        // SAFETY: it takes no pointer.
+        let act_as = |user| unsafe { libc::seteuid(user) == 0 };
+        if !act_as(65_534) {
+            return skip("it needs root");
+        }
+        let (client, server) = (Host::client(), Host::server(builder()));
+        write("model/weights".into(), 10);
+        finish(client.endpoint.push_folder(server.endpoint.address(), "model", "model")).unwrap();
+        finish(client.endpoint.pull_folder(server.endpoint.address(), "model", "./copy/")).unwrap();
+        assert!(contents("copy".as_ref()) == contents("model".as_ref()));
+        act_as(0);
+    });
+}
