@@ -13,11 +13,12 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
-use lanebreak::fork::{PerProcess, Process};
+use lanebreak::fork::PerProcess;
 use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
 use crate::lock;
 use crate::message::Ticket;
+use crate::unshared::Unshared;
 
 /// A writer that has just finished may take a moment to close its file. A call to a server lasts for two seconds.
 const WAIT_FOR_WRITERS: Duration = Duration::from_secs(1);
@@ -81,11 +82,11 @@ pub(crate) struct HasWriter;
 /// An open file and its lease, which is never taken again once it has been given back.
 #[derive(Debug)]
 pub(crate) struct Lease {
-    pub file: Arc<File>,
+    /// A child of `fork` that shared it would keep the lease after this process had died, and never give it back.
+    file: Unshared<Arc<File>>,
     /// Set for a file in memory, of which only an unbroken lease shows that it is still the same.
     pub ticket: Option<Ticket>,
     identity: (u64, u64),
-    process: Process,
 }
 
 impl Lease {
@@ -100,8 +101,8 @@ impl Lease {
             return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
         }
         let ticket = IN_MEMORY.contains(&kind).then(Ticket::random);
-        let (identity, process) = ((facts.dev(), facts.ino()), Process::current());
-        let lease = Arc::new(Self { file: file.clone(), ticket, identity, process });
+        let identity = (facts.dev(), facts.ino());
+        let lease = Arc::new(Self { file: Unshared::new(file.clone()), ticket, identity });
         let reason = loop {
             let taken = lock(LEASES.get()).take(&lease);
             match taken {
@@ -134,8 +135,8 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        // Closing is not enough, since a child of `fork` may share the open file. Such a child leaves the lease alone.
-        if self.process == Process::current() {
+        // Closing is not enough, since a child of a bare system call shares the open file. Such a child leaves the lease alone.
+        if self.file.is_this_process() {
             let _ = self.set(libc::F_UNLCK);
         }
     }

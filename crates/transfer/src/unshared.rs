@@ -24,13 +24,14 @@ type Held = ManuallyDrop<MutexGuard<'static, Vec<RawFd>>>;
 // It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
 thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
 
-pub(crate) struct Unshared {
-    file: File,
+#[derive(Debug)]
+pub(crate) struct Unshared<F: AsRawFd = File> {
+    file: F,
     process: Process,
 }
 
-impl Unshared {
-    pub fn new(file: File) -> Self {
+impl<F: AsRawFd> Unshared<F> {
+    pub fn new(file: F) -> Self {
         mind_forks();
         lock(&DESCRIPTORS).push(file.as_raw_fd());
         Self { file, process: Process::current() }
@@ -42,15 +43,15 @@ impl Unshared {
     }
 }
 
-impl Deref for Unshared {
-    type Target = File;
+impl<F: AsRawFd> Deref for Unshared<F> {
+    type Target = F;
 
-    fn deref(&self) -> &File {
+    fn deref(&self) -> &F {
         &self.file
     }
 }
 
-impl Drop for Unshared {
+impl<F: AsRawFd> Drop for Unshared<F> {
     fn drop(&mut self) {
         if self.is_this_process() {
             lock(&DESCRIPTORS).retain(|descriptor| *descriptor != self.file.as_raw_fd());

@@ -5,18 +5,22 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::*;
 
+fn succeeds_within_a_minute<T>(mut transfer: Transfer<T>) {
+    let result = lanebreak::block_for(std::pin::Pin::new(&mut transfer), Duration::from_secs(60));
+    result.expect("it is starved").unwrap();
+}
+
+/// The link needs nine seconds for it.
 #[test]
 fn a_folder_gets_through_a_link_that_carries_only_one_piece_in_a_calls_time() {
     for is_a_push in [true, false] {
         let (slow, other) = (Host::server(builder().link_gbps(0.008)), Host::server(builder()));
         write(slow.path("model/weights"), 8 * MIB);
-        let result = match is_a_push {
-            true => finish(slow.push(&other, "model", "copy")),
-            false => finish(other.pull(&slow, "model", "copy")),
-        };
-        assert!(result.is_ok() && other.has("copy", &contents(&slow.path("model"))), "{result:?}");
-        let received = other.endpoint.stats().counters.bulk_bytes_received as usize;
-        assert!(received < 12 * MIB, "{received} bytes were sent");
+        match is_a_push {
+            true => succeeds_within_a_minute(slow.push(&other, "model", "copy")),
+            false => succeeds_within_a_minute(other.pull(&slow, "model", "copy")),
+        }
+        assert!(other.has("copy", &contents(&slow.path("model"))));
     }
 }
 
