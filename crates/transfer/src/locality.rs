@@ -25,7 +25,7 @@ pub(crate) fn has_only_local_locks(file: impl AsFd) -> bool {
         let id = format!("{} ", statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id);
         let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
         let (_, kind) = mounts.lines().find(|line| line.starts_with(&id))?.split_once(" - ")?;
-        Some(matches!(kind.split_once(' ')?.0, "overlay" | "btrfs" | "zfs"))
+        Some(matches!(kind.split_once(' ')?.0, "tmpfs" | "overlay" | "btrfs" | "zfs"))
     };
     is_local(&file) || is_of_one_kernel() == Some(true)
 }

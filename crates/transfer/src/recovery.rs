@@ -11,7 +11,7 @@ use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
 use crate::place::version_of;
 use crate::store::{again_if_gone, if_found};
-use crate::turn::{NEW, OLD, TURN, has_an_intent, unless_links_are_forbidden};
+use crate::turn::{NEW, OLD, TURN, may_remove_the_object, unless_links_are_forbidden};
 
 impl Drafts<'_> {
     /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process is known to live.
@@ -87,7 +87,7 @@ impl Drafts<'_> {
             }
             let names = self.list("")?;
             let name = names.iter().find(|name| name.ends_with(NEW) && !tried.contains(*name));
-            let Some(name) = name.filter(|_| has_an_intent(&names)) else { return Ok(None) };
+            let Some(name) = name.filter(|_| may_remove_the_object(&names)) else { return Ok(None) };
             let path = self.path(name);
             self.refresh(&path)?;
             let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
@@ -119,3 +119,7 @@ impl Drafts<'_> {
         Ok(named()?.map(|facts| version_of(&facts)).or(kept))
     }
 }
+
+#[cfg(test)]
+#[path = "recovery_tests.rs"]
+mod tests;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `turn/ID` | The draft whose commit has the turn |
 //! | `ID.old` | A second name of the file that `ID` replaces |
+//! | `ID.taken.old` | The same, once a later commit has seen to it that `ID` cannot put that file back |
 //! | `ID.intent` | An empty file. `ID` may still issue its rename |
 //! | `ID.new` | A second name of the file that `ID` commits |
 //!
@@ -26,10 +27,9 @@ use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use crate::Version;
 use crate::commit::{is_withdrawn, publish, start_again};
 use crate::descriptors::{is_shortage, patiently, succeeds};
-use crate::draft_id::{Writer, writer_of};
+use crate::draft_id::renames_wholly;
 use crate::drafts::Drafts;
 use crate::error::Displaced;
-use crate::locality::is_local;
 use crate::locked::Locked;
 use crate::on_disk::{Stamp, sync};
 use crate::place::{is_same_folder, version_of};
@@ -38,6 +38,7 @@ use crate::store::{again_if_gone, if_found};
 
 pub(crate) const TURN: &str = "turn";
 pub(crate) const OLD: &str = ".old";
+const TAKEN: &str = ".taken.old";
 const INTENT: &str = ".intent";
 const PART: &str = ".part";
 pub(crate) const NEW: &str = ".new";
@@ -61,13 +62,13 @@ impl Commit<'_> {
     /// Commits `draft`, which is synced. The caller syncs the folder.
     /// `reserve` is any descriptor. It is closed once the turn is open, so that the commit keeps no more than it began with.
     pub fn run(&self, draft: Locked, reserve: Dir) -> io::Result<()> {
-        let (is_local, mut draft, mut is_stranded) = (is_local(&*draft), Some(draft), false);
+        let (mut draft, mut is_stranded) = (Some(draft), false);
         let result = again_if_gone(self.rename(&mut draft, reserve, &mut is_stranded));
         let result = match result {
             Ok(earlier) => {
                 // A pull waits for the object's writers.
                 drop(draft);
-                self.confirm(&earlier, is_local)
+                self.confirm(&earlier)
             }
             // It leaves all as if it had died, so that the next transfer puts a file back.
             Err(error) if is_stranded => {
@@ -82,7 +83,7 @@ impl Commit<'_> {
                 // A spare may yet be put in the old file's place, so the two go together.
                 let occupant = patiently(|| self.drafts.place.occupant(self.drafts.folder));
                 if occupant.is_ok_and(|file| file.is_some()) && !self.drafts.has_spare(self.id) {
-                    self.remove(&self.own(OLD));
+                    [OLD, TAKEN].into_iter().for_each(|suffix| self.remove(&self.own(suffix)));
                 }
                 Err(error)
             }
@@ -145,11 +146,12 @@ impl Commit<'_> {
         publish(|| {
             // Without links, a copy is worth its cost only if another's rename may still come.
             if !unless_links_are_forbidden(patiently(|| turn.hard_link(self.id, folder, &spare)))?
-                && has_an_intent(&earlier)
+                && may_remove_the_object(&earlier)
             {
                 self.copy(Path::new(&in_turn), &spare)?;
             }
             self.remove_all(earlier.iter().filter(|name| name.ends_with(NEW)))?;
+            self.take_old_files(&mut earlier)?;
             #[cfg(test)]
             crate::file_draft::tests::before_rename();
             let renamed = turn.rename(self.id, folder, &place.name);
@@ -179,6 +181,19 @@ impl Commit<'_> {
             Ok(version)
         })?;
         Ok(earlier)
+    }
+
+    /// Without links, a commit that fails puts its old file back by a rename, which could arrive after this commit's.
+    fn take_old_files(&self, earlier: &mut Vec<String>) -> io::Result<()> {
+        let (drafts, folder) = (self.drafts, self.drafts.folder);
+        for id in earlier.clone().iter().filter_map(|name| name.strip_suffix(INTENT)) {
+            let (old, taken) = (drafts.path(&format!("{id}{OLD}")), format!("{id}{TAKEN}"));
+            let take = || if_found(folder.rename(&old, folder, drafts.path(&taken)));
+            if patiently(|| drafts.refresh(&old).and_then(|()| take()))?.is_some() {
+                earlier.push(taken);
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless the object may be replaced. Returns whether there is one.
@@ -247,20 +262,22 @@ impl Commit<'_> {
     }
 
     /// Frees what the draft has replaced, once that is safe.
-    fn confirm(&self, earlier: &[String], is_local: bool) -> io::Result<()> {
+    fn confirm(&self, earlier: &[String]) -> io::Result<()> {
         let (folder, old) = (self.drafts.folder, self.own(OLD));
         if !patiently(|| self.is_at_its_path()).unwrap_or(false) {
             let aside = format!("lanebreak-replaced-{}", self.id);
-            let is_kept = patiently(|| folder.rename(self.drafts.path(&old), folder, &aside)).is_ok();
+            let keep =
+                |suffix| patiently(|| folder.rename(self.drafts.path(&self.own(suffix)), folder, &aside));
+            let is_kept = keep(OLD).or_else(|_| keep(TAKEN)).is_ok();
             let old = if is_kept { format!(", and the old one as {aside}") } else { String::new() };
             return Err(
                 Displaced(format!("its folder was renamed just then, and has the new file{old}")).into()
             );
         }
-        // A rename on a local file system does all or nothing, so the intent of one can do no harm.
-        let is_harmless = |id: &str| is_local && writer_of(id, self.id) == Some(Writer::ThisMount);
         let is_spent = |name: &&String| {
-            name.ends_with(OLD) || name.ends_with(PART) || name.strip_suffix(INTENT).is_some_and(is_harmless)
+            name.ends_with(OLD)
+                || name.ends_with(PART)
+                || name.strip_suffix(INTENT).is_some_and(renames_wholly)
         };
         let _ = self.remove_all(earlier.iter().filter(is_spent));
         self.remove(&old);
@@ -315,7 +332,13 @@ impl Commit<'_> {
     }
 }
 
-pub(crate) fn has_an_intent(names: &[String]) -> bool {
+/// Whether any of these names is the intent of a rename that can remove its target and then fail. If not, an object that has
+/// gone was deleted, and stays so.
+pub(crate) fn may_remove_the_object(names: &[String]) -> bool {
+    names.iter().filter_map(|name| name.strip_suffix(INTENT)).any(|id| !renames_wholly(id))
+}
+
+fn has_an_intent(names: &[String]) -> bool {
     names.iter().any(|name| name.ends_with(INTENT))
 }
 

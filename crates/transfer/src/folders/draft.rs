@@ -210,7 +210,8 @@ impl Draft {
             decision.publish(|| rename().map_err(|error| self.explain(error)))?;
             hidden.discard_all(&self.parent, &self.place);
         }
-        let synced = sync(&folder_to_sync).and_then(|()| patiently(|| self.place.sync_folders_above(sync)));
+        let synced =
+            sync(&folder_to_sync).and_then(|()| patiently(|| self.place.sync_folders_above(&folder_to_sync)));
         if self.is_parent_at_its_path().is_ok_and(|is_there| !is_there) {
             let reason = "the folder above it was renamed just then, and has the copy".into();
             return Err(TransferError::Displaced { reason });

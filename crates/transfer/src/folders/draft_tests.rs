@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use self::disk::{Disk, THIN};
 use super::*;
-use crate::file_draft::tests::before_the_next_rename;
+use crate::file_draft::tests::{Synced, at_next_sync, before_the_next_rename};
 use crate::folders::manifest::Entry;
 
 const MIB: usize = 1 << 20;
@@ -278,16 +278,23 @@ fn a_folder_in_place_with_an_unreadable_file_is_not_said_to_differ() {
 }
 
 #[test]
-fn a_draft_whose_sync_finds_no_descriptors_is_kept() {
+fn a_draft_whose_slow_syncs_take_the_last_descriptors_is_synced() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     in_own_process(|| {
         let (_outer, model) = Model::small();
         let (draft, usual) = (model.with(0..3), getrlimit(Resource::Nofile));
-        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+        at_next_sync(&model.parent, Synced::Draft, || {
+            // Longer than the other threads wait for a descriptor.
+            std::thread::sleep(std::time::Duration::from_secs(3));
+            Ok(())
+        });
+        setrlimit(Resource::Nofile, Rlimit { current: Some(64), ..usual }).unwrap();
+        let mut all_but_one = Vec::from_iter(std::iter::from_fn(|| File::open("/").ok()));
+        all_but_one.pop();
         let result = draft.sync(&|| false);
-        setrlimit(Resource::Nofile, usual).unwrap();
-        assert!(result.is_err() && model.with(0..0).holder.is_complete());
+        drop(all_but_one);
+        result.unwrap();
     });
 }
 
@@ -302,4 +309,22 @@ fn a_forked_child_does_not_keep_a_draft_in_use() {
             assert!(!open.any(|facts| facts.contains("FLOCK")));
         }));
     });
+}
+
+/// As `rm -r` does, if it has opened the draft and is then held up.
+#[test]
+fn a_removal_of_a_draft_that_has_only_begun_leaves_the_confirmed_folder_whole() {
+    let (_outer, model) = Model::small();
+    let draft = model.with(0..0);
+    let opened = draft.holder.tree.root.try_clone().unwrap();
+    model.finish(draft);
+    assert!(model.is_exact());
+    let _ = opened.remove_file("01");
+    lanebreak_test_support::expect_failure(
+        "bug-a-removal-of-a-draft-outlasts-its-commit",
+        "lost a file",
+        || {
+            assert!(model.is_exact(), "it has lost a file");
+        },
+    );
 }

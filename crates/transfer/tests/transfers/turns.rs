@@ -299,3 +299,48 @@ fn a_rename_that_removes_its_target_where_nothing_can_be_put_back_frees_no_file(
         }
     });
 }
+
+/// The first host's rename has removed its target and failed. Its rename of the old file is then held up on its way.
+#[test]
+fn without_hard_links_an_old_file_that_is_put_back_late_replaces_no_confirmed_one() {
+    in_own_network(|| {
+        let there = with_an_old_file();
+        drop(written(&folder(&there), "a", b"first"));
+        let (stalled, path) =
+            (drafts_in(there.path())[0].parent().unwrap().display().to_string(), there.path().join("a"));
+        fs::write(format!("{stalled}.intent"), "").unwrap();
+        fs::rename(&path, format!("{stalled}.old")).unwrap();
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+            if path.exists() {
+                let _ = fs::rename(format!("{stalled}.old"), &path);
+            }
+            matches!(request, Request::Link).then_some(libc::EPERM)
+        }) else {
+            return;
+        };
+        written(&Folder::open(mounted.path()).unwrap(), "a", b"later").commit().unwrap();
+        assert_eq!(contents(there.path()), "later");
+    });
+}
+
+#[test]
+fn files_and_folders_are_pushed_below_a_folder_that_the_server_may_not_list() {
+    in_own_process(|| {
+        let (here, there) = (with_an_old_file(), TempDir::new().unwrap());
+        let runs = there.path().join("team/runs");
+        fs::create_dir_all(&runs).unwrap();
+        if [&runs, there.path(), here.path(), &here.path().join("a")]
+            .iter()
+            .any(|it| chown(it, Some(4_242), None).is_err())
+        {
+            return skip("it needs root");
+        }
+        fs::set_permissions(there.path().join("team"), PermissionsExt::from_mode(0o711)).unwrap();
+        let (server, client) = (serve(folder(&there)), bind(builder()));
+        as_user(4_242, 0o022, || {
+            client.push(server.address(), "team/runs/a", "new").wait().unwrap();
+            client.push_folder(server.address(), "team/runs/step", here.path()).wait().unwrap();
+        });
+        assert_eq!([contents(&runs), contents(&runs.join("step"))], ["new", "old"]);
+    });
+}

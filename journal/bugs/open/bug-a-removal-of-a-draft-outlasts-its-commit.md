@@ -1,0 +1,20 @@
+# `rm -r` of a folder's draft can go on in the confirmed folder
+
+Kind: Lost data
+Users see: A program that removes a running copy's hidden draft has opened it, and removes its first file only after the copy has been confirmed. It then empties the new folder.
+Found as: an independent review, what is left of drafts-5, C9 and journal-1
+
+## Cause
+
+`rm -r` holds the folder open, and an open folder follows a rename.
+
+## Attempts
+
+A removal at any time before the commit's last look, which follows the rename, [now fails the copy](../fixed/bug-a-folder-was-confirmed-while-its-draft-was-removed.md).
+
+The rest has no fix. A folder appears whole only by a rename, and Linux has no folder without a name, as `O_TMPFILE` is for files. So the folder has some other name first, and a program may open it by that.
+No lease shows such a reader, and nothing takes its descriptor away. Moving the files into yet another folder only moves the moment.
+
+## Test
+
+`a_removal_of_a_draft_that_has_only_begun_leaves_the_confirmed_folder_whole`, in `crates/transfer/src/folders/draft_tests.rs`.
