@@ -18,6 +18,11 @@ impl Clock {
         Time(0) + self.zero.elapsed()
     }
 
+    /// Zero for an instant before the clock's start.
+    pub fn time(self, instant: Instant) -> Time {
+        Time(0) + (instant - self.zero)
+    }
+
     pub fn instant(self, time: Time) -> Instant {
         self.zero + Duration::from_nanos(time.0)
     }

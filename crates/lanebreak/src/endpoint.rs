@@ -13,7 +13,7 @@ use tracing::Span;
 use crate::express::{Command, Lanes, Partition, dialled};
 use crate::layers::Extensions;
 use crate::memory::Lent;
-use crate::names::Names;
+use crate::names::{Found, Names};
 use crate::roles::RoleGuard;
 use crate::serve::Routes;
 use crate::service::Attempt;
@@ -152,12 +152,11 @@ impl Endpoint {
         let issued = lanes.clock.now();
         let latch = Slot::latch(issued + self.timeout, calls.len());
         let known = |peer: Peer<'_>| match peer {
-            Peer::Address(address) => Some((None, address)),
-            Peer::Name(text) => self.inner.names.resolved(text).map(|(name, address)| (Some(name), address)),
+            Peer::Address(address) => Some((None, Found::from(address))),
+            Peer::Name(text) => self.inner.names.resolved(text).map(|(name, found)| (Some(name), found)),
             Peer::Service(_) => None,
         };
-        let usable =
-            |peer: Peer<'_>| Some(dialled(known(peer)?.1)).filter(|&address| lanes.can_reach(address));
+        let is_usable = |found: &Found| lanes.can_reach(dialled(found.address));
         let mut start = |index, call: C| {
             let (slot, (target, method, request, metadata)) = (latch.of_call(index), call.into_parts());
             let ((peer, backup), mut call) =
@@ -168,14 +167,16 @@ impl Endpoint {
                 together.extend(Attempt::begin(choice, &partition, call, Ending::new(slot)));
                 return span;
             }
-            call.backup = backup.and_then(|backup| usable(peer).and(usable(backup)));
-            let Some((name, address)) = known(peer).filter(|_| call.backup.is_some() == backup.is_some())
-            else {
+            let second = backup.and_then(known).map(|(_, found)| found).filter(is_usable);
+            let is_ready = |found: &Found| backup.is_none() || second.is_some() && is_usable(found);
+            let Some((name, found)) = known(peer).filter(|(_, found)| is_ready(found)) else {
                 // The others do not wait for its lookup.
                 return self.submit_to(partition.clone(), &target, slot, call).into_span();
             };
             let span = spans::call(peer, &call);
             name.inspect(|name| slot.report_to(name));
+            call.backup = second.map(|second| second.give_to(&slot, true, lanes.clock));
+            let address = found.give_to(&slot, false, lanes.clock);
             if let Some((peer, ending)) = lanes.address_call(address, Ending::new(slot)) {
                 call.peer = peer;
                 together.push((call, ending));

@@ -1,12 +1,12 @@
 //! A peer that names its backup, and how such a call finds both addresses.
 
-use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
+use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{Failure, NewCall};
 
 use crate::express::{Partition, dialled};
-use crate::names::{Name, Names};
+use crate::names::{Found, Name, Names};
 use crate::slot::Ending;
 use crate::{Peer, ToPeer};
 
@@ -50,7 +50,7 @@ impl<P: ToPeer, B: ToPeer> Target for &Hedged<P, B> {
 /// A hedged call that waits for its two addresses. Whoever finds the last starts it.
 struct Waiting {
     partition: Partition,
-    found: [OnceLock<Result<SocketAddr, Failure>>; 2],
+    found: [AtomicCell<Option<Result<Found, Failure>>>; 2],
     call: Mutex<(NewCall, Ending)>,
 }
 
@@ -71,11 +71,11 @@ pub(crate) fn submit(
     });
     let find = |nth: usize, waiting: Arc<Waiting>| match peers[nth] {
         Peer::Address(address) => {
-            waiting.resume(nth, Ok(address));
+            waiting.resume(nth, Ok(address.into()));
             None
         }
         Peer::Service(choice) => {
-            waiting.resume(nth, choice.address().map_err(|error| error.failure));
+            waiting.resume(nth, choice.find(Some(partition.lanes())).map_err(|error| error.failure));
             None
         }
         Peer::Name(text) => names.find(text, until, slot.clone(), move |found| waiting.resume(nth, found)),
@@ -85,21 +85,22 @@ pub(crate) fn submit(
 }
 
 impl Waiting {
-    fn resume(self: Arc<Self>, nth: usize, found: Result<SocketAddr, Failure>) {
-        let _ = self.found[nth].set(found);
+    fn resume(self: Arc<Self>, nth: usize, found: Result<Found, Failure>) {
+        self.found[nth].store(Some(found));
         let Some(Self { partition, found, call }) = Arc::into_inner(self) else { return };
         let (Ok((call, ending)), [Some(first), Some(second)]) =
-            (call.into_inner(), found.map(OnceLock::into_inner))
+            (call.into_inner(), found.map(AtomicCell::into_inner))
         else {
             return;
         };
-        let is_usable = |&address: &SocketAddr| partition.lanes().can_reach(address);
-        match (first.map(dialled), second.ok().map(dialled).filter(is_usable)) {
-            (Ok(peer), backup) if is_usable(&peer) => {
-                partition.call(peer, Some(NewCall { backup, ..call }), ending)
-            }
-            (_, Some(peer)) | (Ok(peer), None) => partition.call(peer, Some(call), ending),
-            (Err(failure), None) => ending.end(Err(failure)),
-        }
+        let (lanes, slot) = (partition.lanes(), ending.slot().clone());
+        let is_usable = |found: &Found| lanes.can_reach(dialled(found.address));
+        let (peer, backup) = match (first, second.ok().filter(is_usable)) {
+            (Ok(peer), backup) if is_usable(&peer) => (peer, backup),
+            (_, Some(peer)) | (Ok(peer), None) => (peer, None),
+            (Err(failure), None) => return ending.end(Err(failure)),
+        };
+        let backup = backup.map(|backup| backup.give_to(&slot, true, lanes.clock));
+        partition.call(peer.give_to(&slot, false, lanes.clock), Some(NewCall { backup, ..call }), ending);
     }
 }

@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use crate::CallError;
 use crate::callbacks::{self, Guarded};
 use crate::departure::Departure;
+use crate::names::Checker;
 use crate::slow_steps::timeline::Timeline;
 use crate::watchdog::{Deadline, Watchdog};
 
@@ -64,7 +65,19 @@ pub(crate) struct Cell {
     departure: Departure,
     contents: Mutex<Contents>,
     handle: AtomicCell<Handle>,
+    /// When the peer's address was looked up, and the backup's.
+    looked_up_at: [AtomicCell<LookupTime>; 2],
     pub timeline: Timeline,
+}
+
+/// [`Time::NEVER`] for an address that was given as such, which any server may have.
+#[derive(Clone, Copy)]
+struct LookupTime(Time);
+
+impl Default for LookupTime {
+    fn default() -> Self {
+        Self(Time::NEVER)
+    }
 }
 
 /// With less alignment, an [`AtomicCell`] would take a lock that the whole process shares.
@@ -88,6 +101,8 @@ struct Contents {
     relay: Option<(Arc<crate::relay::Relay>, crate::serve::Waiter)>,
     /// The peer's name, if it was called by one.
     name: Option<Weak<dyn Failover>>,
+    /// Who looks the peer's address up again, and the backup's.
+    checkers: [Option<Checker>; 2],
     /// How to send the call again, if it goes through a service.
     attempt: Option<Box<dyn Retry>>,
     /// Nobody will take the result, which must not last as long as the step's other slots.
@@ -198,6 +213,22 @@ impl Cell {
 
     pub fn set_peer(&self, peer: Option<SocketAddr>) {
         self.contents().peer = peer;
+    }
+
+    /// Notes when the address of the peer or of the backup was looked up, if it was, and who does that again.
+    pub fn set_lookup(&self, is_backup: bool, lookup: Option<(Time, Checker)>) {
+        let (leg, (at, mut checker)) = (usize::from(is_backup), lookup.unzip());
+        self.looked_up_at[leg].store(at.map(LookupTime).unwrap_or_default());
+        if checker.is_some() {
+            let mut contents = self.contents();
+            if !self.has_ended() {
+                std::mem::swap(&mut contents.checkers[leg], &mut checker);
+            }
+        }
+    }
+
+    pub fn take_checker(&self, is_backup: bool) -> Option<Checker> {
+        self.contents().checkers[usize::from(is_backup)].take()
     }
 
     /// Set once the protocol has the call.
@@ -322,7 +353,8 @@ impl Cell {
         if self.has_ended() {
             return false;
         }
-        let unwanted = (contents.buffer.take_if(|_| result.is_err()), contents.attempt.take());
+        let checkers = std::mem::take(&mut contents.checkers);
+        let unwanted = (contents.buffer.take_if(|_| result.is_err()), contents.attempt.take(), checkers);
         let error = |failure| CallError::new(contents.peer, failure).with_send_error();
         contents.result = Some(result.map_err(error).map_err(Box::new));
         self.report(&contents);
@@ -360,6 +392,10 @@ impl Ending {
     /// The protocol is about to send the request. Returns `false` if the call has been ended "not executed".
     pub fn may_leave(&self) -> bool {
         self.slot.departure.send()
+    }
+
+    pub fn looked_up_at(&self, is_backup: bool) -> Time {
+        self.slot.looked_up_at[usize::from(is_backup)].load().0
     }
 
     pub fn slot(&self) -> &Slot {

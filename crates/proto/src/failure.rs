@@ -79,6 +79,17 @@ pub enum Refusal {
     Closed,
 }
 
+impl Refusal {
+    /// Whether the peer takes no calls at all, so that another address may fare better.
+    pub fn shows_peer_away(&self) -> bool {
+        use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
+        matches!(
+            self,
+            Unreachable | Unresolved(_) | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
+        )
+    }
+}
+
 /// What went wrong after a handler had started.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]

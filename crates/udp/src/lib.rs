@@ -18,7 +18,6 @@ mod netlink;
 mod pages;
 mod process;
 mod receive;
-mod resolver;
 mod routes;
 mod scheduling;
 mod send;
@@ -39,7 +38,6 @@ pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]
 pub use process::Process;
 pub use receive::{Batch, Inbox};
-pub use resolver::is_denial;
 pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
 pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};

@@ -161,6 +161,7 @@ impl ExpressLane {
             express.share_identity(&identity);
             watermarks.iter().filter(|_| index >= each).for_each(|it| express.keep_watermarks(it));
             express.ask_before_sending(Ending::may_leave);
+            express.hold_for_lookups(Ending::looked_up_at);
             let state = State::new(
                 express,
                 Dispatcher::new(

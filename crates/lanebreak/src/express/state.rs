@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{
-    Answer, CallHandle, Event, Express, Failure, Keys, Method, NewCall, Read, Refusal, RequestId, Sends,
-    Sink, Time, ToBulk, ToExpress, Verdict,
+    Answer, CallHandle, Event, Express, Failure, Held, Keys, Method, NewCall, Read, Refusal, RequestId,
+    Sends, Sink, Time, ToBulk, ToExpress, Verdict,
 };
 
 use super::Partition;
 use super::drain::Drain;
 use super::port::Arrival;
 use crate::meter::Meter;
+use crate::names::Check;
 use crate::serve::{Cancellation, Dispatcher, Responses};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};
@@ -30,6 +31,8 @@ pub(crate) enum Command {
     Step(Vec<(NewCall, Ending)>),
     Connect(SocketAddr, Ending),
     Cancel(Slot),
+    /// Where a held call goes.
+    Release(CallHandle, Result<SocketAddr, Refusal>),
     Answer(RequestId, Answer),
     FromBulk(Vec<ToExpress>),
     Route(Method, Handler),
@@ -46,6 +49,7 @@ pub(crate) enum Command {
 pub(super) struct Output {
     pub ended: Vec<(Ending, Result<Bytes, Failure>)>,
     pub cancelled: Vec<Arc<Cancellation>>,
+    pub checks: Vec<Check>,
     pub sends: Sends,
     /// Whether any request has been put among the partition's jobs.
     pub has_accepted: bool,
@@ -92,6 +96,7 @@ impl State {
                     self.express.cancel(now, handle);
                 }
             }
+            Command::Release(call, address) => self.express.release(now, call, address),
             Command::Answer(id, answer) => self.answer(now, id, answer),
             Command::FromBulk(reports) => {
                 reports.into_iter().for_each(|it| self.express.handle_handoff(now, it))
@@ -158,15 +163,19 @@ impl State {
             self.express.drain();
         }
         let Self { express, dispatcher, meter, drain, .. } = self;
-        let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;
+        let Output { ended, cancelled, checks, sends, has_accepted, other_paths_seem_closed } = output;
         *other_paths_seem_closed = express.other_paths_seem_closed();
-        let failed_legs = Vec::new();
+        let (failed_legs, held) = Default::default();
         let mut events =
-            Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted, failed_legs };
+            Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted, failed_legs, held };
         let more = express.finish_pass(now, read, &mut events, sends);
         for (call, failure) in events.failed_legs {
             express.hedged_token(call).into_iter().for_each(|ending| ending.slot().foresee(&failure));
         }
+        checks.extend(events.held.into_iter().filter_map(|held| {
+            let (ending, is_backup) = express.held_token(held.call)?;
+            Some(Check { partition: partition.clone(), slot: ending.slot().clone(), is_backup, held })
+        }));
         // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
         for (ending, result) in &*ended {
             if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
@@ -222,6 +231,7 @@ struct Events<'a> {
     cancelled: &'a mut Vec<Arc<Cancellation>>,
     has_accepted: &'a mut bool,
     failed_legs: Vec<(CallHandle, Failure)>,
+    held: Vec<Held>,
 }
 
 impl Sink<Ending> for Events<'_> {
@@ -235,6 +245,10 @@ impl Sink<Ending> for Events<'_> {
             }
             Event::LegFailed(call, failure) => {
                 self.failed_legs.push((call, failure));
+                None
+            }
+            Event::Held(held) => {
+                self.held.push(held);
                 None
             }
             Event::Request(request) => {

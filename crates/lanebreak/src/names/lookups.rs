@@ -10,14 +10,14 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use super::name::Name;
-use super::resolver::{self, Miss};
+use super::reachable::Miss;
 use crate::Role;
 use crate::express::Lanes;
 
 /// How often calls that wait for a lookup are checked for their deadlines.
 const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// The most lookups at once. A name has one at a time, so all the names of a large cluster may hang together.
-const MAX_LOOKUPS: usize = 4_096;
+pub(crate) const MAX_LOOKUPS: usize = 4_096;
 
 pub(super) struct Lookups {
     lanes: Arc<Lanes>,
@@ -43,7 +43,7 @@ impl Lookups {
     pub fn start(self: &Arc<Self>, name: &Arc<Name>) {
         if let Err(error) = self.try_start(name) {
             let why = format!("no thread could be started for the lookup: {error}");
-            name.settle(Err(Miss::for_now(&name.text, &why)), &self.lanes);
+            name.settle(Err(Miss::for_now(&name.text, &why)));
         }
     }
 
@@ -125,7 +125,7 @@ impl Lookups {
     fn look_up(&self, first: Arc<Name>) {
         let mut next = Some(first);
         while let Some(name) = next {
-            name.settle(resolver::look_up(&name.text, &self.lanes), &self.lanes);
+            name.look_up(&self.lanes);
             let mut state = self.state();
             next = state.queued.pop();
             state.threads -= usize::from(next.is_none());

@@ -3,10 +3,15 @@
 //!
 //! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and
 //! moves on. Names may come from strangers, so both their length and their number are bounded.
+//!
+//! Services share two parts of this: `resolver` gives every answer, and `check` says which process an answer speaks for.
 
+mod check;
 mod lookups;
 mod name;
+mod reachable;
 mod resolver;
+mod search_list;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -14,9 +19,12 @@ use std::sync::{Arc, PoisonError, RwLock, mpsc};
 
 use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Time};
 
+pub(crate) use self::check::{Check, Checker, Found, Occupant};
 use self::lookups::Lookups;
+pub(crate) use self::lookups::MAX_LOOKUPS;
 pub(crate) use self::name::Name;
-use self::resolver::too_slow;
+use self::reachable::too_slow;
+pub(crate) use self::resolver::{NoAddress, Resolver};
 use crate::CallError;
 use crate::error::unresolved;
 use crate::express::{Lanes, Partition};
@@ -48,7 +56,9 @@ impl Names {
     ) -> Option<Arc<Name>> {
         let partition = partition.clone();
         self.find(text, ending.slot().deadline(), ending.slot().clone(), move |found| match found {
-            Ok(address) => partition.call(address, call, ending),
+            Ok(found) => {
+                partition.call(found.give_to(ending.slot(), false, partition.lanes().clock), call, ending)
+            }
             Err(failure) => ending.end(Err(failure)),
         })
     }
@@ -60,7 +70,7 @@ impl Names {
         text: &str,
         deadline: Time,
         slot: Slot,
-        resume: impl FnOnce(Result<SocketAddr, Failure>) + Send + 'static,
+        resume: impl FnOnce(Result<Found, Failure>) + Send + 'static,
     ) -> Option<Arc<Name>> {
         let name = match self.name(text) {
             Ok(name) => name,
@@ -69,17 +79,17 @@ impl Names {
                 return None;
             }
         };
-        if name.find(self.lanes.clock.now(), deadline, slot, resume) {
+        if name.find(self.lanes.clock, deadline, slot, resume) {
             self.lookups.start(&name);
         }
         Some(name)
     }
 
     /// The name and its address, if that is known and needs no lookup.
-    pub fn resolved(&self, text: &str) -> Option<(Arc<Name>, SocketAddr)> {
+    pub fn resolved(&self, text: &str) -> Option<(Arc<Name>, Found)> {
         let name = self.name(text).ok()?;
-        let address = name.fresh_address(self.lanes.clock.now())?;
-        Some((name, address))
+        let found = name.if_fresh()?;
+        Some((name, found))
     }
 
     /// Looks a name up, and waits for that no longer than a call would.
@@ -92,7 +102,9 @@ impl Names {
             answer.recv_timeout(MAX_TIMEOUT).unwrap_or_else(|_| Err(too_slow(text)))
         };
         let found = match text.parse::<SocketAddr>() {
-            Ok(_) => resolver::look_up(text, &self.lanes).map_err(|miss| miss.failure),
+            Ok(_) => {
+                reachable::look_up(text, &mut Resolver::default(), &self.lanes).map_err(|miss| miss.failure)
+            }
             Err(_) => self.name(text).and_then(wait_for),
         };
         found.map_err(|failure| CallError::new(None, failure))
@@ -114,7 +126,7 @@ impl Names {
                 known.clear();
             }
         }
-        Ok(known.entry(text.into()).or_insert_with_key(|text| Name::new(text.clone())).clone())
+        Ok(known.entry(text.into()).or_insert_with_key(|text| Name::new(text.clone(), &self.lookups)).clone())
     }
 }
 

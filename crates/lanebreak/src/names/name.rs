@@ -3,18 +3,19 @@
 //! What must stay true: a name has at most one lookup, and anybody who waits has one. No waiter is resumed under the lock.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
+use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Failure, Outcome, Refusal, Time};
 
-use super::resolver::{Miss, too_slow};
+use super::lookups::Lookups;
+use super::reachable::{self, Miss, too_slow};
+use super::{Check, Found, Occupant, Resolver};
+use crate::clock::Clock;
 use crate::express::{Lanes, dialled};
 use crate::slot::{Failover, Slot};
 
-/// An address that works is looked up again in the background after this long.
-const REFRESH_AFTER: Duration = Duration::from_secs(30);
-/// After a failure, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
+/// After a failure or a restart, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
 const SERVE_STALE_AFTER: Duration = Duration::from_millis(200);
 /// The most addresses of the last answer that are kept to serve stale.
 const MAX_STALE_ADDRESSES: usize = 8;
@@ -23,19 +24,24 @@ pub(super) type Addresses = Result<Vec<SocketAddr>, Failure>;
 
 pub(crate) struct Name {
     pub(super) text: Arc<str>,
+    lookups: Weak<Lookups>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The address in use, and when it was looked up.
-    address: Option<(SocketAddr, Time)>,
+    /// The address in use, and when its lookup began.
+    address: Option<(SocketAddr, Instant)>,
+    occupant: Occupant,
+    resolver: Resolver,
     /// The address that was last given up because a call to it failed.
     failed: Option<SocketAddr>,
     /// The last answer, from the address that was chosen on.
     stale: Vec<SocketAddr>,
     /// A lookup is under way.
     looking: bool,
+    /// When it began, if it has.
+    began_at: Option<Instant>,
     calls: Vec<Waiting>,
     /// Those who want every address, and until when.
     listeners: Vec<(mpsc::Sender<Addresses>, Time)>,
@@ -46,32 +52,81 @@ struct Waiting {
     slot: Slot,
     stale_at: Time,
     deadline: Time,
-    resume: Box<dyn FnOnce(Result<SocketAddr, Failure>) + Send>,
+    /// A held call has no use for a lookup that began before this.
+    not_before: Option<Instant>,
+    resume: Box<dyn FnOnce(Result<Found, Failure>) + Send>,
+}
+
+impl Waiting {
+    fn new(
+        now: Time,
+        deadline: Time,
+        slot: Slot,
+        resume: impl FnOnce(Result<Found, Failure>) + Send + 'static,
+    ) -> Self {
+        let stale_at = now + SERVE_STALE_AFTER.min((deadline - now) / 2);
+        Self { slot, stale_at, deadline, not_before: None, resume: Box::new(resume) }
+    }
 }
 
 impl Name {
-    pub(super) fn new(text: Arc<str>) -> Arc<Self> {
-        Arc::new(Self { text, state: Mutex::default() })
+    pub(super) fn new(text: Arc<str>, lookups: &Arc<Lookups>) -> Arc<Self> {
+        Arc::new(Self { text, lookups: Arc::downgrade(lookups), state: Mutex::default() })
     }
 
     /// Gives `resume` the address, now or later. Returns whether a lookup must be started.
     pub(super) fn find(
-        &self,
-        now: Time,
+        self: &Arc<Self>,
+        clock: Clock,
         deadline: Time,
         slot: Slot,
-        resume: impl FnOnce(Result<SocketAddr, Failure>) + Send + 'static,
+        resume: impl FnOnce(Result<Found, Failure>) + Send + 'static,
     ) -> bool {
         let mut state = self.state();
-        let needs_lookup = state.fresh_address(now).is_none() && !std::mem::replace(&mut state.looking, true);
-        if let Some((address, _)) = state.address {
+        let needs_lookup = state.fresh_address().is_none() && !std::mem::replace(&mut state.looking, true);
+        if let Some(address) = state.address {
             drop(state);
-            resume(Ok(address));
+            resume(Ok(self.found(address)));
         } else {
-            let stale_at = now + SERVE_STALE_AFTER.min((deadline - now) / 2);
-            state.calls.push(Waiting { slot, stale_at, deadline, resume: Box::new(resume) });
+            state.calls.push(Waiting::new(clock.now(), deadline, slot, resume));
         }
         needs_lookup
+    }
+
+    fn found(self: &Arc<Self>, (address, began_at): (SocketAddr, Instant)) -> Found {
+        let name = self.clone();
+        Found { address, lookup: Some((began_at, Box::new(|check| name.check(check)))) }
+    }
+
+    /// For a call that has waited for the name's first answer. A server that answers the hello which follows is the one meant.
+    fn first_found(self: &Arc<Self>, answer: (SocketAddr, Instant)) -> Found {
+        let name = self.clone();
+        let checker = move |check: Check| match check.held.was_prompt {
+            true => {
+                name.state().occupant.meet(&check);
+                check.answer(Ok(name.found(answer)))
+            }
+            false => name.check(check),
+        };
+        Found { address: answer.0, lookup: Some((answer.1, Box::new(checker))) }
+    }
+
+    /// Answers a held call, once the name has been looked up with its server in place.
+    fn check(self: Arc<Self>, check: Check) {
+        let mut state = self.state();
+        let since = state.occupant.meet(&check);
+        if let Some(address) = state.fresh_address().filter(|&(_, began_at)| since <= began_at) {
+            drop(state);
+            return check.answer(Ok(self.found(address)));
+        }
+        let (now, slot) = (check.partition.lanes().clock.now(), check.slot.clone());
+        let waiting = Waiting::new(now, slot.deadline(), slot, |found| check.answer(found));
+        state.calls.push(Waiting { not_before: Some(since), ..waiting });
+        if let Some(lookups) = self.lookups.upgrade().filter(|_| !state.looking) {
+            state.looking = true;
+            drop(state);
+            lookups.start(&self);
+        }
     }
 
     /// Has the next answer sent to `listener`. Returns whether a lookup must be started.
@@ -81,8 +136,8 @@ impl Name {
         !std::mem::replace(&mut state.looking, true)
     }
 
-    pub(super) fn fresh_address(&self, now: Time) -> Option<SocketAddr> {
-        self.state().fresh_address(now)
+    pub(super) fn if_fresh(self: &Arc<Self>) -> Option<Found> {
+        self.state().fresh_address().map(|address| self.found(address))
     }
 
     pub(super) fn has_resolved(&self) -> bool {
@@ -100,15 +155,33 @@ impl Name {
         !state.looking
     }
 
-    /// Takes the result of a lookup, and sends or fails the calls that waited for it.
-    pub(super) fn settle(&self, found: Result<Vec<SocketAddr>, Miss>, lanes: &Lanes) {
+    /// Asks the resolver, as often as the waiting calls need.
+    pub(super) fn look_up(self: &Arc<Self>, lanes: &Lanes) {
+        loop {
+            let mut state = self.state();
+            state.began_at = Some(Instant::now());
+            let mut resolver = state.resolver.clone();
+            drop(state);
+            let found = reachable::look_up(&self.text, &mut resolver, lanes);
+            self.state().resolver = resolver;
+            if !self.settle(found) {
+                return;
+            }
+        }
+    }
+
+    /// Takes the result of a lookup, and sends or fails the calls that waited for it. Returns whether some need a later
+    /// lookup, which none does after a miss.
+    pub(super) fn settle(self: &Arc<Self>, found: Result<Vec<SocketAddr>, Miss>) -> bool {
         let mut state = self.state();
+        let is_first = state.stale.is_empty();
+        let began_at = state.began_at.take().filter(|_| found.is_ok()).unwrap_or_else(Instant::now);
         match &found {
             Ok(addresses) => {
                 let from_chosen = addresses.iter().cycle().skip(state.choose(addresses));
                 state.stale = from_chosen.take(addresses.len().min(MAX_STALE_ADDRESSES)).copied().collect();
             }
-            Err(miss) if miss.is_denial => state.stale.clear(),
+            Err(miss) if miss.is_denial => (state.address, state.stale) = (None, Vec::new()),
             Err(_) => {}
         }
         let found = found.map_err(|miss| miss.failure);
@@ -119,21 +192,25 @@ impl Name {
                 state.address.map(|(address, _)| address).or(state.stale_address()).ok_or(failure.clone())
             }
         };
-        (state.address, state.looking) =
-            (chosen.as_ref().ok().map(|&address| (address, lanes.clock.now())), false);
-        let (calls, listeners) = (std::mem::take(&mut state.calls), std::mem::take(&mut state.listeners));
+        let chosen = chosen.map(|address| (address, began_at));
+        let calls = Vec::from_iter(state.calls.extract_if(.., |call| call.not_before <= Some(began_at)));
+        let (listeners, goes_on) = (std::mem::take(&mut state.listeners), !state.calls.is_empty());
+        (state.address, state.looking) = (chosen.as_ref().ok().copied(), goes_on);
         drop(state);
         listeners.into_iter().for_each(|(listener, _)| _ = listener.send(found.clone()));
-        calls.into_iter().for_each(|call| (call.resume)(chosen.clone()));
+        let give = if is_first { Self::first_found } else { Self::found };
+        calls.into_iter().for_each(|call| (call.resume)(chosen.clone().map(|address| give(self, address))));
+        goes_on
     }
 
     /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed. Sends the
     /// rest by the last answer, once one of them has waited long enough for a new one.
-    pub(super) fn expire(&self, lanes: &Lanes) {
+    pub(super) fn expire(self: &Arc<Self>, lanes: &Lanes) {
         let (now, is_closed, mut state) = (lanes.clock.now(), lanes.is_closed(), self.state());
         state.listeners.retain(|&(_, deadline)| now < deadline);
         let stale = state.stale_address().filter(|_| state.calls.iter().any(|call| now >= call.stale_at));
-        state.address = stale.map(|address| (address, now)).or(state.address);
+        let stale = stale.map(|address| (address, Instant::now()));
+        state.address = stale.or(state.address);
         let is_over = |call: &mut Waiting| {
             stale.is_some() || is_closed || now >= call.deadline || call.slot.is_cancelled()
         };
@@ -143,7 +220,7 @@ impl Name {
             resume(match slot.is_cancelled() {
                 true => Err(Failure::NotExecuted(Refusal::Cancelled)),
                 false if is_closed => Err(Failure::NotExecuted(Refusal::Closed)),
-                false => stale.ok_or_else(|| too_slow(&self.text)),
+                false => stale.map(|address| self.found(address)).ok_or_else(|| too_slow(&self.text)),
             });
         }
     }
@@ -157,12 +234,7 @@ impl Failover for Name {
     /// Learns that a call by this name, which went to `peer`, failed.
     fn report(&self, peer: SocketAddr, failure: &Failure) {
         let peer_is_gone = failure.outcome() == Outcome::Unknown
-            || matches!(
-                failure,
-                Failure::NotExecuted(
-                    Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch | Refusal::UnknownAddress
-                )
-            );
+            || matches!(failure, Failure::NotExecuted(refusal) if refusal.shows_peer_away());
         let mut state = self.state();
         if let Some((address, _)) =
             state.address.take_if(|(address, _)| peer_is_gone && dialled(*address) == peer)
@@ -173,8 +245,8 @@ impl Failover for Name {
 }
 
 impl State {
-    fn fresh_address(&self, now: Time) -> Option<SocketAddr> {
-        self.address.filter(|&(_, at)| now <= at + REFRESH_AFTER).map(|(address, _)| address)
+    fn fresh_address(&self) -> Option<(SocketAddr, Instant)> {
+        self.address.filter(|&(_, began_at)| Instant::now() <= self.occupant.refresh_at(began_at))
     }
 
     fn stale_address(&self) -> Option<SocketAddr> {

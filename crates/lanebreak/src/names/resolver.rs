@@ -1,50 +1,114 @@
-//! Asks the system's resolver, and words what can go wrong with a peer's address.
+//! Asks the system's resolver. Every name is looked up here, whether a call, a list or `dns:` gives it.
+//!
+//! The C library tries a short name in each search domain, and goes on to the next when one fails. What must stay true: a name
+//! that has been found in one domain never passes to a later one, whose servers are others.
 
-use std::collections::HashSet;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 
-use lanebreak_proto::Failure;
+use dns_lookup::{AddrFamily, AddrInfoHints, LookupErrorKind, SockType};
 
-use crate::error::{out_of_reach, unresolved};
-use crate::express::Lanes;
+use super::search_list;
+
+/// Looks up one name, again and again.
+#[derive(Clone, Default)]
+pub(crate) struct Resolver {
+    /// That of the last answer. While it stays the same, so does the name's meaning.
+    canonical: Option<String>,
+    full_name: Option<String>,
+    had_ipv4: bool,
+}
 
 /// A lookup that gave no address.
-pub(super) struct Miss {
-    pub failure: Failure,
-    /// The resolver has answered, so an earlier answer is out of date.
+pub(crate) struct NoAddress {
+    pub why: String,
+    /// The resolver has said that there is none, so an earlier answer is out of date.
     pub is_denial: bool,
 }
 
-impl Miss {
-    pub fn for_now(text: &str, why: &str) -> Self {
-        Self { failure: unresolved(text, why), is_denial: false }
+struct Answer {
+    /// The name at the end of any aliases, in lower case and with its last dot.
+    canonical: String,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Resolver {
+    /// The addresses of `HOST:PORT`, of which there is at least one, in the system's order.
+    pub fn look_up(&mut self, name: &str) -> Result<Vec<SocketAddr>, NoAddress> {
+        if let Ok(address) = name.parse() {
+            return Ok(vec![address]);
+        }
+        let parts = name.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+        let (host, port) = parts.ok_or_else(|| NoAddress::denial("it has no valid port"))?;
+        let mut answer = match self.ask(host) {
+            Ok(answer) if Some(&answer.canonical) == self.canonical.as_ref() => answer,
+            Err(failure) if !failure.is_denial => return Err(failure),
+            news => self.keep_to_domain(host, news)?,
+        };
+        answer.addresses.iter_mut().for_each(|address| address.set_port(port));
+        (self.had_ipv4, self.canonical) = (answer.has_ipv4(), Some(answer.canonical));
+        Ok(answer.addresses)
+    }
+
+    /// The name with its search domain and its last dot, if DNS gave the last answer.
+    #[cfg(feature = "dns")]
+    pub fn full_name(&self) -> Option<&str> {
+        self.full_name.as_deref()
+    }
+
+    /// Takes `news` of what `host` means, unless the C library has passed over its domain for that.
+    fn keep_to_domain(&mut self, host: &str, news: Result<Answer, NoAddress>) -> Result<Answer, NoAddress> {
+        let full_names = search_list::full_names(host);
+        let ours = full_names.iter().position(|name| Some(name) == self.full_name.as_ref());
+        let theirs = news.as_ref().ok().and_then(|answer| answer.place_among(&full_names));
+        if let Some(ours) = ours.filter(|&ours| theirs.is_none_or(|theirs| theirs > ours)) {
+            return self.ask(&full_names[ours]);
+        }
+        news.inspect(|_| self.full_name = theirs.map(|place| full_names[place].clone()))
+    }
+
+    /// The C library asks for each family apart, and hides that one question has failed if the other is answered.
+    fn ask(&self, host: &str) -> Result<Answer, NoAddress> {
+        let both = ask(host, None);
+        if !self.had_ipv4 || both.as_ref().map_or_else(|miss| !miss.is_denial, Answer::has_ipv4) {
+            return both;
+        }
+        ask(host, Some(AddrFamily::Inet)).or_else(|miss| if miss.is_denial { both } else { Err(miss) })
     }
 }
 
-/// The addresses of a name that this endpoint can reach: at least one, and each once. Those that have a route come
-/// first, and among them those of IPv4.
-pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss> {
-    let found = text.to_socket_addrs().map_err(|error| Miss {
-        failure: unresolved(text, &format!("{error}; give HOST:PORT")),
-        is_denial: lanebreak_udp::is_denial(&error),
-    })?;
-    let mut seen = HashSet::new();
-    let (mut addresses, others): (Vec<_>, Vec<_>) =
-        found.filter(|&address| seen.insert(address)).partition(|&address| lanes.can_reach(address));
-    let lacks_route = |&address: &SocketAddr| lanebreak_udp::route_mtu(address, None).is_err();
-    addresses.sort_by_cached_key(|address| (lacks_route(address), address.is_ipv6()));
-    // Many servers listen on IPv4 alone, though their name has both. Moving on to IPv6 would cost their callers a call.
-    if lanes.settings.given_ip.is_ipv4() && addresses.first().is_some_and(SocketAddr::is_ipv4) {
-        addresses.retain(SocketAddr::is_ipv4);
+impl NoAddress {
+    fn denial(why: &str) -> Self {
+        Self { why: why.into(), is_denial: true }
     }
-    let failure = match (addresses.is_empty(), others.first()) {
-        (false, _) => return Ok(addresses),
-        (true, Some(&other)) => out_of_reach(text, other, lanes.address),
-        (true, None) => unresolved(text, "it has no address"),
+}
+
+impl Answer {
+    fn has_ipv4(&self) -> bool {
+        self.addresses.iter().any(SocketAddr::is_ipv4)
+    }
+
+    /// Which of a host's full names gave this answer. Only for an alias does that take lookups.
+    fn place_among(&self, full_names: &[String]) -> Option<usize> {
+        let is_numeric = self.canonical.trim_end_matches('.').parse::<IpAddr>().is_ok();
+        let leads_here = |name: &String| ask(name, None).is_ok_and(|its| its.canonical == self.canonical);
+        let place = full_names.iter().position(|name| *name == self.canonical);
+        place.or_else(|| full_names.iter().position(|name| !is_numeric && leads_here(name)))
+    }
+}
+
+fn ask(host: &str, family: Option<AddrFamily>) -> Result<Answer, NoAddress> {
+    let hints = AddrInfoHints {
+        flags: libc::AI_CANONNAME,
+        address: family.map_or(libc::AF_UNSPEC, Into::into),
+        socktype: SockType::DGram.into(),
+        protocol: 0,
     };
-    Err(Miss { failure, is_denial: true })
-}
-
-pub(super) fn too_slow(text: &str) -> Failure {
-    unresolved(text, "the lookup took too long")
+    let found = dns_lookup::getaddrinfo(Some(host), None, Some(hints)).map_err(|error| NoAddress {
+        why: error.to_string(),
+        is_denial: matches!(error.kind(), LookupErrorKind::NoName | LookupErrorKind::NoData),
+    })?;
+    let found = Vec::from_iter(found.map_while(Result::ok));
+    let first = found.first().ok_or_else(|| NoAddress::denial("it has no address"))?;
+    let canonical = search_list::absolute(first.canonname.as_deref().unwrap_or(host));
+    Ok(Answer { canonical, addresses: found.iter().map(|entry| entry.sockaddr).collect() })
 }

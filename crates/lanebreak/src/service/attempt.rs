@@ -70,13 +70,14 @@ impl Attempt {
             return self.fail(ending, Failure::NotExecuted(Refusal::Cancelled));
         }
         let members = self.choice.service.read();
-        let obstacle = match self.choice.choose(&members, self.overloaded.as_ref()) {
-            Ok(destination) => {
-                drop(members);
-                return self.send_to(destination, ending);
-            }
-            Err(obstacle) => obstacle,
-        };
+        let obstacle =
+            match self.choice.choose(&members, Some(self.partition.lanes()), self.overloaded.as_ref()) {
+                Ok(destination) => {
+                    drop(members);
+                    return self.send_to(destination, ending);
+                }
+                Err(obstacle) => obstacle,
+            };
         let gives_up = !matches!(obstacle, Obstacle::Away(_)) || self.call.fail_fast || self.is_out_of_time();
         let error = gives_up.then(|| self.choice.error(&members, &obstacle));
         drop(members);
@@ -95,8 +96,10 @@ impl Attempt {
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
         let (Destination { member, peer, backup, load, is_last_resort }, lanes) =
             (destination, self.partition.lanes());
+        let peer = peer.give_to(ending.slot(), false, lanes.clock);
         let Some((peer, ending)) = lanes.address_call(peer, ending) else { return Progress::Ended };
-        let backup = backup.filter(|&backup| lanes.can_reach(backup));
+        let backup = backup.filter(|backup| lanes.can_reach(backup.address));
+        let backup = backup.map(|backup| backup.give_to(ending.slot(), true, lanes.clock));
         let into = self.buffer.as_ref().and_then(returning_buffer::lend);
         if into.is_some() != self.buffer.is_some() {
             return self.fail(ending, Failure::NotExecuted(Refusal::Unreachable));
@@ -132,15 +135,17 @@ impl Attempt {
 impl Retry for Attempt {
     /// Takes the refusal of the latest try. The call ends with it, unless another try may fare better.
     fn on_refusal(mut self: Box<Self>, refusal: Refusal, ending: Ending) {
-        use Refusal::{Draining, KeyMismatch, Overloaded, UnknownAddress, Unreachable, VersionMismatch};
-        let (service, peer) = (self.choice.service.clone(), self.call.peer);
+        // A held call may have followed its member to another address.
+        let (service, peer) = (self.choice.service.clone(), ending.slot().peer().unwrap_or(self.call.peer));
         let goes_on = match refusal {
-            Draining | Unreachable | KeyMismatch | UnknownAddress | VersionMismatch { .. } => {
+            // The member has left that address.
+            Refusal::Unresolved(_) => true,
+            _ if refusal.shows_peer_away() => {
                 service.0.keeper.avoid(&service, peer, &refusal, Probe::new(self.partition.clone()));
                 true
             }
             // A step that its own caller has shed must stay shed.
-            Overloaded { .. } if ending.slot().timeline.has_left() => {
+            Refusal::Overloaded { .. } if ending.slot().timeline.has_left() => {
                 self.choice.may_move() && self.overloaded.replace((peer, refusal.clone()).into()).is_none()
             }
             _ => false,

@@ -10,6 +10,8 @@ use lanebreak_proto::{Failure, Refusal};
 use super::keeper::Probe;
 use super::placement::KeySlot;
 use super::{Members, Service};
+use crate::express::Lanes;
+use crate::names::Found;
 use crate::{CallError, Endpoint, Peer, Target, ToPeer};
 
 /// A way to choose a member of a [`Service`]. It goes wherever a peer does, and chooses anew for each call.
@@ -38,8 +40,8 @@ pub struct WithBackup(Choice);
 /// Where a call goes.
 pub(super) struct Destination {
     pub member: usize,
-    pub peer: SocketAddr,
-    pub backup: Option<SocketAddr>,
+    pub peer: Found,
+    pub backup: Option<Found>,
     pub load: Option<Arc<()>>,
     /// The member is misconfigured, but there is no other. The call finds out whether that still holds.
     pub is_last_resort: bool,
@@ -80,8 +82,12 @@ impl Choice {
 
     /// The address that a call would go to now. It never waits.
     pub fn address(&self) -> Result<SocketAddr, CallError> {
+        self.find(None).map(|found| found.address)
+    }
+
+    pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
         let members = self.service.read();
-        match self.choose(&members, None) {
+        match self.choose(&members, caller, None) {
             Ok(destination) => Ok(destination.peer),
             Err(obstacle) => Err(self.error(&members, &obstacle)),
         }
@@ -117,24 +123,30 @@ impl Choice {
     pub(super) fn choose(
         &self,
         members: &Members,
+        caller: Option<&Lanes>,
         overload: Option<&Overload>,
     ) -> Result<Destination, Obstacle> {
         let shunned = overload.map(|overload| overload.0);
-        let address = |index: usize| members.all[index].usable_address().filter(|&it| Some(it) != shunned);
+        let address = |index: usize| {
+            Some(members.all[index].usable_addresses()?.for_caller(caller)).filter(|&it| Some(it) != shunned)
+        };
         let first = self.first(members, |index| address(index).is_some());
         if let (None, Some(overload)) = (first, overload) {
             return Err(Obstacle::Overloaded(overload.clone()));
         }
         let index = first.or_else(|| self.first(members, |_| true)).ok_or(Obstacle::NoMember)?;
         let member = &members.all[index];
-        match (&member.address, &member.avoided_for) {
+        match (&member.addresses, &member.avoided_for) {
             (Err(_), _) | (_, Some(Refusal::Draining | Refusal::Unreachable)) => {
                 member.lookup.iter().for_each(|lookup| lookup.is_awaited.store(true, Relaxed));
                 Err(Obstacle::Away(index))
             }
-            (&Ok(peer), _) => {
+            (Ok(addresses), _) => {
+                let peer = self.service.found(members, index, addresses.for_caller(caller));
                 let second = || self.first(members, |other| other != index && address(other).is_some());
-                let backup = self.has_backup.then(second).flatten().and_then(address);
+                let backup = self.has_backup.then(second).flatten();
+                let backup =
+                    backup.and_then(|index| Some(self.service.found(members, index, address(index)?)));
                 let load = matches!(self.rule, Rule::Any | Rule::Named(_)).then(|| member.load.clone());
                 Ok(Destination { member: index, peer, backup, load, is_last_resort: first.is_none() })
             }
@@ -159,9 +171,11 @@ impl Choice {
 
     pub(super) fn error(&self, members: &Members, obstacle: &Obstacle) -> CallError {
         let (peer, refusal) = match *obstacle {
-            Obstacle::Away(index) => match (&members.all[index].address, &members.all[index].avoided_for) {
+            Obstacle::Away(index) => match (&members.all[index].addresses, &members.all[index].avoided_for) {
                 (Err(miss), _) => (None, miss.refusal(&members.names[index])),
-                (&Ok(peer), reason) => (Some(peer), reason.clone().unwrap_or(Refusal::Unreachable)),
+                (Ok(addresses), reason) => {
+                    (Some(addresses.for_caller(None)), reason.clone().unwrap_or(Refusal::Unreachable))
+                }
             },
             Obstacle::Overloaded(ref overload) => (Some(overload.0), overload.1.clone()),
             Obstacle::NoMember => {

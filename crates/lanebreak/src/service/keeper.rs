@@ -6,14 +6,16 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::thread::{self, Thread};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Doubt, Failure, MAX_TIMEOUT, Method, NewCall, Refusal};
 
 use super::attempt::{Attempt, Progress};
-use super::{Service, members};
+use super::checks::MembersCheck;
+use super::members::Member;
+use super::{Service, resolving};
 use crate::express::{Command, Partition};
 use crate::slot::{Ending, Slot};
 use crate::{Bytes, Call};
@@ -26,13 +28,12 @@ const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Durati
 const AVOID_FOR: Duration = Duration::from_secs(30);
 /// A ping cannot tell when a reported drain has ended, so a call has to try again after this long.
 const REPORTED_FOR: Duration = Duration::from_millis(100);
-/// The most lookups at once. Each has a thread, since the system's resolver blocks.
-const MAX_LOOKUPS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Keeper {
     thread: OnceLock<Thread>,
     waiting: Mutex<Vec<(Box<Attempt>, Ending)>>,
+    checks: Mutex<Vec<MembersCheck>>,
     /// Addresses that have begun to be avoided.
     to_probe: Mutex<HashMap<SocketAddr, Probe>>,
 }
@@ -43,6 +44,7 @@ pub(super) struct Probe {
     lasts: Duration,
     ping: Option<Call<()>>,
     next_ping_at: Instant,
+    is_answered: bool,
 }
 
 impl Keeper {
@@ -51,13 +53,13 @@ impl Keeper {
         let thread = service.repeat("lb-service", move |service| {
             let (keeper, now) = (&service.0.keeper, Instant::now());
             keeper.probe(service, &mut probes, now);
-            let next_check = match keeper.send_waiting(service) {
+            let next_check = match keeper.answer_checks(service) | keeper.send_waiting(service) {
                 true => CHECK_EVERY,
                 false if probes.is_empty() => Duration::MAX,
                 false => PROBE_INTERVALS.0,
             };
             let next_lapse = service.roles().retire(|| service.read().addresses(), now);
-            start_lookups(service, now).min(next_lapse).min(next_check)
+            resolving::start_due(service, now).min(next_lapse).min(next_check)
         })?;
         let _ = service.0.keeper.thread.set(thread);
         Ok(())
@@ -76,10 +78,30 @@ impl Keeper {
         }
     }
 
-    pub fn avoid(&self, service: &Service, address: SocketAddr, reason: &Refusal, probe: Probe) {
-        service.write().avoid(address, Some(reason));
-        lock(&self.to_probe).insert(address, probe);
+    /// Keeps a held call's check until a lookup has ended.
+    pub fn hold_check(&self, check: MembersCheck) {
+        lock(&self.checks).push(check);
         self.wake();
+    }
+
+    pub fn avoid(&self, service: &Service, address: SocketAddr, reason: &Refusal, probe: Probe) {
+        let other = service.write().avoid(address, reason);
+        // A server that says that it is draining has been reached.
+        let other =
+            other.filter(|&other| *reason != Refusal::Draining && probe.partition.lanes().can_reach(other));
+        let twin =
+            other.map(|other| (other, Probe { partition: probe.partition.clone(), ping: None, ..probe }));
+        lock(&self.to_probe).extend(twin.into_iter().chain([(address, probe)]));
+        self.wake();
+    }
+
+    /// Returns whether any checks still wait.
+    fn answer_checks(&self, service: &Service) -> bool {
+        let checks = std::mem::take(&mut *lock(&self.checks));
+        let left = Vec::from_iter(checks.into_iter().filter_map(|check| check.try_answer(service)));
+        let has_left = !left.is_empty();
+        lock(&self.checks).splice(..0, left);
+        has_left
     }
 
     /// Returns whether any calls still wait.
@@ -96,7 +118,7 @@ impl Keeper {
         if left.is_empty() {
             return false;
         }
-        service.0.follower.get().into_iter().for_each(Thread::unpark);
+        service.wake_follower();
         lock(&self.waiting).splice(..0, left);
         true
     }
@@ -108,8 +130,8 @@ impl Keeper {
                 .and_modify(|known| known.lasts = known.lasts.max(probe.lasts))
                 .or_insert(probe);
         }
-        for (address, _) in probes.extract_if(|&address, probe| !probe.goes_on(service, address, now)) {
-            service.write().avoid(address, None);
+        for (address, probe) in probes.extract_if(|&address, probe| !probe.goes_on(service, address, now)) {
+            service.write().restore(address, probe.is_answered);
         }
     }
 }
@@ -118,7 +140,7 @@ impl Probe {
     /// Pings from `partition`.
     pub fn new(partition: Partition) -> Self {
         let began = Instant::now();
-        Self { partition, began, lasts: AVOID_FOR, ping: None, next_ping_at: began }
+        Self { partition, began, lasts: AVOID_FOR, ping: None, next_ping_at: began, is_answered: false }
     }
 
     /// A probe for a failure that the application reported. It never expires, since the service might not notice that again.
@@ -128,6 +150,7 @@ impl Probe {
 
     fn goes_on(&mut self, service: &Service, address: SocketAddr, now: Instant) -> bool {
         if let Some(result) = self.ping.as_mut().and_then(Call::try_result) {
+            self.is_answered = result.is_ok();
             match result.map_err(|error| error.failure) {
                 Ok(()) | Err(Failure::NotExecuted(Refusal::Closed) | Failure::Unknown(Doubt::Closed)) => {
                     return false;
@@ -136,7 +159,8 @@ impl Probe {
             }
         }
         if self.ping.is_none() && now >= self.next_ping_at {
-            if now - self.began >= self.lasts || !service.read().all.iter().any(|it| it.is_at(address)) {
+            let is_avoided = |it: &Member| it.avoided_for.is_some() && it.is_at(address);
+            if now - self.began >= self.lasts || !service.read().all.iter().any(is_avoided) {
                 return false;
             }
             self.next_ping_at = now + ((now - self.began) / 4).clamp(PROBE_INTERVALS.0, PROBE_INTERVALS.1);
@@ -151,46 +175,6 @@ fn ping(partition: &Partition, peer: SocketAddr) -> Call<()> {
     let slot = Slot::until(call.issued + MAX_TIMEOUT);
     partition.call(peer, Some(call), Ending::new(slot.clone()));
     Call::new(slot, partition.clone(), None, |_, _| ()).detached()
-}
-
-/// Starts the lookups that are due, and returns how long it is until the next.
-fn start_lookups(service: &Service, now: Instant) -> Duration {
-    let next = service.read().all.iter().filter_map(|member| member.next_lookup(now)).min();
-    if next != Some(Duration::ZERO) {
-        return next.unwrap_or(Duration::MAX);
-    }
-    let mut members = service.write();
-    let running = members.all.iter().flat_map(|member| &member.lookup).filter(|it| it.is_running).count();
-    let (names, mut started) = (members.names.clone(), Vec::new());
-    let due = members.all.iter_mut().zip(&*names).filter(|(member, _)| member.next_lookup(now) == next);
-    for (member, name) in due.take(MAX_LOOKUPS.saturating_sub(running)) {
-        member.lookup.iter_mut().for_each(|lookup| lookup.is_running = true);
-        started.push(name);
-    }
-    drop(members);
-    for name in started {
-        let (shared, owned_name) = (Arc::downgrade(&service.0), name.clone());
-        let spawned = thread::Builder::new().name("lb-lookup".into()).spawn(move || {
-            let found = members::look_up(&owned_name);
-            if let Some(shared) = shared.upgrade() {
-                settle(&Service(shared), &owned_name, found);
-            }
-        });
-        if let Err(error) = spawned {
-            settle(service, name, Err(members::Miss::Failed(format!("no thread for the lookup: {error}"))));
-        }
-    }
-    CHECK_EVERY
-}
-
-fn settle(service: &Service, name: &str, found: Result<SocketAddr, members::Miss>) {
-    let mut roles = service.roles();
-    roles.admit(found.as_ref().ok().copied());
-    let mut members = service.write();
-    if let Some(index) = members.index_of(name) {
-        members.all[index].settle(found);
-    }
-    service.0.keeper.wake();
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -3,20 +3,20 @@
 //! A member is *avoided* from a call that shows it to be draining, silent or misconfigured, until it answers a probe.
 
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::Refusal;
 
+use super::lookup::Lookup;
 use super::{Placement, ServiceError};
-use crate::express::dialled;
+use crate::express::{Lanes, dialled};
+use crate::names::{NoAddress, Occupant, Resolver};
 
-/// How often a member's name is looked up: while it works, while it does not, and while calls wait for it.
-const LOOK_UP_EVERY: [Duration; 3] =
-    [Duration::from_secs(30), Duration::from_secs(2), Duration::from_millis(200)];
+/// How often a member's name is looked up while it or its resolver fails, and while calls wait for it.
+const LOOK_UP_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(200)];
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -27,34 +27,37 @@ pub(super) struct Members {
     pub placement: Placement,
     /// Why the source's latest answer was of no use.
     pub complaint: Option<String>,
+    /// That of the name whose addresses the members are, if they come from DNS.
+    pub lookup: Option<Lookup>,
 }
 
 pub(super) struct Member {
-    pub address: Result<SocketAddr, Miss>,
+    pub addresses: Result<Addresses, Miss>,
     pub avoided_for: Option<Refusal>,
     /// Each open call holds a clone, so the count is the member's load. Calls by key are spared that cache miss.
     pub load: Arc<()>,
     /// `None` for a member that is named by its address.
     pub lookup: Option<Lookup>,
+    pub resolver: Resolver,
+    pub occupant: Occupant,
+}
+
+/// Those of one host.
+#[derive(Clone, Copy)]
+pub(super) struct Addresses {
+    in_use: SocketAddr,
+    /// Its address of the other family.
+    other: Option<SocketAddr>,
 }
 
 /// Why a member has no address.
+#[derive(Clone)]
 pub(super) enum Miss {
     NotYet,
     /// The resolver has not said that an earlier answer is out of date.
     Failed(String),
     Denied(String),
     Several(Box<[SocketAddr; 2]>),
-}
-
-#[derive(Default)]
-pub(super) struct Lookup {
-    pub is_running: bool,
-    ended_at: Option<Instant>,
-    /// A call has waited for the member since the last lookup.
-    pub is_awaited: AtomicBool,
-    /// A backup has answered in the member's place since the last lookup.
-    pub is_doubted: AtomicBool,
 }
 
 impl Members {
@@ -72,22 +75,46 @@ impl Members {
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.all.iter().flat_map(|member| &member.address).copied().collect()
+        self.all.iter().flat_map(|member| &member.addresses).flat_map(Addresses::both).collect()
     }
 
-    /// Begins or ends the avoidance of whoever is at `address`.
-    pub fn avoid(&mut self, address: SocketAddr, reason: Option<&Refusal>) {
-        let there = self.all.iter_mut().filter(|member| member.is_at(address));
-        there.for_each(|member| member.avoided_for = reason.cloned());
+    /// Avoids whoever is at `address`. Returns the other address that it may be reached at.
+    pub fn avoid(&mut self, address: SocketAddr, reason: &Refusal) -> Option<SocketAddr> {
+        let mut other = None;
+        for member in self.all.iter_mut().filter(|member| member.is_at(address)) {
+            member.avoided_for = Some(reason.clone());
+            other = other.or(member.addresses.iter().flat_map(Addresses::both).find(|&it| it != address));
+        }
+        other
+    }
+
+    /// Ends the avoidance of whoever is at `address`. Calls go there from now on, if it `has_answered`.
+    pub fn restore(&mut self, address: SocketAddr, has_answered: bool) {
+        for member in self.all.iter_mut().filter(|member| member.is_at(address)) {
+            if member.avoided_for.take().is_some() && has_answered {
+                member.addresses.iter_mut().for_each(|addresses| addresses.prefer(address));
+            }
+        }
+    }
+
+    /// Takes the end of the lookup that lists the members. An answer gives each its address again.
+    #[cfg(feature = "dns")]
+    pub fn end_lookup(&mut self, miss: Option<&Miss>) {
+        self.lookup.iter_mut().for_each(|lookup| lookup.end(miss));
+        for (member, name) in self.all.iter_mut().zip(&*self.names) {
+            if member.addresses.is_err() && miss.is_none() {
+                member.addresses = Addresses::spelled(name);
+            }
+        }
     }
 
     pub fn awaits_first_lookups(&self) -> bool {
-        self.all.iter().any(|member| matches!(member.address, Err(Miss::NotYet)))
+        self.all.iter().any(|member| matches!(member.addresses, Err(Miss::NotYet)))
     }
 
     /// The error of the first member whose name stands for several hosts.
     pub fn ambiguity(&self) -> Option<ServiceError> {
-        self.all.iter().zip(&*self.names).find_map(|(member, name)| match &member.address {
+        self.all.iter().zip(&*self.names).find_map(|(member, name)| match &member.addresses {
             Err(Miss::Several(addresses)) => Some(several(name, addresses)),
             _ => None,
         })
@@ -96,46 +123,95 @@ impl Members {
 
 impl Member {
     fn new(name: &str) -> Self {
-        let address = name.parse().map(dialled).map_err(|_| Miss::NotYet);
+        let (addresses, (avoided_for, load, resolver, occupant)) =
+            (Addresses::spelled(name), Default::default());
         Self {
-            lookup: address.is_err().then(Lookup::default),
-            address,
-            avoided_for: None,
-            load: Arc::new(()),
+            lookup: addresses.is_err().then(Lookup::new),
+            addresses,
+            avoided_for,
+            load,
+            resolver,
+            occupant,
         }
     }
 
     pub fn is_at(&self, address: SocketAddr) -> bool {
-        self.address.as_ref().is_ok_and(|&ours| ours == address)
+        self.addresses.iter().flat_map(Addresses::both).any(|ours| ours == address)
     }
 
-    pub fn usable_address(&self) -> Option<SocketAddr> {
-        self.address.as_ref().ok().copied().filter(|_| self.avoided_for.is_none())
+    pub fn usable_addresses(&self) -> Option<&Addresses> {
+        self.addresses.as_ref().ok().filter(|_| self.avoided_for.is_none())
     }
 
     /// How long until its name should be looked up again.
     pub fn next_lookup(&self, now: Instant) -> Option<Duration> {
-        let lookup = self.lookup.as_ref().filter(|lookup| !lookup.is_running)?;
-        let [while_usable, while_unusable, while_awaited] = LOOK_UP_EVERY;
-        let interval = match self.usable_address() {
-            _ if lookup.is_awaited.load(Relaxed) => while_awaited,
-            Some(_) if !lookup.is_doubted.load(Relaxed) => while_usable,
-            _ => while_unusable,
+        let lookup = self.lookup.as_ref().filter(|lookup| lookup.running_since.is_none())?;
+        let Some(ended_at) = lookup.ended_at.filter(|_| !lookup.is_needed) else {
+            return Some(Duration::ZERO);
         };
-        Some(lookup.ended_at.map_or(Duration::ZERO, |at| at + interval - now))
+        let ([while_failing, while_awaited], refresh_at) =
+            (LOOK_UP_EVERY, self.occupant.refresh_at(ended_at));
+        let due = match self.usable_addresses() {
+            _ if lookup.is_awaited.load(Relaxed) => ended_at + while_awaited,
+            Some(_) if !lookup.is_doubted.load(Relaxed) && !lookup.has_missed => refresh_at,
+            _ => refresh_at.min(ended_at + while_failing),
+        };
+        Some(due - now)
     }
 
-    /// Takes the result of a lookup. An address that works is kept until there is another.
-    pub fn settle(&mut self, found: Result<SocketAddr, Miss>) {
-        self.lookup = Some(Lookup { ended_at: Some(Instant::now()), ..Lookup::default() });
-        let keeps_address = match &found {
-            Ok(address) => self.is_at(*address),
-            Err(Miss::Failed(_)) => self.address.is_ok(),
-            Err(_) => self.usable_address().is_some(),
-        };
-        if !keeps_address {
-            (self.address, self.avoided_for) = (found, None);
+    /// Takes the result of a lookup. An address that works is kept until there is another, or another process has it.
+    pub fn settle(&mut self, found: Result<Addresses, Miss>) {
+        self.lookup.iter_mut().for_each(|lookup| lookup.end(found.as_ref().err()));
+        match (found, &self.addresses) {
+            (Ok(mut found), Ok(known)) if found.both().any(|it| it == known.in_use) => {
+                found.prefer(known.in_use);
+                self.addresses = Ok(found);
+            }
+            (Err(Miss::Failed(_)), Ok(_)) => {}
+            (Err(_), Ok(_)) if self.avoided_for.is_none() => {}
+            (found, _) => (self.addresses, self.avoided_for) = (found, None),
         }
+    }
+}
+
+impl Addresses {
+    fn spelled(name: &str) -> Result<Self, Miss> {
+        name.parse().map(|address| Self { in_use: dialled(address), other: None }).map_err(|_| Miss::NotYet)
+    }
+
+    /// One IPv4 and one IPv6 address are taken for one host's, and the first is used if it has a route.
+    pub fn of_one_host(found: Vec<SocketAddr>) -> Result<Self, Miss> {
+        let mut found = Vec::from_iter(BTreeSet::from_iter(found.into_iter().map(dialled)));
+        if let Some(&pair) = found.array_windows().find(|[first, second]| first.is_ipv4() == second.is_ipv4())
+        {
+            return Err(Miss::Several(pair.into()));
+        }
+        found.sort_by_cached_key(|&address| lanebreak_udp::route_mtu(address, None).is_err());
+        let in_use = *found.first().ok_or_else(|| Miss::Denied("it has no address".into()))?;
+        Ok(Self { in_use, other: found.get(1).copied() })
+    }
+
+    pub fn both(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        [self.in_use].into_iter().chain(self.other)
+    }
+
+    /// The one in use, unless the `caller` can reach only the other.
+    pub fn for_caller(&self, caller: Option<&Lanes>) -> SocketAddr {
+        self.other
+            .filter(|_| caller.is_some_and(|lanes| !lanes.can_reach(self.in_use)))
+            .unwrap_or(self.in_use)
+    }
+
+    fn prefer(&mut self, address: SocketAddr) {
+        if self.other == Some(address) {
+            *self = Self { in_use: address, other: Some(self.in_use) };
+        }
+    }
+}
+
+impl From<NoAddress> for Miss {
+    fn from(NoAddress { why, is_denial }: NoAddress) -> Self {
+        if is_denial { Self::Denied(why) } else { Self::Failed(why) }
     }
 }
 
@@ -151,18 +227,4 @@ impl Miss {
 
 fn several(name: &str, addresses: &[SocketAddr; 2]) -> ServiceError {
     ServiceError::SeveralAddresses { name: name.into(), addresses: *addresses }
-}
-
-/// Asks the system's resolver. One IPv4 and one IPv6 address are taken for one host's, and the first is used if it has a route.
-pub(super) fn look_up(name: &str) -> Result<SocketAddr, Miss> {
-    let found = name.to_socket_addrs().map_err(|error| match lanebreak_udp::is_denial(&error) {
-        true => Miss::Denied(error.to_string()),
-        false => Miss::Failed(error.to_string()),
-    })?;
-    let found = Vec::from_iter(BTreeSet::from_iter(found.map(dialled)));
-    if let Some(&pair) = found.array_windows().find(|[first, second]| first.is_ipv4() == second.is_ipv4()) {
-        return Err(Miss::Several(pair.into()));
-    }
-    let best = found.into_iter().min_by_key(|&address| lanebreak_udp::route_mtu(address, None).is_err());
-    best.ok_or_else(|| Miss::Denied("it has no address".into()))
 }

@@ -2,12 +2,14 @@
 //!
 //! `list`, `file` and `dns` say who the members are. `members` knows their addresses and which to avoid, `placement`
 //! orders them for a key, and `choice` picks one for a call. `attempt` sends the call, and decides whether it may be
-//! sent again. `keeper` is the thread that does so.
+//! sent again. `keeper` is the thread that does so. `resolving` looks up members' names, `lookup` keeps what came of
+//! that, and `checks` tells by it whether a member's address may have passed to a stranger.
 //!
 //! What must stay true: a call is sent again only after it has ended "not executed". No call is started or ended while
 //! the members are locked.
 
 mod attempt;
+mod checks;
 mod choice;
 #[cfg(feature = "dns")]
 mod dns;
@@ -15,8 +17,10 @@ mod error;
 mod file;
 mod keeper;
 mod list;
+mod lookup;
 mod members;
 mod placement;
+mod resolving;
 mod returning_buffer;
 mod roles;
 
@@ -216,6 +220,10 @@ impl Service {
             let members = self.members().len();
             tracing::warn!(service = %self, members, "keeping the last known members: {why}");
         }
+    }
+
+    fn wake_follower(&self) {
+        self.0.follower.get().into_iter().for_each(Thread::unpark);
     }
 
     fn roles(&self) -> MutexGuard<'_, Roles> {

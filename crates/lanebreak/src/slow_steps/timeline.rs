@@ -41,9 +41,11 @@ impl Timeline {
     }
 
     pub fn on_start(&self, call: &NewCall) {
-        if call.backup.is_some() {
-            self.detours().backup.store(call.backup);
-        }
+        call.backup.into_iter().for_each(|backup| self.on_backup(backup));
+    }
+
+    pub fn on_backup(&self, backup: SocketAddr) {
+        self.detours().backup.store(Some(backup));
     }
 
     pub fn on_end(&self, now: Time, timing: Timing) {

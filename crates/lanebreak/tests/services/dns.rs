@@ -1,80 +1,13 @@
 //! Members from DNS. Each test has a network and a name server of its own.
 
-use std::io::{Read, Write};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
-use std::process::Command;
-use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use hickory_resolver::proto::op::{Message, ResponseCode};
-use hickory_resolver::proto::rr::{RData, Record, RecordType};
 use lanebreak::{Outcome, Service, ServiceError};
 use lanebreak_test_support::in_own_network;
 
+use crate::name_server::NameServer;
 use crate::{caller, eventually, server_at, who};
-
-/// Gives every name the same addresses.
-#[derive(Clone)]
-struct NameServer {
-    /// `None` while it fails.
-    addresses: Arc<Mutex<Option<Vec<Ipv4Addr>>>>,
-    ttl_seconds: u32,
-}
-
-impl NameServer {
-    fn start(ttl_seconds: u32) -> Self {
-        let settings = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&settings, "nameserver 127.0.0.1\n").unwrap();
-        let mount = Command::new("mount").arg("--bind").arg(settings.path()).arg("/etc/resolv.conf").status();
-        assert!(mount.unwrap().success());
-        let server = Self { addresses: Arc::default(), ttl_seconds };
-        let (udp, over_udp) = (UdpSocket::bind("127.0.0.1:53").unwrap(), server.clone());
-        thread::spawn(move || {
-            let mut query = [0; 512];
-            while let Ok((length, from)) = udp.recv_from(&mut query) {
-                let answer = over_udp.answer(&query[..length]);
-                let answer = if answer.answers.len() > 25 { answer.truncate() } else { answer };
-                udp.send_to(&answer.to_vec().unwrap(), from).unwrap();
-            }
-        });
-        let (tcp, over_tcp) = (TcpListener::bind("127.0.0.1:53").unwrap(), server.clone());
-        thread::spawn(move || {
-            for mut stream in tcp.incoming().flatten() {
-                let mut length = [0; 2];
-                stream.read_exact(&mut length).unwrap();
-                let mut query = vec![0; u16::from_be_bytes(length).into()];
-                stream.read_exact(&mut query).unwrap();
-                let answer = over_tcp.answer(&query).to_vec().unwrap();
-                stream.write_all(&[&(answer.len() as u16).to_be_bytes()[..], &answer].concat()).unwrap();
-            }
-        });
-        server
-    }
-
-    /// Host 2 is 127.0.0.2.
-    fn list(&self, hosts: impl IntoIterator<Item = u32>) {
-        let addresses = hosts.into_iter().map(|host| Ipv4Addr::from(127 << 24 | host));
-        *self.addresses.lock().unwrap() = Some(addresses.collect());
-    }
-
-    fn answer(&self, query: &[u8]) -> Message {
-        let mut message = Message::from_vec(query).unwrap().into_response();
-        let question = message.queries[0].clone();
-        match &*self.addresses.lock().unwrap() {
-            None => message.metadata.response_code = ResponseCode::ServFail,
-            Some(none) if none.is_empty() => message.metadata.response_code = ResponseCode::NXDomain,
-            Some(addresses) if question.query_type() == RecordType::A => {
-                let record = |&ip: &Ipv4Addr| {
-                    Record::from_rdata(question.name().clone(), self.ttl_seconds, RData::A(ip.into()))
-                };
-                message.answers.extend(addresses.iter().map(record));
-            }
-            Some(_) => {}
-        }
-        message
-    }
-}
 
 #[test]
 fn every_address_is_a_member_even_of_thousands_and_is_kept_for_its_ttl() {

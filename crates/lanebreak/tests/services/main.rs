@@ -4,6 +4,9 @@ mod calls;
 mod dns;
 mod files;
 mod keys;
+mod lookups;
+mod name_server;
+mod reused_addresses;
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};

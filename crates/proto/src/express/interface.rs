@@ -113,6 +113,8 @@ pub enum Event<T> {
     /// One leg of this hedged call has run and failed, and the call ends so unless the other
     /// succeeds. It is for a driver that may have to end the call without us (rule F7).
     LegFailed(CallHandle, Failure),
+    /// A call waits to be [released](super::Express::release).
+    Held(Held),
     /// A long request has begun to arrive. Answering now with a verdict saves moving it.
     Announced {
         /// What to answer it by.
@@ -134,6 +136,25 @@ pub enum Event<T> {
     /// [adopt](super::Express::adopt_suspect) that.
     Suspect(SocketAddr),
 }
+
+/// A call whose session was opened after its address was looked up (rule S10).
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    /// The call, or one leg of a hedged call.
+    pub call: CallHandle,
+    /// The address that it was about to leave for.
+    pub peer: SocketAddr,
+    /// The server that has that address.
+    pub incarnation: Incarnation,
+    /// When the session was opened.
+    pub opened_at: Time,
+    /// The server answered the session's first hello.
+    pub was_prompt: bool,
+}
+
+/// Names a serving endpoint. It is new after a restart (rule S2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Incarnation(pub(super) [u8; 8]);
 
 /// Names a calling endpoint to one server, in all of its sessions and at any address (rule V1). It is new after a restart, and
 /// no other server learns it.

@@ -15,6 +15,7 @@ use crate::counters::Counters;
 use crate::crypto::Keys;
 use crate::handoff::{Order, ToBulk};
 use crate::payload::Payload;
+use crate::units::Time;
 
 pub(super) struct Shared<T> {
     pub config: Config,
@@ -27,6 +28,8 @@ pub(super) struct Shared<T> {
     pub counters: Counters,
     /// See [`Express::ask_before_sending`](super::Express::ask_before_sending).
     pub may_leave: fn(&T) -> bool,
+    /// See [`Express::hold_for_lookups`](super::Express::hold_for_lookups).
+    pub looked_up_at: fn(&T, bool) -> Time,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,
 }
@@ -44,6 +47,7 @@ impl<T> Shared<T> {
             counters: Counters::default(),
             socket_wait: Duration::ZERO,
             may_leave: |_| true,
+            looked_up_at: |_, _| Time::NEVER,
         }
     }
 

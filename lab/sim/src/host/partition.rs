@@ -212,7 +212,7 @@ impl Sink<Token> for Events<'_, '_, '_> {
             // A handler that has started runs to its end.
             Event::Announced { .. } | Event::Cancelled(_) => {}
             // Only the protocol ends a call here.
-            Event::LegFailed(..) => {}
+            Event::LegFailed(..) | Event::Held(_) => {}
         }
         None
     }

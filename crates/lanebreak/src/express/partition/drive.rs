@@ -128,6 +128,7 @@ impl Partition {
         } else {
             sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
+        output.checks.drain(..).for_each(crate::names::Check::ask);
         if std::mem::take(&mut output.other_paths_seem_closed) {
             warn_of_closed_paths(self.lanes.address);
         }

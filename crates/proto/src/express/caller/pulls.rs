@@ -127,20 +127,23 @@ impl<T> Caller<T> {
         if let Some(flight) = flight.filter(|flight| is_ok || flight.has_long_response()) {
             self.pulls.on_response(flight.method, flight.has_long_response(), call.deadline);
         }
-        if !call.is_pull {
-            return;
+        if call.is_pull {
+            self.leave_pull_window(call.peer, flight);
         }
-        let is_crowded = self.flows_with(call.peer).is_some_and(Flows::is_crowded);
-        let Some(window) = self.pulls.windows.get_mut(&call.peer) else { return };
+    }
+
+    pub(super) fn leave_pull_window(&mut self, peer: PeerKey, flight: Option<&Flight>) {
+        let is_crowded = self.flows_with(peer).is_some_and(Flows::is_crowded);
+        let Some(window) = self.pulls.windows.get_mut(&peer) else { return };
         window.out -= 1;
         let timing = flight.map(Flight::timing).unwrap_or_default();
         let least = LEAST_WINDOW * (1 + timing.served.div_duration_f32(CROWD_WAIT) as usize);
         window.limit = window.limit.map(|limit| least.max(if is_crowded { limit - 1 } else { limit + 1 }));
         window.left_at = timing.left_at.unwrap_or(window.left_at);
         if !window.queue.is_empty() {
-            self.unblocked.push(call.peer);
+            self.unblocked.push(peer);
         } else if window.out == 0 {
-            self.pulls.windows.remove(&call.peer);
+            self.pulls.windows.remove(&peer);
         }
     }
 

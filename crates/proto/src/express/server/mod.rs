@@ -80,7 +80,7 @@ struct FullSpell {
 }
 
 pub(super) struct Server {
-    incarnation: [u8; 8],
+    pub incarnation: [u8; 8],
     names: Unguessable,
     tokens: TokenKey,
     /// Boxed, so that the lane has little to move or fault in when the table grows.

@@ -1,0 +1,72 @@
+//! Answers the calls that are held because their member's address was looked up before its process was there (rule S10).
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use lanebreak_proto::Failure;
+
+use super::{Members, Service};
+use crate::error::unresolved;
+use crate::names::{Check, Checker, Found};
+
+/// A check, and the member whose call it is.
+pub(super) struct MembersCheck {
+    names: Arc<[String]>,
+    index: usize,
+    check: Check,
+}
+
+impl Service {
+    /// An `address` of the member with this `index`, as a call is given it.
+    pub(super) fn found(&self, members: &Members, index: usize, address: SocketAddr) -> Found {
+        let lookup = members.all[index].lookup.as_ref().or(members.lookup.as_ref()).map(|lookup| {
+            let (service, names) = (self.clone(), members.names.clone());
+            let checker = move |check| {
+                if let Some(left) = (MembersCheck { names, index, check }).try_answer(&service) {
+                    service.0.keeper.hold_check(left);
+                }
+            };
+            (lookup.as_of, Box::new(checker) as Checker)
+        });
+        Found { address, lookup }
+    }
+}
+
+impl MembersCheck {
+    /// Gives it back if it has to wait for a lookup.
+    pub fn try_answer(self, service: &Service) -> Option<Self> {
+        if self.check.slot.has_ended() {
+            return None;
+        }
+        let Some(found) = self.judge(service, &mut service.write()) else { return Some(self) };
+        self.check.answer(found);
+        None
+    }
+
+    fn judge(&self, service: &Service, members: &mut Members) -> Option<Result<Found, Failure>> {
+        let (name, peer) = (&self.names[self.index], self.check.held.peer);
+        let Some(index) = members.index_of(name) else {
+            return Some(Err(unresolved(name, "it is no longer a member")));
+        };
+        let member = &mut members.all[index];
+        if member.is_at(peer) {
+            let (since, is_named) = (member.occupant.meet(&self.check), member.lookup.is_some());
+            let Some(verdict) = member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(since) else {
+                service.wake_follower();
+                return None;
+            };
+            // When DNS lists nobody the last known members stay, but not for a process that is known to be another.
+            if let Err(denial) = verdict
+                && (is_named || member.occupant.is_successor())
+            {
+                (member.addresses, member.avoided_for) = (Err(denial), None);
+            }
+        }
+        let address = match &member.addresses {
+            Ok(_) if member.is_at(peer) => peer,
+            Ok(addresses) => addresses.for_caller(Some(self.check.partition.lanes())),
+            Err(miss) => return Some(Err(Failure::NotExecuted(miss.refusal(name)))),
+        };
+        Some(Ok(service.found(members, index, address)))
+    }
+}

@@ -1,0 +1,189 @@
+//! An address passes from one server to another, and no call follows it there (rule S10).
+
+use lanebreak::{Bytes, Endpoint, Failure, Refusal, Service, Target, ToPeer};
+use lanebreak_test_support::in_own_network;
+
+use crate::name_server::{NameServer, SystemFile};
+use crate::{caller, eventually, key_of, server_at, silent_peer, who};
+
+const NAMES: [&str; 2] = ["kv-0:7400", "kv-1:7400"];
+
+/// The two members, which draw their addresses from a pool of two.
+struct Pair {
+    hosts: SystemFile,
+    ips: [&'static str; 2],
+    servers: Vec<Endpoint>,
+}
+
+impl Pair {
+    fn start() -> Self {
+        let mut pair =
+            Self { hosts: SystemFile::hosts(""), ips: ["127.0.0.3", "127.0.0.2"], servers: vec![] };
+        pair.swap();
+        pair
+    }
+
+    fn stop(&mut self) {
+        self.servers.drain(..).for_each(|server| server.close());
+    }
+
+    fn swap(&mut self) {
+        self.stop();
+        self.ips.reverse();
+        self.publish();
+        self.serve();
+    }
+
+    fn publish(&self) {
+        self.hosts.write(&format!("{} kv-0\n{} kv-1", self.ips[0], self.ips[1]));
+    }
+
+    fn serve(&mut self) {
+        self.servers.extend([0, 1].map(|nth| server_at((self.ips[nth], 7400), NAMES[nth])));
+    }
+}
+
+fn assert_unresolved(caller: &Endpoint, peer: impl Target) {
+    let error = who(&caller.fail_fast(), peer).unwrap_err();
+    assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Unresolved(_))), "{error}");
+}
+
+#[test]
+fn every_kind_of_call_follows_its_name_when_two_servers_swap_addresses() {
+    in_own_network(|| {
+        let (mut pair, caller) = (Pair::start(), caller());
+        let (service, name) = (Service::new(NAMES).unwrap(), NAMES[0]);
+        let owner = service.by_key(key_of(&service, name));
+        let ways: [(&str, &dyn Fn() -> Bytes); 6] = [
+            ("by key", &|| caller.call(&owner, "who", "").wait().unwrap()),
+            ("by member", &|| caller.call(service.member(name), "who", vec![0; 100_000]).wait().unwrap()),
+            ("by name", &|| caller.call(name, "who", vec![0; 100_000]).wait().unwrap()),
+            ("into", &|| caller.call_into(name, "who", "", vec![0; name.len()]).wait().unwrap().0.into()),
+            ("a step by name", &|| caller.step([(name, "who", ""); 50]).wait().remove(49).unwrap()),
+            ("a step by key", &|| caller.step([(&owner, "who", ""); 50]).wait().remove(49).unwrap()),
+        ];
+        for (way, call) in ways {
+            assert_eq!(call(), name, "{way}, before");
+            pair.swap();
+            assert_eq!(call(), name, "{way}");
+        }
+    });
+}
+
+#[test]
+fn a_swap_is_noticed_by_a_caller_that_had_no_session_or_has_opened_the_new_one_by_address() {
+    in_own_network(|| {
+        let (mut pair, service) = (Pair::start(), Service::new(NAMES).unwrap());
+        for calls_by_address in [false, true] {
+            pair.swap();
+            let caller = caller();
+            if calls_by_address {
+                pair.servers.iter().for_each(|server| _ = who(&caller, server.address()).unwrap());
+            }
+            let connect = std::sync::Mutex::new(caller.connect(service.member(NAMES[0])));
+            eventually("it ends", || connect.lock().unwrap().try_result().map(Result::unwrap).is_some());
+            assert_eq!(connect.lock().unwrap().peer(), Some(pair.servers[0].address()));
+        }
+    });
+}
+
+#[test]
+fn a_call_that_waits_through_the_swap_follows_its_name() {
+    in_own_network(|| {
+        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        pair.stop();
+        let calls = [caller.call(NAMES[0], "who", ""), caller.call(service.member(NAMES[1]), "who", "")];
+        eventually("both have tried", || {
+            calls.iter().all(|call| call.peer().is_some()) && caller.stats().counters.hellos_sent > 4
+        });
+        pair.swap();
+        assert_eq!(calls.map(|call| call.wait().unwrap()), NAMES);
+    });
+}
+
+#[test]
+fn a_backup_follows_its_name() {
+    in_own_network(|| {
+        let (mut pair, caller, (_socket, dead)) = (Pair::start(), caller(), silent_peer());
+        let service = Service::new([NAMES[0], &dead.to_string()]).unwrap();
+        assert_eq!(who(&caller, NAMES[0]).unwrap(), NAMES[0]);
+        pair.swap();
+        assert_eq!(who(&caller, service.by_key(key_of(&service, dead)).with_backup()).unwrap(), NAMES[0]);
+        assert_eq!(who(&caller, dead.or(NAMES[0])).unwrap(), NAMES[0]);
+        pair.swap();
+        assert_eq!(who(&caller, dead.or(service.member(NAMES[0]))).unwrap(), NAMES[0]);
+    });
+}
+
+#[test]
+fn names_that_change_only_after_the_swap_are_soon_looked_up_again() {
+    in_own_network(|| {
+        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        let answers = || [who(&caller, NAMES[0]).unwrap(), who(&caller, service.member(NAMES[0])).unwrap()];
+        answers();
+        pair.stop();
+        pair.ips.reverse();
+        pair.serve();
+        answers();
+        pair.publish();
+        eventually("both follow", || answers() == [NAMES[0]; 2]);
+    });
+}
+
+#[test]
+fn a_deleted_names_calls_do_not_go_to_the_server_that_gets_its_address() {
+    in_own_network(|| {
+        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        let member = service.member(NAMES[0]);
+        assert_eq!([who(&caller, NAMES[0]).unwrap(), who(&caller, &member).unwrap()], [NAMES[0]; 2]);
+        pair.hosts.write("");
+        assert_eq!(who(&crate::caller(), &member).unwrap(), NAMES[0], "the same process outlasts a denial");
+        pair.stop();
+        let stranger = server_at((pair.ips[0], 7400), "a stranger");
+        for _ in 0..2 {
+            assert_unresolved(&caller, NAMES[0]);
+            assert_unresolved(&caller, &member);
+        }
+        stranger.close();
+        pair.swap();
+        assert_eq!([who(&caller, NAMES[0]).unwrap(), who(&caller, &member).unwrap()], [NAMES[0]; 2]);
+    });
+}
+
+#[test]
+fn a_stranger_at_an_address_that_dns_no_longer_lists_is_not_called_whatever_the_ttl() {
+    in_own_network(|| {
+        let (names, caller) = (NameServer::start(300), caller());
+        for is_listed_at_once in [true, false] {
+            let (old, _new) = (server_at("127.0.0.2:7400", "old"), server_at("127.0.0.3:7400", "new"));
+            names.list([2]);
+            let service = Service::dns("kv.example:7400").unwrap();
+            assert_eq!(who(&caller, service.any()).unwrap(), "old");
+            old.close();
+            let _stranger = server_at("127.0.0.2:7400", "a stranger");
+            if !is_listed_at_once {
+                names.list([]);
+                assert_unresolved(&caller, service.any());
+            }
+            names.list([3]);
+            assert_eq!(who(&caller, service.any()).unwrap(), "new");
+        }
+    });
+}
+
+#[test]
+fn a_server_that_restarts_while_the_name_server_fails_is_called_at_its_last_address() {
+    in_own_network(|| {
+        let (names, caller, old) = (NameServer::start(300), caller(), server_at("127.0.0.2:7400", "old"));
+        names.list([2]);
+        let name = "kv.example:7400";
+        let [listed, found] = [Service::new([name]), Service::dns(name)].map(|it| it.unwrap().any());
+        let answers =
+            || [who(&caller, name), who(&caller, &listed), who(&caller, &found)].map(Result::unwrap);
+        assert_eq!(answers(), ["old"; 3]);
+        *names.addresses.lock().unwrap() = None;
+        old.close();
+        let _new = server_at("127.0.0.2:7400", "new");
+        assert_eq!(answers(), ["new"; 3]);
+    });
+}
