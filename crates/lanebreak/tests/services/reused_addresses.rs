@@ -13,18 +13,23 @@ struct Pair {
     hosts: SystemFile,
     ips: [&'static str; 2],
     servers: Vec<Endpoint>,
+    caller: Endpoint,
 }
 
 impl Pair {
     fn start() -> Self {
-        let mut pair =
-            Self { hosts: SystemFile::hosts(""), ips: ["127.0.0.3", "127.0.0.2"], servers: vec![] };
+        let mut pair = Self {
+            hosts: SystemFile::hosts(""),
+            ips: ["127.0.0.3", "127.0.0.2"],
+            servers: vec![],
+            caller: caller(),
+        };
         pair.swap();
         pair
     }
 
     fn stop(&mut self) {
-        self.servers.drain(..).for_each(|server| server.close());
+        self.servers.drain(..).for_each(|server| close(&server, &self.caller));
     }
 
     fn swap(&mut self) {
@@ -43,6 +48,13 @@ impl Pair {
     }
 }
 
+/// Returns once `caller` has read the goodbye, which a call would otherwise cross.
+fn close(server: &Endpoint, caller: &Endpoint) {
+    caller.ping(server.address(), "").wait().unwrap();
+    server.close();
+    caller.ping(caller.address(), "").wait().unwrap();
+}
+
 fn assert_unresolved(caller: &Endpoint, peer: impl Target) {
     let error = who(&caller.fail_fast(), peer).unwrap_err();
     assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Unresolved(_))), "{error}");
@@ -51,7 +63,8 @@ fn assert_unresolved(caller: &Endpoint, peer: impl Target) {
 #[test]
 fn every_kind_of_call_follows_its_name_when_two_servers_swap_addresses() {
     in_own_network(|| {
-        let (mut pair, caller) = (Pair::start(), caller());
+        let mut pair = Pair::start();
+        let caller = pair.caller.clone();
         let (service, name) = (Service::new(NAMES).unwrap(), NAMES[0]);
         let owner = service.by_key(key_of(&service, name));
         let ways: [(&str, &dyn Fn() -> Bytes); 6] = [
@@ -90,11 +103,13 @@ fn a_swap_is_noticed_by_a_caller_that_had_no_session_or_has_opened_the_new_one_b
 #[test]
 fn a_call_that_waits_through_the_swap_follows_its_name() {
     in_own_network(|| {
-        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        let mut pair = Pair::start();
+        let (service, caller) = (Service::new(NAMES).unwrap(), pair.caller.clone());
         pair.stop();
+        let hellos = caller.stats().counters.hellos_sent;
         let calls = [caller.call(NAMES[0], "who", ""), caller.call(service.member(NAMES[1]), "who", "")];
         eventually("both have tried", || {
-            calls.iter().all(|call| call.peer().is_some()) && caller.stats().counters.hellos_sent > 4
+            calls.iter().all(|call| call.peer().is_some()) && caller.stats().counters.hellos_sent > hellos + 5
         });
         pair.swap();
         assert_eq!(calls.map(|call| call.wait().unwrap()), NAMES);
@@ -104,7 +119,8 @@ fn a_call_that_waits_through_the_swap_follows_its_name() {
 #[test]
 fn a_backup_follows_its_name() {
     in_own_network(|| {
-        let (mut pair, caller, (_socket, dead)) = (Pair::start(), caller(), silent_peer());
+        let mut pair = Pair::start();
+        let (caller, (_socket, dead)) = (pair.caller.clone(), silent_peer());
         let service = Service::new([NAMES[0], &dead.to_string()]).unwrap();
         assert_eq!(who(&caller, NAMES[0]).unwrap(), NAMES[0]);
         pair.swap();
@@ -118,7 +134,8 @@ fn a_backup_follows_its_name() {
 #[test]
 fn names_that_change_only_after_the_swap_are_soon_looked_up_again() {
     in_own_network(|| {
-        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        let mut pair = Pair::start();
+        let (service, caller) = (Service::new(NAMES).unwrap(), pair.caller.clone());
         let answers = || [who(&caller, NAMES[0]).unwrap(), who(&caller, service.member(NAMES[0])).unwrap()];
         answers();
         pair.stop();
@@ -133,7 +150,8 @@ fn names_that_change_only_after_the_swap_are_soon_looked_up_again() {
 #[test]
 fn a_deleted_names_calls_do_not_go_to_the_server_that_gets_its_address() {
     in_own_network(|| {
-        let (mut pair, service, caller) = (Pair::start(), Service::new(NAMES).unwrap(), caller());
+        let mut pair = Pair::start();
+        let (service, caller) = (Service::new(NAMES).unwrap(), pair.caller.clone());
         let member = service.member(NAMES[0]);
         assert_eq!([who(&caller, NAMES[0]).unwrap(), who(&caller, &member).unwrap()], [NAMES[0]; 2]);
         pair.hosts.write("");
@@ -144,7 +162,7 @@ fn a_deleted_names_calls_do_not_go_to_the_server_that_gets_its_address() {
             assert_unresolved(&caller, NAMES[0]);
             assert_unresolved(&caller, &member);
         }
-        stranger.close();
+        close(&stranger, &caller);
         pair.swap();
         assert_eq!([who(&caller, NAMES[0]).unwrap(), who(&caller, &member).unwrap()], [NAMES[0]; 2]);
     });
@@ -153,13 +171,14 @@ fn a_deleted_names_calls_do_not_go_to_the_server_that_gets_its_address() {
 #[test]
 fn a_stranger_at_an_address_that_dns_no_longer_lists_is_not_called_whatever_the_ttl() {
     in_own_network(|| {
-        let (names, caller) = (NameServer::start(300), caller());
+        let names = NameServer::start(300);
         for is_listed_at_once in [true, false] {
+            let caller = caller();
             let (old, _new) = (server_at("127.0.0.2:7400", "old"), server_at("127.0.0.3:7400", "new"));
             names.list([2]);
             let service = Service::dns("kv.example:7400").unwrap();
             assert_eq!(who(&caller, service.any()).unwrap(), "old");
-            old.close();
+            close(&old, &caller);
             let _stranger = server_at("127.0.0.2:7400", "a stranger");
             if !is_listed_at_once {
                 names.list([]);
@@ -182,7 +201,7 @@ fn a_server_that_restarts_while_the_name_server_fails_is_called_at_its_last_addr
             || [who(&caller, name), who(&caller, &listed), who(&caller, &found)].map(Result::unwrap);
         assert_eq!(answers(), ["old"; 3]);
         *names.addresses.lock().unwrap() = None;
-        old.close();
+        close(&old, &caller);
         let _new = server_at("127.0.0.2:7400", "new");
         assert_eq!(answers(), ["new"; 3]);
     });
