@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use lanebreak_proto::{LastingMemory, VERSION, Watermarks};
 use lanebreak_udp::LastingFile;
@@ -33,7 +33,7 @@ impl LastingMemory for InFile {
     }
 
     fn words(&self) -> usize {
-        self.file.words().len()
+        self.file.words()
     }
 
     fn grow(&self) {
@@ -41,7 +41,7 @@ impl LastingMemory for InFile {
     }
 
     fn load(&self, word: usize) -> u64 {
-        self.file.words()[word].load(Acquire)
+        self.file.load(word)
     }
 
     fn store(&self, word: usize, value: u64) {

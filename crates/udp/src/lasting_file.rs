@@ -1,45 +1,45 @@
-//! Words of memory that pass from a process to the next one that asks for the same name, even after a crash.
+//! Words that pass from a process to the next one that asks for the same name, even after a crash.
 //!
-//! They are a mapped file on tmpfs, which one process at a time has locked. A reboot leaves no file, so nobody ever reads an
-//! outdated one. Files that nobody takes over are removed by later processes.
+//! They are a file on tmpfs, which one process at a time has locked. A reboot leaves no file. What must stay true: a successor
+//! gets every word as its predecessor last stored it, or else none. Files that nobody takes over are removed by later processes.
 
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
+mod blocks;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize, compiler_fence};
-use std::time::{Duration, SystemTime};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, UNIX_EPOCH};
 
-use memmap2::{MmapOptions, MmapRaw};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
+use self::blocks::{BLOCK_BYTES, Blocks};
 use crate::Process;
 
-const WORD_BYTES: usize = size_of::<u64>();
-const GROWTH_BYTES: usize = 4_096;
-const MAX_BYTES: usize = 16 << 20;
-/// A file that was last written so long ago, and has no owner, gets the mode `ABANDONED`. After as long again it is removed.
-const KEPT_FOR: Duration = Duration::from_secs(60);
-const IN_USE: u32 = 0o600;
-const ABANDONED: u32 = 0o700;
+const MAX_BYTES: usize = 32 << 20;
+/// A file that has no owner is removed so long after its last write. Callers forget a session in half of that.
+const KEPT_FOR: Duration = Duration::from_secs(120);
+/// A write says that it will be done within this long. One that was held up for longer is made again.
+const WRITE_WITHIN: Duration = Duration::from_micros(200);
+const WRITE_TRIES: usize = 3;
 
-/// A locked and mapped file. If it holds only zeros when it is dropped, it is removed.
+/// A locked file. If it holds only zeros when it is dropped, it is removed.
+///
+/// It is not mapped, since whoever truncated it would then kill the process, and its time of change would not tell who wrote last.
 #[derive(Debug)]
 pub struct LastingFile {
-    map: MmapRaw,
-    words: AtomicUsize,
+    blocks: Mutex<Blocks>,
     file: File,
     path: PathBuf,
     owner: Process,
 }
 
 impl LastingFile {
-    /// Takes over the file `name` in `folder`, or makes an empty one if there is none or a live process has it.
-    /// The folder must be on tmpfs, and closed to other users.
+    /// Takes over the file `name` in `folder`. It is empty if there was none, a live process has it, or another than its owner
+    /// has written to it. The folder must be on tmpfs, and closed to other users.
     pub fn take(folder: &Path, name: &str) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let facts = fs::symlink_metadata(folder)?;
@@ -54,45 +54,71 @@ impl LastingFile {
             _ = fs::remove_file(&path);
             open_locked(&path)
         })?;
-        file.set_permissions(Permissions::from_mode(IN_USE))?;
         for entry in fs::read_dir(folder)?.flatten() {
             // Another process may be removing it too.
             _ = remove_if_abandoned(&entry.path());
         }
-        // The kernel may free a dead process's mappings well after its sockets, so the mapping must not hold the lock.
-        let again = File::options()
-            .read(true)
-            .write(true)
-            .open(format!("/proc/thread-self/fd/{}", file.as_raw_fd()))?;
-        let map = MmapOptions::new().len(MAX_BYTES).map_raw(&again)?;
-        let words = (MAX_BYTES.min(file.metadata()?.len() as usize) / WORD_BYTES).into();
-        Ok(Self { map, words, file, path, owner: Process::current() })
+        let mut bytes = Vec::new();
+        (&file).take(MAX_BYTES as u64).read_to_end(&mut bytes)?;
+        let facts = file.metadata()?;
+        let blocks = Blocks::parse(&bytes, Duration::new(facts.ctime() as u64, facts.ctime_nsec() as u32));
+        if blocks.is_none() && !bytes.is_empty() {
+            tracing::warn!(
+                target: "lanebreak",
+                "{path:?} is not as the last server here left it, so the calls that it had open end as unknown"
+            );
+            file.set_len(0)?;
+        }
+        Ok(Self { blocks: blocks.unwrap_or_default().into(), file, path, owner: Process::current() })
     }
 
-    /// The file's contents.
-    pub fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is aligned to a page, lives as long as `self`, and is backed by the file for so many words.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.words.load(Acquire)) }
+    /// How many words it has.
+    pub fn words(&self) -> usize {
+        self.blocks().words().len()
     }
 
-    /// Writes a word. If the process dies after anything that follows, its successor sees the word.
+    /// Reads a word.
+    pub fn load(&self, word: usize) -> u64 {
+        self.blocks().words()[word]
+    }
+
+    /// Writes a word. If the process dies after anything that follows, its successor sees that word, or none at all.
     pub fn store(&self, word: usize, value: u64) {
-        self.words()[word].store(value, Release);
-        compiler_fence(SeqCst);
+        let mut blocks = self.blocks();
+        if blocks.set(word, value) && self.write_block_of(word, &mut blocks).is_err() {
+            _ = self.file.set_len(0);
+        }
     }
 
-    /// Appends a page of zeros. Only one thread at a time may do this.
+    fn write_block_of(&self, word: usize, blocks: &mut Blocks) -> io::Result<()> {
+        let now = || UNIX_EPOCH.elapsed().unwrap_or_default();
+        for _ in 0..WRITE_TRIES {
+            let done_by = now() + WRITE_WITHIN;
+            let (offset, block) = blocks.seal(word, done_by);
+            self.file.write_all_at(&block, offset)?;
+            if now() <= done_by {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends eight words of zero.
     pub fn grow(&self) -> io::Result<()> {
-        let start = size_of_val(self.words());
-        let end = start + GROWTH_BYTES;
+        let mut blocks = self.blocks();
+        let end = blocks.file_bytes() + BLOCK_BYTES;
         // A write beyond the process's limit would raise `SIGXFSZ`.
         if end > MAX_BYTES || end as u64 > getrlimit(Resource::RLIMIT_FSIZE)?.0 {
             return Err(ErrorKind::FileTooLarge.into());
         }
-        // On a full file system this fails, where a store to a hole would raise `SIGBUS`.
-        self.file.write_all_at(&[0; GROWTH_BYTES], start as u64)?;
-        self.words.store(end / WORD_BYTES, Release);
+        // On a full file system this fails, and not a later store.
+        self.write_block_of(blocks.words().len(), &mut blocks)?;
+        blocks.grow();
         Ok(())
+    }
+
+    fn blocks(&self) -> MutexGuard<'_, Blocks> {
+        self.blocks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -103,7 +129,7 @@ impl Drop for LastingFile {
             return;
         }
         let has_name = self.file.metadata().is_ok_and(|facts| facts.nlink() > 0);
-        if has_name && self.words().iter().all(|word| word.load(Acquire) == 0) {
+        if has_name && self.blocks().words().iter().all(|&word| word == 0) {
             _ = fs::remove_file(&self.path);
         }
         _ = fcntl(&self.file, FcntlArg::F_OFD_SETLK(&whole_file(libc::F_UNLCK)));
@@ -115,12 +141,11 @@ fn whole_file(kind: libc::c_int) -> libc::flock {
 }
 
 fn open_locked(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
     fcntl(&file, FcntlArg::F_OFD_SETLK(&whole_file(libc::F_WRLCK)))?;
     Ok(file)
 }
 
-/// Nothing tells when a file's owner died, so the first process to find it dead only starts the wait for a successor.
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     let facts = fs::symlink_metadata(path)?;
     if !facts.is_file() || facts.modified()?.elapsed().unwrap_or_default() < KEPT_FOR {
@@ -128,14 +153,7 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     }
     let (file, mut lock) = (File::open(path)?, whole_file(libc::F_WRLCK));
     fcntl(&file, FcntlArg::F_OFD_GETLK(&mut lock))?;
-    match (i32::from(lock.l_type), facts.mode() & 0o777) {
-        (libc::F_UNLCK, ABANDONED) => fs::remove_file(path),
-        (libc::F_UNLCK, _) => {
-            file.set_modified(SystemTime::now())?;
-            file.set_permissions(Permissions::from_mode(ABANDONED))
-        }
-        _ => Ok(()),
-    }
+    if i32::from(lock.l_type) == libc::F_UNLCK { fs::remove_file(path) } else { Ok(()) }
 }
 
 #[cfg(test)]

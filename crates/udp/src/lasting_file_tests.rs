@@ -1,3 +1,6 @@
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
 use tempfile::TempDir;
 
 use super::*;
@@ -17,15 +20,15 @@ fn with_a_word(folder: &TempDir, name: &str) -> LastingFile {
 fn a_successor_gets_the_words() {
     let folder = folder();
     drop(with_a_word(&folder, "a"));
-    assert_eq!(LastingFile::take(folder.path(), "a").unwrap().words()[3].load(Acquire), 7);
+    assert_eq!(LastingFile::take(folder.path(), "a").unwrap().load(3), 7);
 }
 
 #[test]
 fn nobody_gets_the_words_of_an_owner_that_is_alive() {
     let folder = folder();
     let first = with_a_word(&folder, "a");
-    assert!(LastingFile::take(folder.path(), "a").unwrap().words().is_empty());
-    assert_eq!(first.words()[3].load(Acquire), 7);
+    assert_eq!(LastingFile::take(folder.path(), "a").unwrap().words(), 0);
+    assert_eq!(first.load(3), 7);
 }
 
 #[test]
@@ -47,7 +50,7 @@ fn a_folder_that_others_may_write_to_is_refused_and_so_is_a_link() {
 }
 
 #[test]
-fn a_file_is_removed_only_once_it_has_been_seen_without_an_owner_for_a_minute() {
+fn a_file_is_removed_only_once_it_has_no_owner_and_has_not_been_written_for_two_minutes() {
     let folder = folder();
     let _alive = with_a_word(&folder, "alive");
     drop(with_a_word(&folder, "dead"));
@@ -59,7 +62,33 @@ fn a_file_is_removed_only_once_it_has_been_seen_without_an_owner_for_a_minute() 
         drop(LastingFile::take(folder.path(), "other").unwrap());
         paths.each_ref().map(|path| path.exists())
     };
-    assert_eq!(exist_after(10 * KEPT_FOR), [true, true]);
-    assert_eq!(exist_after(KEPT_FOR / 10), [true, true]);
+    assert_eq!(exist_after(KEPT_FOR * 3 / 4), [true, true]);
     assert_eq!(exist_after(KEPT_FOR), [true, false]);
+}
+
+#[test]
+fn an_old_copy_is_not_believed_though_its_owner_went_on_writing_to_it() {
+    let folder = folder();
+    let (file, path) = (with_a_word(&folder, "a"), folder.path().join("a"));
+    file.grow().unwrap();
+    let old = fs::read(&path).unwrap();
+    file.store(3, 8);
+    fs::write(&path, old).unwrap();
+    file.store(file.words() - 1, 1);
+    drop(file);
+    assert_eq!(LastingFile::take(folder.path(), "a").unwrap().words(), 0);
+}
+
+#[test]
+fn the_words_pass_through_successors_that_only_grow_the_file_or_do_nothing() {
+    let folder = folder();
+    drop(with_a_word(&folder, "a"));
+    for grows in [true, false, false] {
+        std::thread::sleep(Duration::from_millis(20));
+        let file = LastingFile::take(folder.path(), "a").unwrap();
+        assert_eq!(file.load(3), 7);
+        if grows {
+            file.grow().unwrap();
+        }
+    }
 }
