@@ -1,8 +1,7 @@
 //! A file of its own, because it keeps two cores busy and cuts its own network.
 
 use std::process::Command;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,17 +14,33 @@ const SLACK_MS: u64 = 100;
 const CUT: &str =
     "add table inet cut; add chain inet cut in { type filter hook input priority 0; policy drop; }";
 
-static LATEST_CALL_MS: AtomicU64 = AtomicU64::new(0);
-static LATEST_TIMER_MS: AtomicU64 = AtomicU64::new(0);
+/// Readings of [`stolen_ms`], with the times before and after each.
+static STOLEN: Mutex<Vec<(Instant, u64, Instant)>> = Mutex::new(Vec::new());
 
 fn nft(rules: &str) -> bool {
     Command::new("nft").arg(rules).status().is_ok_and(|status| status.success())
 }
 
+/// For how long a hypervisor has withheld these cores, as the kernel counts it: in whole hundredths of a second.
+fn stolen_ms(cores: &[usize]) -> u64 {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap();
+    let of =
+        |core| stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} "))?.split(' ').nth(7));
+    cores.iter().map(|core| 10 * of(core).unwrap().parse::<u64>().unwrap()).sum()
+}
+
 /// Keeps this thread, and those that it starts, to two cores that have two busy loops each.
 fn crowd_two_cores() {
     let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2));
+    cores.iter().for_each(|&core| two.set(core));
+    thread::spawn(move || {
+        loop {
+            let reading = (Instant::now(), stolen_ms(&cores), Instant::now());
+            STOLEN.lock().unwrap().push(reading);
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
     sched_setaffinity(None, &two).unwrap();
     for _ in 0..4 {
         thread::spawn(|| {
@@ -36,8 +51,13 @@ fn crowd_two_cores() {
     }
 }
 
-fn record_lateness(latest_ms: &AtomicU64, began: Instant, timeout_ms: u64) {
-    latest_ms.fetch_max((began.elapsed().as_millis() as u64).saturating_sub(timeout_ms), Relaxed);
+/// A call of a stopped process ends when the process wakes, so the time for which its cores were withheld does not count.
+/// A plain timer does not show that time: it waits for a core once, and a busy runtime's task several times.
+fn lateness_ms((due, ended): (Instant, Instant)) -> u64 {
+    let readings = STOLEN.lock().unwrap();
+    let mut within = readings.iter().filter(|&&(before, _, after)| due <= before && after <= ended);
+    let stolen = within.next().zip(within.next_back()).map_or(0, |(first, last)| last.1 - first.1);
+    ((ended - due).as_millis() as u64).saturating_sub(stolen)
 }
 
 #[test]
@@ -67,21 +87,25 @@ fn call_through_two_partitions() {
     crowd_two_cores();
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
     let caller = builder().bind("127.0.0.1:0").unwrap();
-    let mut due = Instant::now();
+    let (mut due, mut timer_ms) = (Instant::now(), 0);
+    let (overran, overruns) = std::sync::mpsc::channel();
     for timeout_ms in TIMEOUTS_MS.into_iter().cycle().take_while(|_| !faults.is_finished()) {
-        let caller = caller.with_timeout(Duration::from_millis(timeout_ms));
+        let (caller, overran) = (caller.with_timeout(Duration::from_millis(timeout_ms)), overran.clone());
         runtime.spawn(async move {
             let began = Instant::now();
             caller.step((0..50).map(|nth| (peers[nth % peers.len()], "echo", vec![7; 1_000]))).await;
-            record_lateness(&LATEST_CALL_MS, began, timeout_ms);
+            let (due, ended) = (began + Duration::from_millis(timeout_ms), Instant::now());
+            if ended > due {
+                _ = overran.send((due, ended));
+            }
         });
         due += Duration::from_millis(2);
         let began = Instant::now();
         thread::sleep(due.saturating_duration_since(began));
-        record_lateness(&LATEST_TIMER_MS, began, 2);
+        timer_ms = timer_ms.max((began.elapsed().as_millis() as u64).saturating_sub(2));
     }
     faults.join().unwrap();
-    let (call_ms, timer_ms) = (LATEST_CALL_MS.load(Relaxed), LATEST_TIMER_MS.load(Relaxed));
+    let call_ms = overruns.try_iter().map(lateness_ms).max().expect("the cuts fail calls");
     assert!(
         call_ms <= SLACK_MS + timer_ms,
         "a call ended {call_ms} ms late, and a plain timer {timer_ms} ms"

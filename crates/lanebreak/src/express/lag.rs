@@ -65,3 +65,7 @@ impl Gaps {
         Duration::from_nanos(self.longest_ns.load(Relaxed))
     }
 }
+
+#[cfg(test)]
+#[path = "lag_tests.rs"]
+mod tests;

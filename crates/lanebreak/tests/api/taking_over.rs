@@ -38,17 +38,25 @@ fn a_server_whose_runtime_is_blocked_still_runs_its_other_handlers() {
     }
 }
 
-/// Other programs can only make the takeover later, so it is repeated until it has once been left in peace.
+/// Other programs can only make the takeover later, so it is repeated until it has been left in peace. Each try has a new
+/// server, since one that has been held up rightly gives its reader a longer lease, for 32 times as long as that lasted.
 #[test]
 fn a_busy_server_whose_runtime_blocks_answers_a_ping_within_milliseconds() {
     let (runtime, client) = (runtime(1), bind(builder()));
-    let server = runtime.block_on(async { bind(builder().handle("async", Handler::tokio(echo))) });
-    eventually("a ping takes under 6 ms", || {
-        (0..5_000).for_each(|_| _ = client.call(server.address(), "async", "").wait().unwrap());
-        let (_blocked, began) = (block_worker(&runtime), std::time::Instant::now());
+    let is_quick = || {
+        // An inline handler runs on the thread that has read its request.
+        let reader = Handler::inline(|_| Ok(vec![tokio::task::try_id().is_some().into()].into()));
+        let serving = builder().handle("reader", reader);
+        let server = runtime.block_on(async { bind(serving.handle("async", Handler::tokio(echo))) });
+        let runtime_reads = || client.call(server.address(), "reader", "").wait().unwrap()[0] == 1;
+        eventually("the runtime reads", runtime_reads);
+        // Otherwise there would be nothing to take over.
+        let has_lease = (0..50).all(|_| runtime_reads());
+        let (_blocked, began) = (block_worker(&runtime), Instant::now());
         client.ping(server.address(), "").wait().unwrap();
-        began.elapsed() < Duration::from_millis(6)
-    });
+        has_lease && began.elapsed() < Duration::from_millis(6)
+    };
+    eventually("a ping takes under 6 ms", is_quick);
 }
 
 #[test]
