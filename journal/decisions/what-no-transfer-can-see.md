@@ -38,4 +38,4 @@ Where the premise is false the sender refuses B: a local writer fails the lease,
 Where it holds but refusing costs little, as for another user's file in shared memory, the sender refuses both runs.
 It also refuses an unsealed memfd, and a file on an overlay over tmpfs. The argument does not cover those, since a map on the sender's own host shows in `/proc`.
 
-**Test.** `a_file_that_its_server_changes_and_changes_back_through_a_map_cannot_be_told_from_one_at_rest`, in `crates/transfer/tests/transfers/maps.rs`.
+**Test.** `a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix`, in `crates/transfer/tests/transfers/maps.rs`.

@@ -60,14 +60,14 @@ impl Route {
         let (mut known, began) = (lock(&self.0).clone(), Instant::now());
         let addresses = loop {
             let timeout = PING_TIMEOUT.saturating_sub(began.elapsed()) + 2 * PING_AFTER;
-            let error = match known.addresses(&endpoint.with_timeout(timeout)) {
+            let error = match known.addresses(&endpoint.with_timeout(timeout), controls) {
                 Ok(addresses) => break addresses,
                 Err(error) => error,
             };
             let peer = error.peer.or(known.last.as_ref().map(|last| last.peer));
             match peer.filter(|_| may_be_restarting(&error.failure)) {
+                _ if controls.is_cancelled() => return Err(TransferError::Cancelled),
                 None => return Err(TransferError::Call(error)),
-                Some(_) if controls.is_cancelled() => return Err(TransferError::Cancelled),
                 Some(_) if began.elapsed() < PING_TIMEOUT => std::thread::sleep(PAUSE),
                 Some(peer) => return Err(TransferError::Silent { peer }),
             }
@@ -82,10 +82,19 @@ impl Route {
 }
 
 impl Known {
-    fn addresses(&mut self, endpoint: &Endpoint) -> Result<Vec<SocketAddr>, CallError> {
+    fn addresses(&mut self, endpoint: &Endpoint, controls: &Controls) -> Result<Vec<SocketAddr>, CallError> {
         let Some(choice) = &self.choice else { return endpoint.resolve(&self.name) };
         let mut call = endpoint.connect(choice);
-        match block_for(Pin::new(&mut call), Duration::MAX).expect("it has no timeout") {
+        let connected = loop {
+            match block_for(Pin::new(&mut call), PAUSE) {
+                Some(connected) => break connected,
+                None if controls.is_cancelled() => {
+                    return Err(CallError::new(None, Failure::NotExecuted(Refusal::Cancelled)));
+                }
+                None => {}
+            }
+        };
+        match connected {
             // A member that has been taken off the list keeps the transfers that it has.
             Err(CallError { failure: Failure::NotExecuted(Refusal::Unresolved(_)), .. })
                 if self.last.is_some() =>

@@ -166,7 +166,12 @@ impl<'a> Fetch<'a> {
             Err(error) => match &error.failure {
                 // It has restarted, and may have no store yet, or it has another version. A listing will tell.
                 Failure::Executed(Fault::Handler(_))
-                | Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden | Refusal::KeyMismatch) => {
+                | Failure::NotExecuted(
+                    Refusal::UnknownMethod
+                    | Refusal::Forbidden
+                    | Refusal::KeyMismatch
+                    | Refusal::VersionMismatch { .. },
+                ) => {
                     return Err(AttemptError::Stale);
                 }
                 Failure::NotExecuted(Refusal::Closed) => return Err(TransferError::Call(error).into()),

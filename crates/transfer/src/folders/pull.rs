@@ -90,11 +90,12 @@ impl Pull {
     /// Fails unless the source still has `chosen`. Files that are added, or change where they have been sent, show in no other way.
     fn confirm(&mut self, link: &mut Link<'_>, chosen: &Chosen) -> Result<(), AttemptError> {
         chosen.settles_at.map_or(Ok(()), |at| link.let_settle(at))?;
+        // Hosts that pull together finish without their source.
+        let needs_source = chosen.settles_at.is_some() || !self.acquaintances.are_any();
         match self.origin.look(link) {
             Ok(now) if now.manifest.id == chosen.manifest.id => Ok(()),
             Ok(_) => Err(AttemptError::Stale),
-            // Pullers finish without their source. No newer version is to be had.
-            Err(AttemptError::Failed(error)) if error.is_an_outage() && chosen.settles_at.is_none() => Ok(()),
+            Err(AttemptError::Failed(error)) if error.is_an_outage() && !needs_source => Ok(()),
             Err(error) => Err(error),
         }
     }

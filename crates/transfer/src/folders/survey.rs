@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
@@ -17,6 +17,7 @@ use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_l
 use super::parallel::{self, Stop};
 use crate::descriptors::{has_many_to_spare, is_shortage, patiently};
 use crate::drafts::DRAFT_PREFIX;
+use crate::file_times::unwritten_for;
 use crate::lease::Keeper;
 use crate::message::Ticket;
 use crate::page_cache::fresh_metadata;
@@ -25,6 +26,8 @@ use crate::{Source, lock};
 
 /// A folder that changes during so many surveys in a row is still being written.
 pub const TRIES: usize = 3;
+/// A folder that has gained or lost an entry more lately than this may be between two steps of a save, or of `rm -r`.
+const AT_REST_AFTER: Duration = Duration::from_secs(1);
 /// One thread hashes so many blocks of a file for each opening of it.
 const BLOCKS_A_TASK: usize = 32;
 
@@ -63,11 +66,11 @@ impl From<io::Error> for SurveyError {
     }
 }
 
-#[derive(PartialEq)]
 struct Walk {
     entries: Vec<Entry>,
     /// For each entry that is a file.
     written_at: Vec<Option<SystemTime>>,
+    at_rest_at: Instant,
 }
 
 impl Tree {
@@ -110,9 +113,14 @@ impl Tree {
         for _ in 0..TRIES {
             let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
             let scanned = self.scan(&walk.entries, Some(&hashes), stop);
+            while Instant::now() < walk.at_rest_at && !stop() {
+                std::thread::sleep(AT_REST_AFTER / 100);
+            }
             match self.dated_walk()? {
                 now if are_remains(&now.entries, &walk.entries) => return Err(SurveyError::Shrinking),
-                now if now != walk => return Err(SurveyError::Changed),
+                now if now.entries != walk.entries || now.written_at != walk.written_at => {
+                    return Err(SurveyError::Changed);
+                }
                 _ => {}
             }
             let (versions, settles_at) = match scanned {
@@ -153,6 +161,7 @@ impl Tree {
     /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
     fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
+        let mut unchanged_for = AT_REST_AFTER;
         while let Some(folder) = folders.pop() {
             let items = match patiently(|| self.root.read_dir(self.admitted(&folder)?)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
@@ -175,10 +184,12 @@ impl Tree {
                     return Err(too_large());
                 }
             }
+            let facts = self.open_as(&folder, libc::O_PATH).and_then(|folder| folder.metadata());
+            unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
         }
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, written_at) = found.into_iter().unzip();
-        Ok(Walk { entries, written_at })
+        Ok(Walk { entries, written_at, at_rest_at: Instant::now() + (AT_REST_AFTER - unchanged_for) })
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.

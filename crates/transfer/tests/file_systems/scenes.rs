@@ -48,6 +48,7 @@ fn main() {
     run("a pause at any step loses no rival's file", &|| at_every_step(site, paused));
     run("rivals that are killed lose no count", &|| rivals_count(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
+    run("a file that a client has just closed can be sent from its server", &|| just_closed(&site()));
 }
 
 fn put(host: &Path, text: &str) -> io::Result<()> {
@@ -222,4 +223,10 @@ fn pushed_and_pulled(site: &Site) {
     finish(client.push(server.address(), "a", Source::file(other.join("source")).unwrap()));
     finish(client.pull_to_file(server.address(), "a", other.join("copy")));
     assert!(fs::read(site.truth.join("copy")).unwrap() == sent);
+}
+
+/// NFS 3 has no close, so its server keeps a file open after a client's last write.
+fn just_closed(site: &Site) {
+    fs::write(site.hosts[0].join("new"), "whole").unwrap();
+    Source::file(site.truth.join("new")).unwrap();
 }

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 
+use lanebreak_test_support::expect_failure;
+
 use super::*;
 
 /// Has 24 MiB as `model`, which take it two seconds to send, and a link to that as `latest`.
@@ -157,4 +159,43 @@ fn a_backup_by_hard_links_while_a_folder_is_hashed_fails_no_pull() {
     wait_for_a_reader(&server.path("model/weights"));
     fs::hard_link(server.path("model/weights"), server.path("backup")).unwrap();
     assert_eq!(finish(pull).unwrap().done_bytes, 256 * MIB as u64);
+}
+
+#[test]
+fn a_folder_is_not_copied_within_a_second_of_gaining_or_losing_a_file() {
+    let (client, server, began) = (Host::client(), Host::server(builder()), Instant::now());
+    write(server.path("model/shard-0"), 10);
+    finish(client.pull(&server, "model", "copy")).unwrap();
+    assert!(began.elapsed() > Duration::from_millis(900));
+}
+
+#[test]
+fn a_lone_pull_is_not_committed_without_its_sources_last_word() {
+    let (client, mut server) = (Host::client(), sender());
+    let mut pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    add_an_index(&server);
+    let (asked, is_asked) = std::sync::mpsc::channel();
+    server
+        .endpoint
+        .handle("lanebreak.folder.list", lanebreak::Handler::deferred(move |_, it| drop(asked.send(it))));
+    let _unanswered = is_asked.recv_timeout(Duration::from_secs(20)).unwrap();
+    server.endpoint.close();
+    assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+    server.restart();
+    pull.resume();
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
+}
+
+#[test]
+fn a_folder_whose_save_pauses_for_a_whole_copy_is_not_delivered_in_part() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    write(server.path("model/shard-0"), 10);
+    let (half, result) = (contents(&server.path("model")), finish(client.pull(&server, "model", "copy")));
+    write(server.path("model/shard-1"), 10);
+    assert!(result.is_err() || client.has("copy", &half));
+    expect_failure("bug-a-folder-that-rests-half-saved-is-copied", "half a save", || {
+        assert!(result.is_err(), "half a save was delivered");
+    });
 }

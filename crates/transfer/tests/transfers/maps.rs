@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::{in_own_network, in_own_process, skip};
+use lanebreak_test_support::{expect_failure, in_own_network, in_own_process, skip};
 use memmap2::MmapMut;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
@@ -472,14 +472,14 @@ fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_though
     });
 }
 
-/// The guide's precondition on remote maps. The server answers every request as it would if the mix were at rest there.
+/// The server answers every request as it would if the mix were at rest there.
 #[test]
-fn a_file_that_its_server_changes_and_changes_back_through_a_map_cannot_be_told_from_one_at_rest() {
+fn a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix() {
     with_a_remote_file(|at_server, at_client| {
-        assert!(
-            is_delivered_as_a_mix(at_client, through_a_map(at_server)),
-            "the precondition is no longer needed"
-        );
+        let is_a_mix = is_delivered_as_a_mix(at_client, through_a_map(at_server));
+        expect_failure("bug-a-map-on-another-host-can-make-a-mix", "it is a mix", || {
+            assert!(!is_a_mix, "it is a mix")
+        });
     });
 }
 

@@ -1,0 +1,25 @@
+# A half-written file is delivered if its writer is another user's or another host's, and pauses for over five seconds
+
+Found as: an independent review, drafts-9 (C6)
+
+Kind: Wrong answers
+
+Users see: A transfer succeeds with the first part of a file, if another user or another host still has it open but has not written to it for five seconds. Publish files by renaming them.
+
+## How it showed
+
+A trainer wrote 2 of 8 MiB, and kept the file open until a push and a pull by another user had ended. Both exited 0 with 2 MiB.
+
+## Cause
+
+Only a lease tells whether a file is open to write. The kernel gives one only to the file's owner, or with `CAP_LEASE`, and it does not show other hosts. `/proc` hides other users' descriptors.
+So an idle writer's file looks just like a finished one.
+
+## What was tried
+
+[Such a file must now be left alone for five seconds](../fixed/bug-a-half-written-file-of-another-user-was-confirmed.md). Any such time can be outlasted, and refusing all these files would refuse the usual case.
+The wait is shorter by as much as a file server's clock is behind, and does not see writes that another host still has in its cache. A pull whose object has been replaced twice does not wait for the third.
+
+## Test
+
+An expected failure in `crates/transfer/tests/folders/writers.rs`: `a_file_whose_writer_pauses_for_long_is_not_delivered_in_part`. It needs root.
