@@ -6,6 +6,7 @@
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
+//! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
 //! | Reuse large buffers | [`BufferPool`] |
@@ -19,7 +20,7 @@ use std::time::Instant;
 pub use lanebreak_proto::{CallerId, Tally as BulkCounters};
 
 pub use crate::memory::{Block, BufferPool, Pooled};
-use crate::{Bytes, Endpoint, Handler, HandlerError, Request};
+use crate::{Bytes, Call, Endpoint, Handler, HandlerError, Request};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
 pub const MAX_URGENT_BYTES: usize = 1 << 10;
@@ -61,6 +62,13 @@ impl Endpoint {
     pub fn bulk_counters(&self, peer: SocketAddr) -> Option<BulkCounters> {
         let lanes = self.lanes();
         lanes.bulk.ledger().tally(lanes.clock.now(), crate::express::dialled(peer))
+    }
+}
+
+impl<T> Call<T> {
+    /// For a call that has ended: when its request first left for the peer that ended it, after any wait at the caller.
+    pub fn left_at(&self) -> Option<Instant> {
+        self.slot.timeline.left_at().map(|at| self.partition().lanes().clock.instant(at))
     }
 }
 

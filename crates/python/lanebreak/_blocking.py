@@ -93,16 +93,19 @@ class Endpoint(BaseEndpoint[Handler]):
 
 
 def _serve_all(inbox: _native.Inbox, handlers: dict[int, tuple[Method, Handler]]) -> None:
-    while started := inbox.take():
-        number, request, responder = started
-        method, handler = handlers[number]
-        try:
-            response: Any = handler(request)
-            if isinstance(responder, _native.Outlet):
-                _streams.start_thread(method, response, responder)
-            else:
-                responder.respond(response)
-        except BaseException as error:
-            report(method, error, responder)
-        started = response = None
-        del request, responder  # An idle thread must not keep megabytes alive.
+    while taken := inbox.take():
+        (method, handler), work = handlers[taken[0]], taken[1]
+        if isinstance(work, _native.Taken):
+            _streams.start_thread(method, handler, work)
+        else:
+            _answer(method, handler, *work)
+        del taken, work  # An idle thread must not keep megabytes alive.
+
+
+def _answer(
+    method: Method, handler: Callable[[Request], Any], request: Request, responder: _native.Responder
+) -> None:
+    try:
+        responder.respond(handler(request))
+    except BaseException as error:
+        report(method, error, responder)

@@ -43,13 +43,22 @@ def long_running(handler: Callable[[Request], Any]) -> Callable[[Request], Any]:
     return wraps(handler)(awaiting) if inspect.iscoroutinefunction(handler) else wraps(handler)(blocking)
 
 
-def start_thread(method: Method, items: Items, outlet: Outlet) -> None:
-    threading.Thread(target=_pour, args=(method, items, outlet), name="lanebreak-stream", daemon=True).start()
-
-
-def _pour(method: Method, items: Items, outlet: Outlet) -> None:
+def start_thread(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
+    thread = threading.Thread(
+        target=_pour, args=(method, handler, taken), name="lanebreak-stream", daemon=True
+    )
     try:
-        with contextlib.closing(items):
+        thread.start()
+    except RuntimeError:  # The process may have no more threads, or is exiting.
+        taken.refuse()
+
+
+def _pour(method: Method, handler: Callable[[Request], Items], taken: Taken) -> None:
+    if not (started := taken.start()):
+        return
+    request, outlet = started
+    try:
+        with contextlib.closing(handler(request)) as items:
             for item in items:
                 if not (outlet.write(item) or outlet.ready().result()):
                     return

@@ -57,10 +57,10 @@ impl Requests {
     }
 
     /// Serves a method with Python's handler of this number.
-    fn handler(&self, number: u64, streams: Option<&Streams>) -> PyResult<Handler> {
+    fn handler(&self, method: &Method, number: u64, streams: Option<&Streams>) -> PyResult<Handler> {
         let queue = Arc::downgrade(&self.queue()?);
         match streams {
-            Some(streams) => streams.handler(queue, number),
+            Some(streams) => streams.handler(queue, method.0, number),
             None => Ok(Handler::queued(move |job| {
                 _ = queue.upgrade().map(|it| it.post(number, Waiting::Call(job)))
             })),
@@ -92,7 +92,8 @@ impl Endpoint {
     ) -> PyResult<Self> {
         let (requests, streams, mut builder) = (Requests::default(), Streams::default(), settings.builder());
         for (number, (method, is_stream)) in (0..).zip(methods) {
-            builder = builder.handle(method.0, requests.handler(number, is_stream.then_some(&streams))?);
+            builder =
+                builder.handle(method.0, requests.handler(&method, number, is_stream.then_some(&streams))?);
         }
         let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
         streams.waiting.get_or_init(|| endpoint.track_work());
@@ -131,7 +132,7 @@ impl Endpoint {
 
     fn handle(&self, method: Method, number: u64, is_stream: bool) -> PyResult<()> {
         let Running { endpoint, requests, streams, .. } = self.0.get()?;
-        endpoint.handle(method.0, requests.handler(number, is_stream.then_some(streams))?);
+        endpoint.handle(method.0, requests.handler(&method, number, is_stream.then_some(streams))?);
         Ok(())
     }
 
@@ -269,7 +270,10 @@ impl Endpoint {
     /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
     fn close(&self, py: Python<'_>) {
         if let Ok(Running { endpoint, requests, streams, .. }) = self.0.get() {
-            py.detach(|| endpoint.close());
+            py.detach(|| {
+                streams.cancel_own();
+                endpoint.close();
+            });
             streams.close();
             requests.close();
         }

@@ -20,8 +20,12 @@ const REQUESTS_PER_TURN: usize = 64;
 /// A request's token is the number of its handler.
 pub type Queue = lanebreak_completion::Queue<Waiting>;
 
-/// The number of its handler, the request, and the duty to answer it.
-type Started = (u64, Request, Duty);
+/// What a handler's thread is given. A stream starts only on the thread of its own.
+#[derive(IntoPyObject)]
+enum Work {
+    Call((Request, Duty)),
+    Stream(Taken),
+}
 
 #[derive(IntoPyObject)]
 enum Duty {
@@ -52,12 +56,18 @@ impl Waiting {
     }
 }
 
-/// A request that an event loop has taken, and not yet started. Dropping this gives it up.
+/// A request that an event loop or a thread has taken, and not yet started. Dropping this gives it up.
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Taken {
     waiting: ThisProcess<Mutex<Option<Waiting>>>,
     queue: Weak<Queue>,
     number: u64,
+}
+
+impl Taken {
+    fn new(queue: &Arc<Queue>, number: u64, waiting: Option<Waiting>) -> Self {
+        Self { waiting: ThisProcess::new(waiting.into()), queue: Arc::downgrade(queue), number }
+    }
 }
 
 impl Drop for Taken {
@@ -81,8 +91,15 @@ impl Taken {
         waiting.filter(|_| is_open).and_then(|waiting| waiting.start(py)).transpose()
     }
 
-    /// Unless it has started, a call is "not executed". An open stream cannot be refused, and to fail it would say that
-    /// its generator had run. So it waits again.
+    /// Unless it has started, it is "not executed".
+    fn refuse(&self) -> PyResult<()> {
+        if let Some(Waiting::Stream(stream)) = lock(self.waiting.get()?).take() {
+            stream.refuse();
+        }
+        Ok(())
+    }
+
+    /// Unless it has started, a call is "not executed", and a stream waits again.
     fn give_up(&self) {
         let waiting = self.waiting.get().ok().and_then(|waiting| lock(waiting).take());
         if let (Some(stream @ Waiting::Stream(_)), Some(queue)) = (waiting, self.queue.upgrade()) {
@@ -101,13 +118,17 @@ impl Inbox {
     }
 
     /// Blocks until there is a request whose caller has not given up. `None` once the endpoint has closed.
-    fn take(&self, py: Python<'_>) -> PyResult<Option<Started>> {
+    fn take(&self, py: Python<'_>) -> PyResult<Option<(u64, Work)>> {
         let queue = self.0.get()?;
         while !queue.has_ended() {
-            if let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop())
-                && let Some((request, duty)) = waiting.start(py).transpose()?
-            {
-                return Ok(Some((number, request, duty)));
+            let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop()) else {
+                continue;
+            };
+            if matches!(waiting, Waiting::Stream(_)) {
+                return Ok(Some((number, Work::Stream(Taken::new(queue, number, Some(waiting))))));
+            }
+            if let Some(started) = waiting.start(py).transpose()? {
+                return Ok(Some((number, Work::Call(started))));
             }
         }
         Ok(None)
@@ -116,12 +137,8 @@ impl Inbox {
     /// Some of the requests that wait, each with its handler's number. `None` once the endpoint has closed.
     fn drain(&self) -> PyResult<Option<Vec<(u64, Taken)>>> {
         let queue = self.0.get()?;
-        let taken = queue.drain(REQUESTS_PER_TURN, Duration::ZERO).into_iter().map(|(number, waiting)| {
-            (
-                number,
-                Taken { waiting: ThisProcess::new(waiting.into()), queue: Arc::downgrade(queue), number },
-            )
-        });
+        let taken = queue.drain(REQUESTS_PER_TURN, Duration::ZERO).into_iter();
+        let taken = taken.map(|(number, waiting)| (number, Taken::new(queue, number, waiting)));
         Ok((!queue.is_closed()).then(|| taken.collect()))
     }
 }

@@ -2,17 +2,22 @@
 //!
 //! A stream that a peer opens waits in the inbox like a request. Python then runs its generator into an [`Outlet`].
 
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use lanebreak::{Bytes, CallError, Handler, HandlerError, MAX_MESSAGE_BYTES, Status, WorkTracker};
-use lanebreak_stream::{Client, Exchange, Sender, Server};
+use lanebreak::{
+    Bytes, CallError, Doubt, Failure, Handler, HandlerError, MAX_MESSAGE_BYTES, Method, Status, WorkTracker,
+};
+use lanebreak_stream::{Client, Exchange, NotStarted, Presence, Sender, Server};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tokio::sync::{self, mpsc};
+use tokio::sync::{self, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::endpoint::nothing;
@@ -25,25 +30,31 @@ use crate::request::{Opening, Request};
 use crate::source::Source;
 use crate::{error, lock, message};
 
+/// A close waits this long at most for its streams' servers to be told.
+const FAREWELL: Duration = Duration::from_secs(1);
+
 /// One thread. Dropping this ends its streams, and does not wait for it.
-struct Runtime(Option<tokio::runtime::Runtime>);
+struct Runtime {
+    handle: tokio::runtime::Handle,
+    running: Mutex<Option<tokio::runtime::Runtime>>,
+}
 
 impl Runtime {
     fn start() -> PyResult<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        Ok(Self(Some(builder.worker_threads(1).thread_name("lb-streams").enable_all().build()?)))
-    }
-
-    fn handle(&self) -> &tokio::runtime::Handle {
-        self.0.as_ref().expect("only a drop takes it").handle()
+        let runtime = builder.worker_threads(1).thread_name("lb-streams").enable_all().build()?;
+        Ok(Self { handle: runtime.handle().clone(), running: Some(runtime).into() })
     }
 }
 
 impl Drop for Runtime {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+        lock(&self.running).take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     }
 }
+
+/// A method's streams, which outlast a change of its generator, and the number of the present one.
+type Served = HashMap<Method, (Server, Arc<AtomicU64>)>;
 
 /// Counts the streams that wait in the inbox. The endpoint counts the calls that do, but takes a stream for served.
 type Tracker = Arc<OnceLock<Arc<WorkTracker>>>;
@@ -51,7 +62,7 @@ type Tracker = Arc<OnceLock<Arc<WorkTracker>>>;
 /// What one endpoint's streams share.
 #[derive(Default)]
 pub struct Streams {
-    serving: Mutex<Option<(Runtime, Vec<Server>)>>,
+    serving: Mutex<Option<(Runtime, Served)>>,
     /// It is kept between streams, since starting one takes longer than a short stream.
     calling: Mutex<Option<Arc<Runtime>>>,
     pub waiting: Tracker,
@@ -59,20 +70,28 @@ pub struct Streams {
 
 impl Streams {
     /// Serves a method with Python's generator of this number.
-    pub fn handler(&self, queue: Weak<Queue>, number: u64) -> PyResult<Handler> {
+    pub fn handler(&self, queue: Weak<Queue>, method: Method, number: u64) -> PyResult<Handler> {
         let (waiting, mut serving) = (self.waiting.clone(), lock(&self.serving));
         let (runtime, servers) = match &mut *serving {
             Some(serving) => serving,
-            None => serving.insert((Runtime::start()?, Vec::new())),
+            None => serving.insert((Runtime::start()?, Served::new())),
         };
-        let server = Server::new(move |exchange| hand_over(exchange, queue.clone(), number, waiting.clone()));
-        servers.push(server.clone());
-        Ok(server.handler_on(runtime.handle().clone()))
+        let (server, generator) = servers.entry(method).or_insert_with(|| {
+            let generator = Arc::<AtomicU64>::default();
+            let number = generator.clone();
+            let handler =
+                move |exchange| hand_over(exchange, queue.clone(), number.load(SeqCst), waiting.clone());
+            (Server::new(handler), generator)
+        });
+        generator.store(number, SeqCst);
+        Ok(server.handler_on(runtime.handle.clone()))
     }
 
     /// Refuses new streams, and ends when the others have.
     pub fn drain(&self) -> impl Future<Output = ()> + use<> {
-        let servers = Vec::from_iter(lock(&self.serving).iter().flat_map(|(_, servers)| servers).cloned());
+        let servers = Vec::from_iter(
+            lock(&self.serving).iter().flat_map(|(_, all)| all.values()).map(|it| it.0.clone()),
+        );
         futures_util::future::join_all(servers.into_iter().map(|server| async move { server.drain().await }))
             .map(drop)
     }
@@ -80,7 +99,12 @@ impl Streams {
     /// Cancels the streams that are being served.
     pub fn close(&self) {
         lock(&self.serving).take();
-        lock(&self.calling).take();
+    }
+
+    /// Cancels the streams that were opened here. Their servers are told, so the endpoint must still be open.
+    pub fn cancel_own(&self) {
+        let runtime = lock(&self.calling).take().and_then(|runtime| lock(&runtime.running).take());
+        runtime.into_iter().for_each(|runtime| runtime.shutdown_timeout(FAREWELL));
     }
 
     /// Opens a stream at once, whether or not its items are asked for.
@@ -89,8 +113,9 @@ impl Streams {
         let mut calling = lock(&self.calling);
         let runtime = calling.clone().map_or_else(|| Runtime::start().map(Arc::new), Ok)?;
         *calling = Some(runtime.clone());
-        let opening = Aborting(runtime.handle().spawn(async move { client.stream(request).await }));
-        let opened = async move { (&mut { opening }.0).await.expect("its runtime is kept") };
+        let opening = Aborting(runtime.handle.spawn(async move { client.stream(request).await }));
+        let closed = |_| CallError::new(None, Failure::Unknown(Doubt::Closed));
+        let opened = async move { (&mut { opening }.0).await.map_err(closed)? };
         let keeping_runtime = move |item| {
             let _ = &runtime;
             item
@@ -156,13 +181,24 @@ pub struct Pending {
     opening: Opening,
     responses: Sender,
     waiting: Option<lanebreak::Unfinished>,
+    client: Presence,
+    /// Tells its stream's handler whether the generator starts.
+    verdict: oneshot::Sender<Result<(), NotStarted>>,
 }
 
 impl Pending {
+    pub fn refuse(self) {
+        let _ = self.verdict.send(Err(NotStarted::Overloaded));
+    }
+
     /// What to run its generator with, unless its client has given up or its deadline has passed.
     pub fn start(self, py: Python<'_>) -> Option<PyResult<(Request, Outlet)>> {
-        let Opening { ending, deadline, .. } = &self.opening;
-        let ending = Some(ending.clone()).filter(|ending| !ending.is_closed() && !has_passed(*deadline))?;
+        if has_passed(self.opening.deadline) || self.client.is_lost() {
+            self.refuse();
+            return None;
+        }
+        self.verdict.send(Ok(())).ok()?;
+        let ending = self.opening.ending.clone();
         if let Some(waiting) = self.waiting {
             waiting.finish();
         }
@@ -178,7 +214,7 @@ async fn hand_over(
     number: u64,
     waiting: Tracker,
 ) -> Result<(), HandlerError> {
-    let Exchange { peer, access, metadata, deadline, mut requests, responses, .. } = exchange;
+    let Exchange { peer, access, metadata, deadline, mut requests, responses, client, .. } = exchange;
     let (body, (ending, mut result)) = (requests.recv().await?.unwrap_or_default(), mpsc::channel(1));
     // The generator sees one request. If it ran on the start of an upload, its client would be told that all was taken.
     if requests.recv().await?.is_some() {
@@ -186,14 +222,18 @@ async fn hand_over(
     }
     let opening = Opening { peer, access, metadata, deadline, ending };
     let waiting = waiting.get().map(|streams| streams.begin());
-    let pending = Box::new(Pending { body, opening, responses, waiting });
-    queue.upgrade().ok_or("the handler was stopped")?.post(number, Waiting::Stream(pending));
-    match result.recv().await {
-        Some(result) => Ok(result?),
-        // It may never have begun, and an error would say that it had. Its timer is about to end it.
-        None if has_passed(deadline) => std::future::pending().await,
-        None => Err("the handler was stopped".into()),
-    }
+    let (verdict, started) = oneshot::channel();
+    let pending = Box::new(Pending { body, opening, responses, waiting, client, verdict });
+    queue.upgrade().ok_or(NotStarted::Draining)?.post(number, Waiting::Stream(pending));
+    let error: HandlerError = match started.await.unwrap_or(Err(NotStarted::Draining)) {
+        Err(refusal) => refusal.into(),
+        Ok(()) => match result.recv().await {
+            Some(result) => return Ok(result?),
+            None => "the handler was stopped".into(),
+        },
+    };
+    // Its timer is about to end it, for the true reason.
+    if has_passed(deadline) { std::future::pending().await } else { Err(error) }
 }
 
 fn has_passed(deadline: Option<Instant>) -> bool {

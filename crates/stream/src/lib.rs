@@ -20,7 +20,7 @@ mod wire;
 
 pub use self::client::Client;
 pub use self::ends::{Receiver, Sender, Stopped, channel};
-pub use self::server::{Exchange, Server};
+pub use self::server::{Exchange, NotStarted, Presence, Server};
 pub use self::wire::PIECE_BYTES;
 
 #[cfg(doctest)]

@@ -22,6 +22,7 @@ pub const HOLD: Duration = Duration::from_millis(300);
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 
 /// When the other end was last heard.
+#[derive(Debug)]
 pub struct Heard(Mutex<Instant>);
 
 impl Heard {

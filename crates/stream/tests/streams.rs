@@ -14,6 +14,8 @@ mod links;
 mod memory;
 #[path = "streams/overloads.rs"]
 mod overloads;
+#[path = "streams/restarts.rs"]
+mod restarts;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -69,7 +69,11 @@ impl Timeline {
     }
 
     pub fn has_left(&self) -> bool {
-        time(&self.left_at).is_some()
+        self.left_at().is_some()
+    }
+
+    pub fn left_at(&self) -> Option<Time> {
+        time(&self.left_at)
     }
 
     pub fn is_by_backup(&self) -> bool {

@@ -37,9 +37,9 @@ impl Drop for Ender {
 }
 
 impl Driver {
-    /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
-    pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
-        Self { stream, deadline, contact: Arc::new(Contact::new(opened_at)) }
+    /// For a stream whose `Open` has just been answered.
+    pub(super) fn new(stream: Opened, deadline: Deadline) -> Self {
+        Self { contact: Arc::new(Contact::new(stream.sent_at)), stream, deadline }
     }
 
     /// Runs until the responses have ended, or their reader has gone.

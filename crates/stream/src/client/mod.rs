@@ -114,7 +114,7 @@ impl Client {
     /// Items both ways. `requests` come from [`channel`], or from another stream. If they have ended
     /// already, and come to 64 KiB at most, they all go with the first call.
     ///
-    /// Only an error from here can be "not executed".
+    /// Only an error from here can be "not executed", unless the handler says that it has [not started](crate::NotStarted).
     pub async fn open(&self, mut requests: Receiver) -> Result<Receiver, CallError> {
         let first = requests.rewind().then(|| requests.pipe.take_first());
         let is_whole = |end: &End| end.is_ok() && !is_shutting_down();
@@ -141,7 +141,7 @@ impl Client {
             let responses = Pipe::default();
             responses.write(answer);
             if !stream.ended {
-                Driver::new(stream, opened_at, deadline).spawn(unsent, responses.clone());
+                Driver::new(stream, deadline).spawn(unsent, responses.clone());
             }
             Ok(Receiver::new(responses))
         });
@@ -179,11 +179,13 @@ struct Opened {
     id: StreamId,
     /// The first answer was the last, so the server has kept nothing.
     ended: bool,
+    /// When the `Open` left. Until then, the server's silence says nothing of the stream.
+    sent_at: Instant,
 }
 
 impl Opened {
     fn new(client: Client) -> Self {
-        Self { id: StreamId::next(&client.endpoint), client, ended: false }
+        Self { id: StreamId::next(&client.endpoint), client, ended: false, sent_at: Instant::now() }
     }
 
     /// Makes the first call, once.
@@ -198,6 +200,7 @@ impl Opened {
     /// Also ties the stream to the address that its first call went to.
     async fn first_answer(&mut self, mut call: Call) -> Result<Chunk, CallError> {
         let answer = (&mut call).await;
+        self.sent_at = call.left_at().map_or(self.sent_at, |at| self.sent_at.max(at.into()));
         if let Some(address) = call.peer() {
             self.client.peer = Target::Address(address);
         }

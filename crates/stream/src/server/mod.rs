@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout};
 use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, HOLD, SILENCE};
+use crate::timing::{Deadline, HOLD, Heard, SILENCE};
 use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE};
 use crate::{Receiver, Sender};
 
@@ -54,6 +54,31 @@ pub struct Exchange {
     pub requests: Receiver,
     /// The way to the client. The responses end when the handler returns, and with its error if it has one.
     pub responses: Sender,
+    /// For a handler that passes its work to another thread.
+    pub client: Presence,
+}
+
+/// Tells by the clock whether a stream's client can still be waiting. After a pause of the process, another thread may run
+/// before the timer that drops the handler.
+#[derive(Clone, Debug)]
+pub struct Presence(Arc<Heard>);
+
+impl Presence {
+    /// Whether it has been silent for so long that it has given the stream up.
+    pub fn is_lost(&self) -> bool {
+        Instant::now() >= self.0.when() + SILENCE
+    }
+}
+
+/// The error of a handler that has done none of its work and sent nothing. Its client is told "not executed".
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NotStarted {
+    /// It had no room or no time for the work.
+    #[error("the server is overloaded")]
+    Overloaded,
+    /// Whatever was to do the work has stopped.
+    #[error("the server is shutting down")]
+    Draining,
 }
 
 /// Serves streams and long calls. Clones are the same server.
@@ -182,6 +207,7 @@ impl Server {
             deadline: deadline.0.map(Instant::into_std),
             requests: Receiver::new(requests),
             responses: Sender::of_handler(responses.clone(), last_write),
+            client: Presence(stream.heard.clone()),
         });
         let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
-use lanebreak::{CallError, Failure, Fault, HandlerError, Status};
+use lanebreak::{CallError, Failure, Fault, HandlerError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::NotStarted;
 use crate::pipe::Pipe;
 use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
-use crate::wire::Chunk;
+use crate::wire::{Chunk, NO_PLACE};
 
 pub type Handling = BoxFuture<'static, Result<(), HandlerError>>;
 
@@ -54,7 +55,7 @@ impl Run {
     async fn complete(self) {
         let Self { handler, responses, mut last, place, .. } = self;
         // An error's text is the application's code too.
-        let mut handler = AssertUnwindSafe(handler.map_err(Status::from)).catch_unwind();
+        let mut handler = AssertUnwindSafe(handler.map_err(failure_of)).catch_unwind();
         let (result, Chunk { pieces, end }) = tokio::select! {
             biased;
             result = &mut handler => (result, last.try_recv().unwrap_or_default()),
@@ -68,10 +69,18 @@ impl Run {
         let end = match result {
             Ok(Ok(())) if is_shutting_down() => failed(Fault::Interrupted),
             Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),
-            Ok(Err(status)) => failed(Fault::Handler(status)),
+            Ok(Err(failure)) => Err(CallError::new(None, failure)),
             Err(_) => failed(Fault::Panicked),
         };
         drop(place);
         responses.add(pieces, Some(end));
+    }
+}
+
+fn failure_of(error: HandlerError) -> Failure {
+    match error.downcast_ref() {
+        Some(NotStarted::Overloaded) => Failure::NotExecuted(NO_PLACE),
+        Some(NotStarted::Draining) => Failure::NotExecuted(Refusal::Draining),
+        None => Failure::Executed(Fault::Handler(error.into())),
     }
 }

@@ -172,7 +172,7 @@ pub struct Stream {
     responses: Pipe,
     pushed: sync::Mutex<Pushed>,
     pulled: sync::Mutex<Outgoing>,
-    heard: Heard,
+    pub heard: Arc<Heard>,
     /// When the `Open` was answered. Any later call shows that both ways worked then.
     welcomed_at: Instant,
     closed: Notify,
@@ -195,7 +195,7 @@ impl Stream {
         place: Arc<OwnedSemaphorePermit>,
     ) -> Self {
         let (pushed, pulled, closed) = Default::default();
-        let (heard, welcomed_at) = (Heard::at(opened), opened);
+        let (heard, welcomed_at) = (Heard::at(opened).into(), opened);
         Self { client, requests, responses, pushed, pulled, heard, welcomed_at, closed, _place: place }
     }
 

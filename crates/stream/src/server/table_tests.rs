@@ -59,7 +59,7 @@ async fn an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_cli
     let keep = |client, id| {
         let (key, (mut stream, ..)) =
             (Key { client: ClientId { caller: CallerId(client), role: 0 }, id: StreamId(id) }, stream());
-        stream.heard = Heard::at(opened_at);
+        stream.heard = Heard::at(opened_at).into();
         table.keep(key, stream, Task::spawn(async {}), Deadline(None));
         (key, table.clients()[&key.client].streams[&key.id].heard.when())
     };

@@ -1,0 +1,27 @@
+# A Python stream started after its client had gone
+
+Found as: an independent review, bindings-4, bindings-5 and bindings-6
+
+## How it showed
+
+A long call that waited for a thread ran after Ctrl-C had closed its client, and after a pause of its server in which the client had given up. With a contended GIL, 15 of 1,150 began up to 757 ms after their deadline. Plain calls did none of this.
+
+## Cause
+
+1. A cancelled stream's `Close` is sent by a task on another thread, and the endpoint had closed by then.
+2. A silent client was noticed only by a timer, and the handler's thread could wake first.
+3. The deadline was checked on the thread that took the request, and the generator then began on a new one.
+
+## Fix
+
+1. `close` first shuts down the runtime of its own streams, so each tells its server.
+2. The start asks the clock whether the client has been silent for too long (`Exchange::client`).
+3. A stream starts on its own thread, by the same `Taken` as under asyncio.
+
+## Test
+
+    scripts/test-python -k 'closing_a_client_cancels or starts_no_long_call or begins_after_its_deadline'
+
+## Cost
+
+`close` waits for one more thread, if the endpoint has opened a stream.
