@@ -60,12 +60,18 @@ impl Patient<'_> {
     fn examine(&mut self, gentle: bool) -> anyhow::Result<()> {
         let settings = self.inspect(|builder| builder, 0)?;
         self.say("key", path::key(&settings, self.client.network.has_keys()));
-        let Ok(settings) = settings else { return Ok(()) };
+        if self.broken {
+            return Ok(());
+        }
         let finding = path::ports(self)?;
         self.say("ports", finding);
         if self.broken {
             return Ok(());
         }
+        let Ok(settings) = settings else {
+            self.say("paths", path::source_ports(self)?);
+            return Ok(());
+        };
         let (finding, mtu) = path::mtu(self)?;
         self.say("MTU", finding);
         self.mtu = Some(mtu);

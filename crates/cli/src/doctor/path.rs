@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use lanebreak::diagnosis::{Inspection, inspect, paths};
 use lanebreak::{CallError, Failure, Refusal};
 
-use super::Finding::{self, Broken, Good, Poor};
+use super::Finding::{self, Broken, Good, Poor, Unclear};
 use super::Patient;
 
 /// The least that Lanebreak allows, and that every path carries.
@@ -22,8 +22,8 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
     match first_contact {
         Ok(_) if has_keys => Good("The peer holds our key, and speaks our wire version.".into()),
         Ok(_) => Poor("Neither end uses a key, so anyone can call. Make one with `lanebreak keygen`.".into()),
-        Err(CallError { failure: Failure::NotExecuted(Refusal::Forbidden), .. }) => Broken(
-            "The peer holds our key, but its policy must allow our role the method lanebreak.doctor.".into(),
+        Err(CallError { failure: Failure::NotExecuted(Refusal::Forbidden), .. }) => Unclear(
+            "The peer holds our key. For the checks that need its report, have its policy allow our role lanebreak.doctor.".into(),
         ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::KeyMismatch), .. }) if !has_keys => Broken(
             "The peer needs a key. Leave out --no-key, and name the key's file in LANEBREAK_KEY_FILE.".into(),

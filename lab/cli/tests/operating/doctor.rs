@@ -75,7 +75,10 @@ fn a_wrong_key_and_a_dead_peer_are_told_apart() {
 fn a_missing_right_and_a_missing_key_are_named() {
     let site = Site::new();
     let server = bind(site.builder().allow("other", ["echo"]));
-    assert_says(&examine(&site, server.address(), 1), "lanebreak.doctor");
+    let said = examine(&site, server.address(), 0);
+    for line in ["key       unclear", "lanebreak.doctor", "ports     ok", "paths     ok"] {
+        assert_says(&said, line);
+    }
     assert_says(&site.run(&format!("doctor {} --no-key", server.address()), 1), "Leave out --no-key");
 }
 
