@@ -13,6 +13,7 @@ mod fallback;
 mod group;
 mod lasting_file;
 mod link;
+mod listener;
 mod memory;
 mod netlink;
 mod pages;
@@ -33,6 +34,7 @@ pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use lasting_file::LastingFile;
 pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, source_toward};
+pub use listener::defer_accept;
 pub use memory::{MemoryNetwork, MemorySocket};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]

@@ -46,6 +46,8 @@ impl Server {
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;
+        // A probe that has yet to ask is then no connection that others could push out. A sandbox may refuse this.
+        let _ = lanebreak_udp::defer_accept(&listener, CONNECTION_TIMEOUT);
         let (address, socket) = (listener.local_addr()?, Arc::new(listener.try_clone()?.into()));
         let accepting = runtime.spawn(accept(listener, site));
         let server = Self { address, accepting: accepting.abort_handle(), socket: Arc::downgrade(&socket) };

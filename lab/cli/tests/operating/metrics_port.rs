@@ -76,3 +76,15 @@ fn only_the_page_is_served_however_its_request_is_cut() {
     slow.write_all(b"\n").unwrap();
     assert_says(&response(slow), "# TYPE lanebreak_");
 }
+
+#[test]
+fn idle_connections_from_its_own_address_do_not_cut_a_probe_that_is_slow_to_ask() {
+    let site = Site::new();
+    let (_server, address) = start(&site);
+    let mut probe = send(&address, "");
+    let _idle = Vec::from_iter((0..40).map(|_| send(&address, "GET /met")));
+    // By then all that will be accepted have been.
+    assert_says(&response(send(&address, SCRAPE)), "200 OK");
+    probe.write_all(SCRAPE.as_bytes()).unwrap();
+    assert_says(&response(probe), "200 OK");
+}
