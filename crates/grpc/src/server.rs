@@ -71,7 +71,7 @@ impl Server {
     /// Outside a Tokio runtime.
     pub fn handler(&self) -> Handler {
         // A call's true method is in its head, where `handle` judges it.
-        self.0.handler().permit_if(|access, _, _| roles::allows_any(access))
+        self.0.handler().permit_caller_if(|access, _| roles::allows_any(access))
     }
 
     /// Answers new calls `UNAVAILABLE` for good, and returns when those in progress have ended. It comes before

@@ -79,8 +79,9 @@ pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {
         Ok(to_end.end(request.peer()).map(|sockets| view.with(sockets).encode()).unwrap_or_default())
     });
     // A ping shows only that the endpoint lives, as a refusal would.
-    let ping = Handler::inline(|request| Ok(request.into_body())).permit_if(|_, _, _| true);
-    let for_doctors = |handler: Handler| handler.permit_if(|access, _, _| access.allows("lanebreak.doctor"));
+    let ping = Handler::inline(|request| Ok(request.into_body())).permit_caller_if(|_, _| true);
+    let for_doctors =
+        |handler: Handler| handler.permit_caller_if(|access, _| access.allows("lanebreak.doctor"));
     routes.insert(Some(Method::PING), ping);
     routes.insert(Some(WATCH), for_doctors(watch));
     routes.insert(Some(REPORT), for_doctors(report));

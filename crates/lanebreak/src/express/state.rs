@@ -258,9 +258,9 @@ impl Sink<Ending> for Events<'_> {
                 *self.has_accepted |= job.is_ok();
                 job.map(|job| self.partition.shared().jobs.push(peer, job)).err().map(|verdict| (id, verdict))
             }
-            Event::Announced { id, peer, key, method, bytes } => self
+            Event::Announced { id, peer, key, method, head, bytes } => self
                 .dispatcher
-                .screen(self.partition.lanes(), (peer, key), method, bytes)
+                .screen(self.partition.lanes(), (peer, key), method, (head, bytes))
                 .err()
                 .map(|verdict| (id, verdict)),
             Event::Suspect(peer) => {

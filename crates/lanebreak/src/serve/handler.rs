@@ -30,8 +30,13 @@ pub struct Handler {
     pub(crate) progress: Arc<WorkTracker>,
 }
 
-/// Judges a caller, its method and its request's body.
-type Permits = fn(&Access, Method, &[u8]) -> bool;
+#[derive(Clone, Copy)]
+pub(crate) enum Permits {
+    Caller(fn(&Access, Method) -> bool),
+    /// A long request must arrive before this can judge it.
+    Body(fn(&Access, Method, &[u8]) -> bool),
+}
+
 type IsUrgent = fn(&[u8]) -> bool;
 
 #[derive(Clone)]
@@ -100,7 +105,14 @@ impl Handler {
     /// or use the endpoint. If it panics, the call is forbidden.
     #[must_use]
     pub fn permit_if(mut self, permits: fn(&Access, Method, &[u8]) -> bool) -> Self {
-        self.permits = Some(permits);
+        self.permits = Some(Permits::Body(permits));
+        self
+    }
+
+    /// Like [`Self::permit_if`], without the body. So a long request that is forbidden is refused before it has been moved.
+    #[must_use]
+    pub fn permit_caller_if(mut self, permits: fn(&Access, Method) -> bool) -> Self {
+        self.permits = Some(Permits::Caller(permits));
         self
     }
 

@@ -178,3 +178,28 @@ fn a_bad_line_of_keys_is_named_by_its_number_and_never_quoted() {
         assert!(!error.contains("a1a1") && !error.contains("b2b2"), "{error}");
     }
 }
+
+#[test]
+fn a_forbidden_long_request_is_refused_by_its_head_though_it_has_metadata_or_a_handlers_own_rule() {
+    let store = Handler::inline(|_| Ok("ran".into())).permit_caller_if(|access, _| access.allows("write"));
+    let server = bind(
+        teller(named(&[("guest", 1), ("writer", 2)])).0.handle("store", store).allow("writer", ["write"]),
+    );
+    let (guest, request) = (caller(key(1)), Bytes::from(vec![0; 64 << 20]));
+    for (client, method) in [(guest.with_metadata("trace"), "get"), (guest.clone(), "store")] {
+        assert_eq!(
+            refusal(client.call(server.address(), method, request.clone()).wait()),
+            Refusal::Forbidden
+        );
+        let received = server.stats().counters.bulk_bytes_received;
+        assert!(received < 32 << 20, "{received} bytes of {method} were received");
+    }
+    assert_eq!(
+        caller(key(2))
+            .with_metadata("trace")
+            .call(server.address(), "store", payload(1 << 20))
+            .wait()
+            .unwrap(),
+        "ran"
+    );
+}

@@ -125,6 +125,8 @@ pub enum Event<T> {
         key: KeyId,
         /// The handler that it is for.
         method: Method,
+        /// Its first bytes.
+        head: Bytes,
         /// Its length.
         bytes: usize,
     },

@@ -295,5 +295,5 @@ pub fn handlers(
 }
 
 pub fn for_pullers(handler: Handler) -> Handler {
-    handler.permit_if(|access, _, _| access.allows(PULL))
+    handler.permit_caller_if(|access, _| access.allows(PULL))
 }

@@ -53,7 +53,7 @@ pub(crate) fn handlers(folder: Option<Folder>) -> Vec<(&'static str, Handler)> {
         (LIST, for_pullers(Handler::blocking(answering(list)))),
         (MANIFEST, for_pullers(Handler::inline(answering(manifest)))),
         (JOIN, for_pullers(Handler::inline(answering(join)))),
-        (wire::PUSH, Handler::blocking(answering(push)).permit_if(|access, _, _| access.allows(PUSH))),
+        (wire::PUSH, Handler::blocking(answering(push)).permit_caller_if(|access, _| access.allows(PUSH))),
     ];
     own.into_iter()
         .chain(holder::handlers(OF_THE_SOURCE, move |id| Some(catalog.find(id)?.holder.clone())))
