@@ -137,7 +137,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [Fencing pushes](fencing-pushes.md) | A stalled push must not replace a later one | |
 | [The cache's calls](cache-calls.md) | Tickets, several endpoints, and cold memory | |
 | [The layers use the public API](layers-on-the-public-api.md) | What they need of the core, and how each knows that a peer lives | |
-| [A cache agrees on epochs](a-cache-agrees-on-epochs.md) | A key that moves back must not find its old value | |
+| [A cache agrees on epochs](a-cache-agrees-on-epochs.md) | A key that moves back must not find its old value | [a cache believes only its witnesses](a-cache-believes-only-its-witnesses.md) |
+| [A cache believes only its witnesses](a-cache-believes-only-its-witnesses.md) | When a server may still believe what it holds, and what no rule can cure | |
 | [Moving KV between vLLM's engines](kv-for-vllm.md) | The connector between prefill and decode engines | |
 
 ## Python

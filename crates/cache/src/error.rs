@@ -3,6 +3,7 @@
 use lanebreak::{BindError, CallError, ServiceError};
 
 use crate::MAX_KEY_BYTES;
+use crate::ownership::MAX_SERVERS;
 
 /// Why one key got no answer. Whoever can do without the value should take this for a miss.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,8 +18,14 @@ pub enum Error {
     EmptyValue,
     #[error("{0} does not answer as a cache does; check that `lanebreak cache` listens there")]
     NotACache(String),
-    #[error("the key is moving, since the service's members have changed; try again in two seconds")]
+    #[error(
+        "the key is moving, since the cache's servers have changed or its clients disagree on them; try again in two seconds"
+    )]
     Moving,
+    #[error("a cache of {0} servers is too large: use at most {MAX_SERVERS}")]
+    TooManyServers(usize),
+    #[error("the cache's client cannot start its thread: {0}")]
+    NoThread(String),
 }
 
 /// A client that could not be made.

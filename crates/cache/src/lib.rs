@@ -24,8 +24,8 @@
 #![forbid(unsafe_code)]
 
 mod client;
-mod epoch;
 mod error;
+mod ownership;
 mod server;
 mod stats;
 mod wire;

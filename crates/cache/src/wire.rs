@@ -5,6 +5,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use lanebreak::{HandlerError, Method};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// Keys in; the length of each one's value out, as a `u32`, or 0 if it has none.
 pub const LOOK_UP: Method = Method::named("cache.look_up");
@@ -18,10 +20,11 @@ pub const DELETE: Method = Method::named("cache.delete");
 pub const CLEAR: Method = Method::named("cache.clear");
 /// Nothing in; the fields of [`Stats`](crate::Stats) out, in order, each as a `u64`. Later versions may add more.
 pub const STATS: Method = Method::named("cache.stats");
-/// Nothing in; the server's [`Standing`](crate::epoch::Standing) out. With a byte in, its [`Epoch`](crate::epoch::Epoch) follows.
-pub const EPOCH: Method = Method::named("cache.epoch");
-/// The server's own [`Member`](crate::epoch::Member) and an epoch in, which it enters if that is later than its own. Its standing out.
-pub const ENTER: Method = Method::named("cache.enter");
+/// A [`Query`](crate::ownership::Query) in, and a [`Reply`](crate::ownership::Reply) out.
+pub const CONFER: Method = Method::named("cache.confer");
+
+/// The code with which a server refuses a [`Permit`](crate::ownership::Permit) that is out of date. It has then done nothing.
+pub const OUTDATED: u16 = 409;
 
 /// Lets logs and metrics show the [names](Method::name) of those methods.
 pub fn name_methods() {
@@ -32,11 +35,19 @@ pub fn name_methods() {
         "cache.delete",
         "cache.clear",
         "cache.stats",
-        "cache.epoch",
-        "cache.enter",
+        "cache.confer",
     ] {
         let _ = Method::from(name);
     }
+}
+
+/// For the messages of [`ownership`](crate::ownership). A permit travels as its call's metadata.
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_vec(message).expect("a vector has room").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|(message, _)| message)
 }
 
 /// The longest key.

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use lanebreak::{Builder, Endpoint, Key};
+use lanebreak::{Builder, Endpoint, Key, Service};
 use lanebreak_cache::{Client, Options, Server, SetupError};
 use lanebreak_test_support::in_own_network;
 use tempfile::NamedTempFile;
@@ -117,6 +117,32 @@ fn all_of_a_clients_streams_keep_to_one_server_when_its_name_changes() {
                 assert_eq!(block_on(client.get([("key", vec![0; 5])])), [Ok(Some(b"value".to_vec()))]);
                 assert_eq!(store(&client), Ok(()));
             }
+        }
+    });
+}
+
+#[test]
+fn a_name_that_is_pointed_at_another_server_and_back_has_no_old_value() {
+    in_own_network(|| {
+        let hosts = Hosts::mount();
+        for is_fixed in [true, false] {
+            let _servers = ["127.0.0.2", "127.0.0.3", "127.0.0.4"].map(server);
+            let client_of = |ip| {
+                hosts.set(&[ip]);
+                let (names, options) =
+                    ([NAME, "127.0.0.4:7400"], Options { timeout: Duration::from_secs(1), streams: Some(1) });
+                match is_fixed {
+                    true => Client::new(&names, options, builder).unwrap(),
+                    false => Client::of_service(&Service::new(names).unwrap(), options, builder).unwrap(),
+                }
+            };
+            let keys = || (0..50).map(|key| key.to_string());
+            for (ip, value) in [("127.0.0.2", "old"), ("127.0.0.3", "new")] {
+                assert_eq!(block_on(client_of(ip).set(keys().map(|key| (key, value)))), vec![Ok(()); 50]);
+            }
+            let client = client_of("127.0.0.2");
+            let expected = keys().map(|key| Ok((client.server_of(key) != NAME).then(|| "new".into())));
+            assert_eq!(block_on(client.load(keys())), Vec::from_iter(expected));
         }
     });
 }

@@ -3,8 +3,10 @@
 //! A key belongs to one server, whether or not that server is up. If it moved to the next in line, the first would
 //! come back from a partition with an old value.
 
-mod agreement;
+mod admission;
+mod keeper;
 mod lease;
+mod messenger;
 mod remote;
 mod servers;
 mod transport;
@@ -15,10 +17,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use lanebreak::{Builder, Payload, ReceiveBuffer, Service};
+use lanebreak::{Builder, Method, Payload, ReceiveBuffer, Service};
 
-use self::agreement::Use;
-use self::remote::{Batch, Remote};
+use self::admission::open;
+use self::keeper::Keeper;
+use self::remote::{Batch, Opening, Remote};
 use self::servers::{Servers, place};
 use self::transport::Transport;
 use crate::{Error, MAX_KEY_BYTES, SetupError, Stats, wire};
@@ -42,8 +45,11 @@ impl Default for Options {
 /// Uses a set of cache servers as one. Every method takes a batch, and gives a result for each key, in order.
 ///
 /// Its futures run on any executor. Dropping one cancels its calls.
+///
+/// From its first use, a thread of its own tells the servers of each change of members, even while it is idle.
 pub struct Client {
-    servers: Servers,
+    servers: Arc<Servers>,
+    keeper: Arc<Keeper>,
     transport: Arc<Transport>,
 }
 
@@ -74,8 +80,8 @@ impl Client {
 
     /// A client of whichever servers are the members of `service` at the time.
     ///
-    /// A key loses its value when it moves to another server, and never finds an older one there. While it moves, for up to two
-    /// seconds or for as long as clients disagree on the members, its uses may fail with [`Error::Moving`].
+    /// A key loses its value when it moves to another server, and never finds an older one there. Its first change may wait for up to
+    /// two seconds. For as long as clients disagree on the members, its changes may fail with [`Error::Moving`].
     pub fn of_service(
         service: &Service,
         options: Options,
@@ -92,7 +98,8 @@ impl Client {
         endpoint: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
         let transport = Arc::new(Transport::bind((ip, 0).into(), options, endpoint())?);
-        Ok(Self { servers: Servers::new(service, may_change, transport.clone()), transport })
+        let servers = Arc::new(Servers::new(service, may_change, transport.clone()));
+        Ok(Self { keeper: Keeper::new(servers.clone(), transport.short_calls.clone()), servers, transport })
     }
 
     /// The server that holds `key`, if any does. Adding or removing a server moves only that server's keys.
@@ -106,7 +113,7 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<bool, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Use::Read, Remote::exists).await
+        self.spread(keys.into_iter().map(|key| (key, ())), wire::LOOK_UP, Remote::exists).await
     }
 
     /// Loads each key's value straight into its buffer, which comes back if there was a value of just that length.
@@ -114,7 +121,7 @@ impl Client {
         &self,
         wanted: impl IntoIterator<Item = (K, B)>,
     ) -> Vec<Result<Option<B>, Error>> {
-        self.spread(wanted, Use::Read, Remote::get).await
+        self.spread(wanted, wire::LOOK_UP, Remote::get).await
     }
 
     /// Loads each key's value, whatever its length, into memory of the client's own.
@@ -122,7 +129,7 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<Option<Bytes>, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Use::Read, Remote::load).await
+        self.spread(keys.into_iter().map(|key| (key, ())), wire::LOOK_UP, Remote::load).await
     }
 
     /// Stores each value. After an error the key has either its old value or the new one, which may come late but undoes no
@@ -131,7 +138,7 @@ impl Client {
         &self,
         values: impl IntoIterator<Item = (K, V)>,
     ) -> Vec<Result<(), Error>> {
-        self.spread(values.into_iter().map(|(key, value)| (key, value.into())), Use::Change, Remote::set)
+        self.spread(values.into_iter().map(|(key, value)| (key, value.into())), wire::OFFER, Remote::set)
             .await
     }
 
@@ -140,14 +147,16 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<bool, Error>> {
-        self.spread(keys.into_iter().map(|key| (key, ())), Use::Change, Remote::delete).await
+        self.spread(keys.into_iter().map(|key| (key, ())), wire::DELETE, Remote::delete).await
     }
 
     /// Has every server forget all its values, whoever stored them. Gives the first error, once all have been asked.
     pub async fn clear(&self) -> Result<(), Error> {
-        let (remotes, agreement) = self.servers.agreed().await;
-        join_all(remotes.iter().map(|remote| remote.clear())).await.into_iter().collect::<Result<(), _>>()?;
-        if agreement.is_none_or(|it| it.is_settled()) { Ok(()) } else { Err(Error::Moving) }
+        let remotes = self.servers.now();
+        let clears = remotes.iter().map(|remote| async {
+            remote.cleared(&open(&self.keeper, remote, wire::CLEAR, &[None]).await?.0)
+        });
+        join_all(clears).await.into_iter().collect()
     }
 
     /// Each server's name and stats.
@@ -164,37 +173,27 @@ impl Client {
     /// Ends every call under way. When this returns, no buffer is read or written any more.
     /// Only a waker or a buffer that calls this from within the poll of a load cannot wait for the polls under way.
     pub fn close(&self) {
+        self.keeper.close();
         self.transport.close();
     }
 
     async fn spread<K: AsRef<[u8]>, T, R, F: Future<Output = Result<Vec<Result<R, Error>>, Error>>>(
         &self,
         items: impl IntoIterator<Item = (K, T)>,
-        usage: Use,
-        ask: impl Fn(Arc<Remote>, Batch<K, T>) -> F,
+        method: Method,
+        finish: impl Fn(Arc<Remote>, Opening, Batch<K, T>) -> F,
     ) -> Vec<Result<R, Error>> {
-        let ((remotes, agreement), mut answers, mut shares) =
-            (self.servers.agreed().await, Vec::new(), Vec::new());
+        let (remotes, mut answers, mut shares) = (self.servers.now(), Vec::new(), Vec::new());
         shares.resize_with(remotes.len(), Vec::new);
-        let server_for = |key: &[u8]| {
-            if key.len() > MAX_KEY_BYTES {
-                return Err(Error::KeyTooLong(key.len()));
-            }
-            let index = place(&remotes, key);
-            agreement
-                .as_ref()
-                .map_or(Ok(()), |it| it.admit(index, remotes[index].member, key, usage))
-                .map(|()| index)
-        };
         for (position, (key, item)) in items.into_iter().enumerate() {
-            match server_for(key.as_ref()) {
-                Ok(index) => shares[index].push((position, (key, item))),
-                Err(error) => answers.push((position, Err(error))),
+            match key.as_ref().len() {
+                ..=MAX_KEY_BYTES => shares[place(&remotes, key.as_ref())].push((position, (key, item))),
+                length => answers.push((position, Err(Error::KeyTooLong(length)))),
             }
         }
         let mut asking = Vec::new();
         for (remote, share) in remotes.iter().zip(shares) {
-            asking.push(in_batches(share, |batch| ask(remote.clone(), batch)));
+            asking.push(in_batches(&self.keeper, remote, method, share, &finish));
         }
         answers.extend(join_all(asking).await.into_iter().flatten());
         answers.sort_by_key(|&(position, _)| position);
@@ -202,22 +201,44 @@ impl Client {
     }
 }
 
+/// The keeper's thread would keep the endpoint open a little longer.
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.keeper.close();
+        self.transport.endpoint.close();
+    }
+}
+
 /// Asks about one server's share, in batches whose keys fit one list. Each item and answer has its position.
 async fn in_batches<K: AsRef<[u8]>, T, R, F: Future<Output = Result<Vec<Result<R, Error>>, Error>>>(
+    keeper: &Arc<Keeper>,
+    remote: &Arc<Remote>,
+    method: Method,
     share: Vec<(usize, (K, T))>,
-    ask: impl Fn(Batch<K, T>) -> F,
+    finish: impl Fn(Arc<Remote>, Opening, Batch<K, T>) -> F,
 ) -> Vec<(usize, Result<R, Error>)> {
     let (mut share, mut answers) = (share.into_iter().peekable(), Vec::new());
     while share.peek().is_some() {
-        let (mut positions, mut batch, mut list_bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((position, item)) = share.next_if(|(_, (key, _))| {
+        let (mut batch, mut list_bytes) = (Vec::new(), 0);
+        while let Some(item) = share.next_if(|(_, (key, _))| {
             list_bytes += wire::listed_bytes(key.as_ref());
             list_bytes <= wire::MAX_LIST_BYTES
         }) {
-            positions.push(position);
             batch.push(item);
         }
-        match ask(batch).await {
+        let keys = Vec::from_iter(batch.iter().map(|(_, (key, _))| Some(key.as_ref())));
+        let (opening, admitted) = match open(keeper, remote, method, &keys).await {
+            Ok(opened) => opened,
+            Err(error) => {
+                answers.extend(batch.into_iter().map(|(position, _)| (position, Err(error.clone()))));
+                continue;
+            }
+        };
+        let mut admitted = admitted.into_iter();
+        let moving = batch.extract_if(.., |_| admitted.next() != Some(true));
+        answers.extend(moving.map(|(position, _)| (position, Err(Error::Moving))));
+        let (positions, batch): (Vec<_>, _) = batch.into_iter().unzip();
+        match finish(remote.clone(), opening, batch).await {
             Ok(results) => answers.extend(positions.into_iter().zip(results)),
             Err(error) => {
                 answers.extend(positions.into_iter().map(|position| (position, Err(error.clone()))))

@@ -10,12 +10,13 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use lanebreak::{
-    Call, CallError, Choice, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer, Refusal, Service,
+    Call, CallError, Choice, Doubt, Endpoint, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer,
+    Service,
 };
 
 use super::lease::Lease;
 use super::transport::Transport;
-use crate::epoch::{Epoch, Member, Standing};
+use crate::ownership::{Member, Permit, Query, Reply};
 use crate::{Error, Stats, lock, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
@@ -28,6 +29,17 @@ const WINDOW_VALUES: (usize, usize) = (2, 64);
 pub(super) type Batch<K, T> = Vec<(K, T)>;
 /// The outer error is the whole batch's.
 type Answers<T> = Result<Vec<Result<T, Error>>, Error>;
+
+/// The short call with which an operation began.
+pub(super) struct Opening {
+    /// The address that answered.
+    server: SocketAddr,
+    response: Bytes,
+    /// Its calls have the same permit.
+    permitted: Endpoint,
+    /// The error of an earlier attempt at a removal, which may have run.
+    lost: Option<CallError>,
+}
 
 pub(super) struct Remote {
     pub name: String,
@@ -49,25 +61,42 @@ impl Remote {
         }
     }
 
-    /// Calls `EPOCH` or `ENTER`, and also gives the rest of the response.
-    pub async fn standing(&self, method: Method, request: Bytes) -> Result<(Standing, Bytes), Error> {
-        let mut response = self.persist(|| self.short_call(method, request.clone())).await?;
-        Ok((Standing::read(&mut response).ok_or_else(|| self.not_a_cache())?, response))
+    /// Where its name leads. Calls go to the first.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        Vec::from_iter(self.choice.address())
     }
 
-    pub async fn epoch(&self) -> Result<Epoch, Error> {
-        Epoch::read(&self.standing(wire::EPOCH, "1".into()).await?.1).ok_or_else(|| self.not_a_cache())
+    /// Succeeds if a cache answers. Like any short call, it waits for a restart and remembers an outage.
+    pub async fn greet(&self) -> Result<(), Error> {
+        let response =
+            self.persist(|| self.short_call(wire::CONFER, wire::encode(&Query::default()))).await?;
+        wire::decode::<Reply>(&response).map(drop).ok_or_else(|| self.not_a_cache())
     }
 
-    pub async fn exists<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
-        Ok(self.lengths(list(&batch)).await?.1.into_iter().map(|length| Ok(length > 0)).collect())
+    /// The short call about a `list` of keys. It gives [`Error::Moving`] if the permit is out of date.
+    pub async fn open(&self, method: Method, list: Bytes, permit: Permit) -> Result<Opening, Error> {
+        let permit = wire::encode(&permit);
+        let short_calls = self.transport.short_calls.with_metadata(permit.clone());
+        let call = || async {
+            let mut call = short_calls.call(&self.choice, method, list.clone());
+            let response = (&mut call).await?;
+            Ok((call.peer().expect("a call that was answered has a peer"), response))
+        };
+        let answer = match method {
+            wire::DELETE | wire::CLEAR => self.change(call).await,
+            _ => self.persist(call).await.map(|answer| (answer, None)),
+        };
+        let ((server, response), lost) =
+            answer.map_err(|error| if means_outdated(&error) { Error::Moving } else { error.into() })?;
+        Ok(Opening { server, response, permitted: self.transport.endpoint.with_metadata(permit), lost })
     }
 
-    pub async fn delete<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<bool> {
-        let (list, count) = list(&batch);
-        let call = || self.short_call(wire::DELETE, list.clone());
-        let (response, lost) = self.change(call).await?;
-        self.read(&response, count, |[found]| match &lost {
+    pub async fn exists<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, ()>) -> Answers<bool> {
+        Ok(self.lengths(&opening, batch.len())?.into_iter().map(|length| Ok(length > 0)).collect())
+    }
+
+    pub async fn delete<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, ()>) -> Answers<bool> {
+        self.read(&opening.response, batch.len(), |[found]| match &opening.lost {
             // The call that was lost may have removed it.
             Some(lost) if found != 1 => Err(lost.clone().into()),
             _ => Ok(found == 1),
@@ -76,27 +105,31 @@ impl Remote {
 
     pub async fn get<K: AsRef<[u8]>, B: ReceiveBuffer>(
         self: Arc<Self>,
+        opening: Opening,
         batch: Batch<K, B>,
     ) -> Answers<Option<B>> {
-        let (server, lengths) = self.lengths(list(&batch)).await?;
+        let lengths = self.lengths(&opening, batch.len())?;
         let largest = lengths.iter().copied().max();
         let loads = batch.into_iter().zip(lengths).map(|((key, buffer), length)| {
-            self.fill(server, Bytes::copy_from_slice(key.as_ref()), buffer, length)
+            self.fill(&opening, Bytes::copy_from_slice(key.as_ref()), buffer, length)
         });
         Ok(in_window(loads.collect(), largest).await)
     }
 
-    pub async fn load<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, ()>) -> Answers<Option<Bytes>> {
-        let (server, lengths) = self.lengths(list(&batch)).await?;
+    pub async fn load<K: AsRef<[u8]>>(
+        self: Arc<Self>,
+        opening: Opening,
+        batch: Batch<K, ()>,
+    ) -> Answers<Option<Bytes>> {
+        let lengths = self.lengths(&opening, batch.len())?;
         let largest = lengths.iter().copied().max();
         let loads = (batch.into_iter().zip(lengths))
-            .map(|((key, ()), length)| self.fetch(server, Bytes::copy_from_slice(key.as_ref()), length));
+            .map(|((key, ()), length)| self.fetch(&opening, Bytes::copy_from_slice(key.as_ref()), length));
         Ok(in_window(loads.collect(), largest).await)
     }
 
-    pub async fn clear(&self) -> Result<(), Error> {
-        let (response, _) = self.change(|| self.short_call(wire::CLEAR, "")).await?;
-        self.read(&response, 0, |[_]| ()).map(drop)
+    pub fn cleared(&self, opening: &Opening) -> Result<(), Error> {
+        self.read(&opening.response, 0, |[_]| ()).map(drop)
     }
 
     pub async fn stats(&self) -> Result<Stats, Error> {
@@ -104,9 +137,9 @@ impl Remote {
         Stats::read(&response).ok_or_else(|| self.not_a_cache())
     }
 
-    pub async fn set<K: AsRef<[u8]>>(self: Arc<Self>, batch: Batch<K, Payload>) -> Answers<()> {
-        let (server, tickets) =
-            self.ask(wire::OFFER, list(&batch), |ticket| Method(u64::from_be_bytes(ticket))).await?;
+    pub async fn set<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, Payload>) -> Answers<()> {
+        let Opening { server, response, .. } = opening;
+        let tickets = self.read(&response, batch.len(), |ticket| Method(u64::from_be_bytes(ticket)))?;
         let largest = batch.iter().map(|(_, value)| value.len()).max();
         let stores =
             batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(server, ticket, value));
@@ -122,24 +155,8 @@ impl Remote {
     }
 
     /// Of each key's value, or 0.
-    async fn lengths(&self, keys: (Bytes, usize)) -> Result<(SocketAddr, Vec<usize>), Error> {
-        self.ask(wire::LOOK_UP, keys, |length| u32::from_be_bytes(length) as usize).await
-    }
-
-    /// The short call about a list of `count` keys, and the address that answered it.
-    async fn ask<const N: usize, T>(
-        &self,
-        method: Method,
-        (list, count): (Bytes, usize),
-        read: fn([u8; N]) -> T,
-    ) -> Result<(SocketAddr, Vec<T>), Error> {
-        let call = || async {
-            let mut call = self.short_call(method, list.clone());
-            let response = (&mut call).await?;
-            Ok((call.peer().expect("a call that was answered has a peer"), response))
-        };
-        let (server, response) = self.persist(call).await?;
-        Ok((server, self.read(&response, count, read)?))
+    fn lengths(&self, opening: &Opening, count: usize) -> Result<Vec<usize>, Error> {
+        self.read(&opening.response, count, |length| u32::from_be_bytes(length) as usize)
     }
 
     /// A response has `N` bytes for each of its `count` keys.
@@ -163,18 +180,21 @@ impl Remote {
         Ok(())
     }
 
-    async fn fetch(&self, server: SocketAddr, key: Bytes, length: usize) -> Result<Option<Bytes>, Error> {
+    async fn fetch(&self, opening: &Opening, key: Bytes, length: usize) -> Result<Option<Bytes>, Error> {
         if length == 0 {
             return Ok(None);
         }
-        let value = self.persist(|| self.transport.endpoint.call(server, wire::GET, key.clone())).await?;
-        // It may have been evicted since it was looked up.
-        Ok((!value.is_empty()).then_some(value))
+        match self.persist(|| opening.permitted.call(opening.server, wire::GET, key.clone())).await {
+            // It may have been evicted since it was looked up.
+            Ok(value) => Ok((!value.is_empty()).then_some(value)),
+            Err(error) if means_outdated(&error) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn fill<B: ReceiveBuffer>(
         &self,
-        server: SocketAddr,
+        opening: &Opening,
         key: Bytes,
         mut buffer: B,
         length: usize,
@@ -185,7 +205,7 @@ impl Remote {
         let load_into = async |buffer| {
             let (lease, returned) = Lease::new(buffer);
             let load =
-                self.attempt(|| self.transport.endpoint.call_into(server, wire::GET, key.clone(), lease));
+                self.attempt(|| opening.permitted.call_into(opening.server, wire::GET, key.clone(), lease));
             let loaded = self.transport.unless_closed(load).await?.map(|(_lease, length)| length);
             Ok::<_, CallError>((loaded, returned.await.expect("a lease always returns its buffer")))
         };
@@ -197,6 +217,7 @@ impl Remote {
         match loaded {
             Ok(loaded) => Ok((loaded == length).then_some(buffer)),
             Err(CallError { failure: Failure::Executed(Fault::BufferTooSmall { .. }), .. }) => Ok(None),
+            Err(error) if means_outdated(&error) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
@@ -211,7 +232,10 @@ impl Remote {
 
     /// The same for a call that changes a value. The first attempt may have run, though the second did not.
     /// So the error of a first attempt comes with the response to the second.
-    async fn change(&self, call: impl Fn() -> Call) -> Result<(Bytes, Option<CallError>), CallError> {
+    async fn change<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<(T, Option<CallError>), CallError> {
         match self.attempt(&call).await {
             Err(first) if means_restarted(&first) => match self.attempt(&call).await {
                 Ok(response) => Ok((response, Some(first))),
@@ -243,26 +267,22 @@ impl Remote {
     }
 }
 
-fn list<K: AsRef<[u8]>, T>(batch: &Batch<K, T>) -> (Bytes, usize) {
-    (wire::write_keys(batch.iter().map(|(key, _)| key.as_ref())), batch.len())
-}
-
 async fn in_window<F: Future>(moves: Vec<F>, largest_bytes: Option<usize>) -> Vec<F::Output> {
     let values = (WINDOW_BYTES / largest_bytes.unwrap_or(0).max(1)).clamp(WINDOW_VALUES.0, WINDOW_VALUES.1);
     stream::iter(moves).buffered(values).collect().await
 }
 
-fn means_restarted(error: &CallError) -> bool {
+pub(super) fn means_restarted(error: &CallError) -> bool {
     error.failure == Failure::Unknown(Doubt::SessionLost)
 }
 
+fn means_outdated(error: &CallError) -> bool {
+    matches!(&error.failure, Failure::Executed(Fault::Handler(status)) if status.code == wire::OUTDATED)
+}
+
 fn means_gone(error: &CallError) -> bool {
-    use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
     match &error.failure {
-        Failure::NotExecuted(refusal) => matches!(
-            refusal,
-            Unreachable | Unresolved(_) | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
-        ),
+        Failure::NotExecuted(refusal) => refusal.shows_peer_away(),
         failure => *failure == Failure::Unknown(Doubt::TimedOut),
     }
 }

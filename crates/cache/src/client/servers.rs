@@ -1,25 +1,22 @@
 //! The servers that a client's service has just now, and which of them holds a key.
 
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 
 use elsa::sync::FrozenMap;
-use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture, Shared};
 use lanebreak::Service;
 
-use super::agreement::Agreement;
 use super::remote::Remote;
 use super::transport::Transport;
-use crate::epoch::{Epoch, LEASE};
 use crate::lock;
+use crate::ownership::Listed;
 
 /// At least one, sorted by name. An empty service gets one with no name, whose calls fail with the reason why it is empty.
-type Remotes = Arc<[Arc<Remote>]>;
+/// It is the same `Arc` for as long as the members stay.
+pub(super) type Remotes = Arc<[Arc<Remote>]>;
 
 pub(super) struct Servers {
     service: Service,
-    /// A fixed list needs no agreement.
     may_change: bool,
     transport: Arc<Transport>,
     known: Mutex<Known>,
@@ -31,9 +28,6 @@ pub(super) struct Servers {
 struct Known {
     members: Option<Arc<[String]>>,
     remotes: Remotes,
-    epoch: Arc<Epoch>,
-    /// With the time at which it was asked for.
-    agreement: Option<(Instant, Shared<BoxFuture<'static, Arc<Agreement>>>)>,
 }
 
 impl Servers {
@@ -46,52 +40,22 @@ impl Servers {
         self.lent_names.get(name).unwrap_or_else(|| self.lent_names.insert(name.into(), name.into()))
     }
 
+    pub fn listed(&self, remote: &Remote) -> Listed {
+        let is_replaceable = self.may_change || remote.name.parse::<SocketAddr>().is_err();
+        Listed { member: remote.member, addresses: remote.addresses(), is_replaceable }
+    }
+
     pub fn now(&self) -> Remotes {
-        self.known().remotes.clone()
-    }
-
-    /// The servers, with an agreement whose lease was running when this was called.
-    pub async fn agreed(&self) -> (Remotes, Option<Arc<Agreement>>) {
-        let (remotes, agreement, lapsed) = {
-            let known = &mut *self.known();
-            let lapsed = known.agreement.take_if(|(asked_at, _)| asked_at.elapsed() >= LEASE);
-            let ask = || {
-                (
-                    Instant::now(),
-                    Agreement::reach(known.remotes.clone(), known.epoch.clone()).boxed().shared(),
-                )
-            };
-            (
-                known.remotes.clone(),
-                self.may_change.then(|| known.agreement.get_or_insert_with(ask).1.clone()),
-                lapsed,
-            )
-        };
-        drop(lapsed);
-        let agreement = OptionFuture::from(agreement).await;
-        if let Some(agreement) = &agreement {
-            let epoch = &mut lock(&self.known).epoch;
-            *epoch = std::cmp::max_by_key(epoch.clone(), agreement.epoch.clone(), |epoch| epoch.number);
-        }
-        (remotes, agreement)
-    }
-
-    fn known(&self) -> MutexGuard<'_, Known> {
-        loop {
-            let (mut known, members) = (lock(&self.known), self.service.members());
-            if known.members.as_ref().is_some_and(|known| Arc::ptr_eq(known, &members)) {
-                return known;
-            }
+        let (mut known, members) = (lock(&self.known), self.service.members());
+        if known.members.as_ref().is_none_or(|known| !Arc::ptr_eq(known, &members)) {
             let remote = |name: &str| match known.remotes.binary_search_by_key(&name, |remote| &remote.name) {
                 Ok(index) => known.remotes[index].clone(),
                 Err(_) => Arc::new(Remote::new(&self.service, name, self.transport.clone())),
             };
             let names = members.iter().map(String::as_str).chain(members.is_empty().then_some(""));
             (known.remotes, known.members) = (names.map(remote).collect(), Some(members));
-            // Dropping a call can run any waker, so the lock goes first.
-            let _outdated = known.agreement.take();
-            drop(known);
         }
+        known.remotes.clone()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The server: a few handlers around a [`Store`] and its [`Tickets`].
+//! The server: a few handlers around a [`Store`], its [`Tickets`], and the [`Ledger`] that says which values count.
 //!
 //! Handlers that only read run in the express lane. Those that may free a value run on [`writers`], and free it
 //! after they have let go of the lock, because unmapping megabytes would hold up every lookup.
@@ -10,21 +10,24 @@ mod tests;
 mod tickets;
 mod writers;
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use bytes::Bytes;
-use lanebreak::{Access, Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Method, Request};
+use lanebreak::fork::Process;
+use lanebreak::{Access, Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Method, Request, Status};
 
 use self::headroom::Headroom;
 use self::store::{Entry, Store};
 use self::tickets::Tickets;
-use crate::epoch::{Epoch, EpochId, LEASE, Member, Standing};
+use crate::ownership::{Ledger, Permit, Query, Run, Stamp};
 use crate::{Stats, lock, wire};
 
 /// The least memory that an endpoint accepts for messages in flight.
 const MIN_MOVING_BYTES: usize = 1 << 20;
+
+/// Far more than the largest cache needs.
+const MAX_QUERY_BYTES: usize = 4 << 20;
 
 /// What a policy calls the right to store values.
 const STORE: Method = Method::named("cache.store");
@@ -41,7 +44,7 @@ impl Server {
         Self(Arc::new(Cache {
             store: Mutex::new(Store::new(memory_bytes)),
             tickets: Mutex::default(),
-            current: Mutex::new(Current::new(Epoch::default())),
+            life: Mutex::new(Life::begin()),
             headroom: Headroom::start(memory_bytes),
         }))
     }
@@ -66,7 +69,7 @@ impl Server {
             .handle(wire::GET, Handler::inline(serve(Cache::get)))
             .handle(wire::OFFER, Handler::inline(serve(Cache::offer)).permit_if(may_write))
             .handle(wire::STATS, Handler::inline(serve(|cache, _| Ok(lock(&cache.store).stats().write()))))
-            .handle(wire::EPOCH, Handler::inline(serve(Cache::epoch)).permit_if(|_, _, _| true))
+            .handle(wire::CONFER, Handler::inline(serve(Cache::confer)).permit_if(may_confer))
             .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)).permit_if(may_write))
     }
 
@@ -80,85 +83,106 @@ struct Cache {
     store: Mutex<Store>,
     /// Held throughout each change of the store, and taken first.
     tickets: Mutex<Tickets>,
-    /// Taken after `tickets`.
-    current: Mutex<Current>,
+    /// Taken after `tickets`, and before `store`.
+    life: Mutex<Life>,
     headroom: Headroom,
 }
 
-/// The epoch that the server is in.
-struct Current {
-    id: EpochId,
-    epoch: Epoch,
-    entered_at: Instant,
+/// One run of the server.
+struct Life {
+    process: Process,
+    began: Instant,
+    ledger: Ledger,
 }
 
-impl Current {
-    fn new(epoch: Epoch) -> Self {
-        Self { id: epoch.id(), epoch, entered_at: Instant::now() }
+impl Life {
+    fn begin() -> Self {
+        Self { process: Process::current(), began: Instant::now(), ledger: Ledger::new(Run(random())) }
     }
 
-    fn standing(&self) -> Standing {
-        Standing { id: self.id, is_new: !self.epoch.previous.is_empty() && self.entered_at.elapsed() < LEASE }
+    /// Which values count for a request to read.
+    fn judge(&self, request: &Request) -> Result<impl Fn(&[u8], Stamp) -> bool + use<'_>, HandlerError> {
+        let floor = self.check(request, |permit| self.ledger.is_meant_by(permit))?.floor;
+        Ok(move |key: &[u8], stamp| stamp >= floor && self.ledger.believes(key, stamp))
+    }
+
+    fn check_change(&self, request: &Request, keys: &[&[u8]]) -> Result<Permit, HandlerError> {
+        self.check(request, |permit| keys.iter().all(|key| self.ledger.allows(permit, Some(key))))
+    }
+
+    fn check_clear(&self, request: &Request) -> Result<Permit, HandlerError> {
+        self.check(request, |permit| self.ledger.allows(permit, None))
+    }
+
+    /// A request with no permit is about this server alone.
+    fn check(&self, request: &Request, is_good: impl FnOnce(Permit) -> bool) -> Result<Permit, HandlerError> {
+        if request.metadata().is_empty() {
+            return Ok(Permit::default());
+        }
+        let permit =
+            wire::decode(request.metadata()).ok_or("the metadata is no permit of a cache's client")?;
+        if self.process != Process::current() || !is_good(permit) {
+            return Err(Status::new(wire::OUTDATED, "the cache's servers have changed").into());
+        }
+        Ok(permit)
     }
 }
 
 impl Cache {
+    /// Each child of `fork` is a run of its own. It must neither issue another's tickets, nor believe its values.
+    fn tickets(&self) -> MutexGuard<'_, Tickets> {
+        let (mut tickets, mut life) = (lock(&self.tickets), lock(&self.life));
+        if life.process != Process::current() {
+            (*tickets, *life) = (Tickets::default(), Life::begin());
+            self.clear(&mut tickets);
+        }
+        tickets
+    }
+
     fn look_up(&self, request: Request) -> Reply {
-        let keys = wire::read_keys(request.body())?;
-        let mut store = lock(&self.store);
-        let lengths = keys.iter().map(|key| store.look_up(key).unwrap_or(0) as u32);
+        let (keys, life) = (wire::read_keys(request.body())?, lock(&self.life));
+        let (counts, mut store) = (life.judge(&request)?, lock(&self.store));
+        let lengths =
+            keys.iter().map(|key| store.look_up(key, |stamp| counts(key, stamp)).unwrap_or(0) as u32);
         Ok(lengths.flat_map(u32::to_be_bytes).collect())
     }
 
     fn get(&self, request: Request) -> Reply {
-        Ok(lock(&self.store).get(request.body()).cloned().unwrap_or_default())
+        let (key, life) = (request.body(), lock(&self.life));
+        let (counts, mut store) = (life.judge(&request)?, lock(&self.store));
+        let stamp = store.stamp_of(key).filter(|&stamp| counts(key, stamp));
+        Ok(stamp.and_then(|_| store.get(key).cloned()).unwrap_or_default())
     }
 
     fn offer(&self, request: Request) -> Reply {
-        let keys = wire::read_keys(request.body())?;
-        let mut tickets = lock(&self.tickets);
-        tickets.renew_if_forked();
+        let (keys, mut tickets) = (wire::read_keys(request.body())?, self.tickets());
+        lock(&self.life).check_change(&request, &keys)?;
         Ok(keys.iter().flat_map(|key| tickets.issue(request.peer(), key).0.to_be_bytes()).collect())
     }
 
-    fn epoch(&self, request: Request) -> Reply {
-        let current = lock(&self.current);
-        let epoch = if request.body().is_empty() { Vec::new() } else { current.epoch.write() };
-        Ok([current.standing().write(), epoch].concat().into())
-    }
-
-    /// Forgets each key that comes back from a server that has left, since it may have changed there. A server that has missed
-    /// an epoch cannot tell which those are, and forgets all.
-    fn enter(&self, request: Request) -> Reply {
-        let parsed =
-            request.body().split_first_chunk().and_then(|(us, rest)| Some((*us, Epoch::read(rest)?)));
-        let (us, epoch) = parsed.ok_or("the epoch is malformed")?;
-        let (us, next) = (Member(u64::from_be_bytes(us)), Current::new(epoch));
-        let (mut tickets, mut current) = (lock(&self.tickets), lock(&self.current));
-        if next.id > current.id {
-            let staying = BTreeSet::from_iter(&next.epoch.members);
-            let left = Vec::from_iter(next.epoch.previous.iter().filter(|it| !staying.contains(it)));
-            let was_member = next.epoch.previous.is_empty() || next.epoch.previous.contains(&us);
-            if !was_member || !next.epoch.follows(&current.epoch) {
-                self.clear(&mut tickets);
-            } else if !left.is_empty() {
-                let comes_back = |key: &[u8]| left.iter().any(|other| other.bid(key) >= us.bid(key));
-                tickets.outdate_if(comes_back);
-                free_later(lock(&self.store).remove_if(comes_back));
-            }
-            *current = Current { entered_at: Instant::now(), ..next };
+    fn confer(&self, request: Request) -> Reply {
+        let body = Some(&request.body()[..]).filter(|body| body.len() <= MAX_QUERY_BYTES);
+        let query = body.and_then(wire::decode).filter(Query::is_within_limits);
+        let query = query.ok_or("the query is malformed or too large")?;
+        let mut tickets = self.tickets();
+        let (stamp, life) = (tickets.next_stamp(), &mut *lock(&self.life));
+        let reply = life.ledger.answer(query, may_change(request.access()), stamp, life.began.elapsed());
+        if life.ledger.floor() == stamp {
+            self.clear(&mut tickets);
         }
-        Ok(current.standing().write().into())
+        Ok(wire::encode(&reply))
     }
 
     fn write(&self, request: Request) -> Reply {
         match request.method() {
             wire::DELETE => self.delete(request),
             wire::CLEAR => {
-                self.clear(&mut lock(&self.tickets));
+                let mut tickets = self.tickets();
+                lock(&self.life).check_clear(&request)?;
+                check_in_time(&request)?;
+                self.clear(&mut tickets);
                 Ok(Bytes::new())
             }
-            wire::ENTER => self.enter(request),
             _ => self.put(request),
         }
     }
@@ -166,10 +190,11 @@ impl Cache {
     fn put(&self, request: Request) -> Reply {
         const NO_TICKET: &str = "this cache has no such method or ticket; if it has restarted, store again";
         let ticket = request.method();
-        let key = lock(&self.tickets).key_of(ticket).ok_or(NO_TICKET)?;
-        let entry = Entry::new(&key, request.body(), request.pinned_bytes());
+        let key = self.tickets().key_of(ticket).ok_or(NO_TICKET)?;
+        let mut entry = Entry::new(&key, request.body(), request.pinned_bytes());
         // Only now, since the key may have changed while the value was copied.
         let mut tickets = lock(&self.tickets);
+        entry.stamp = tickets.stamp_of(ticket);
         let is_current = tickets.is_current(&key, ticket);
         let redeemed = tickets.redeem(ticket).ok_or(NO_TICKET)?;
         if !is_current {
@@ -187,19 +212,36 @@ impl Cache {
     }
 
     fn clear(&self, tickets: &mut Tickets) {
-        tickets.outdate_if(|_| true);
+        tickets.outdate_all();
         free_later(lock(&self.store).clear());
     }
 
+    /// All at once, so that no later store comes between two of its keys.
     fn delete(&self, request: Request) -> Reply {
-        let keys = wire::read_keys(request.body())?;
-        let removed = keys.iter().map(|key| {
-            let mut tickets = lock(&self.tickets);
+        let (keys, mut removed) = (wire::read_keys(request.body())?, Vec::new());
+        let (mut tickets, life) = (self.tickets(), lock(&self.life));
+        life.check_change(&request, &keys)?;
+        check_in_time(&request)?;
+        let (counts, mut store) = (life.judge(&request)?, lock(&self.store));
+        let remove = |key: &&[u8]| {
+            let had_value = store.stamp_of(key).is_some_and(|stamp| counts(key, stamp));
             tickets.outdate(key, None);
-            lock(&self.store).remove(key)
-        });
-        Ok(removed.map(|entry| u8::from(entry.is_some())).collect())
+            removed.extend(store.remove(key));
+            u8::from(had_value)
+        };
+        Ok(keys.iter().map(remove).collect())
     }
+}
+
+/// For a removal that holds the tickets. Once its caller has given up, a later store may have begun, which it must not undo.
+fn check_in_time(request: &Request) -> Result<(), HandlerError> {
+    let is_late = request.is_cancelled() || Instant::now() >= request.deadline();
+    if is_late { Err("its caller had given up, so nothing was removed".into()) } else { Ok(()) }
+}
+
+/// Not from a generator of the process: the program may seed that, and a fork repeats it.
+fn random() -> u64 {
+    getrandom::u64().expect("the operating system has randomness")
 }
 
 /// Freeing gigabytes takes longer than a client waits. If no thread can be started, they are freed here.
@@ -207,7 +249,15 @@ fn free_later(entries: impl Send + 'static) {
     let _ = std::thread::Builder::new().name("cache-clear".into()).spawn(move || drop(entries));
 }
 
-/// An offer, the value that goes to its ticket's method, and the start of an epoch are one permission.
+/// An offer and the value that goes to its ticket's method are one permission.
 fn may_write(access: &Access, method: Method, _: &[u8]) -> bool {
     access.allows(if matches!(method, wire::DELETE | wire::CLEAR) { method } else { STORE })
+}
+
+fn may_change(access: &Access) -> bool {
+    [STORE, wire::DELETE, wire::CLEAR].into_iter().any(|right| access.allows(right))
+}
+
+fn may_confer(access: &Access, _: Method, _: &[u8]) -> bool {
+    access.allows(wire::LOOK_UP) || may_change(access)
 }

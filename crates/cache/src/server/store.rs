@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lru::LruCache;
 
 use crate::Stats;
+use crate::ownership::Stamp;
 
 /// Roughly what the table, the list and the allocator spend on each entry.
 const OVERHEAD_BYTES: usize = 256;
@@ -20,6 +21,7 @@ const ALWAYS_COPY_BYTES: usize = 64 << 10;
 pub(super) struct Entry {
     value: Bytes,
     pub occupied_bytes: usize,
+    pub stamp: Stamp,
 }
 
 impl Entry {
@@ -31,7 +33,7 @@ impl Entry {
         } else {
             (Bytes::copy_from_slice(message), message.len())
         };
-        Self { value, occupied_bytes: bytes + key.len() + OVERHEAD_BYTES }
+        Self { value, occupied_bytes: bytes + key.len() + OVERHEAD_BYTES, stamp: Stamp::default() }
     }
 }
 
@@ -70,9 +72,14 @@ impl Store {
         Stats { keys, occupied_bytes, capacity_bytes, ..self.stats }
     }
 
-    /// A value's length. This counts as a use.
-    pub fn look_up(&mut self, key: &[u8]) -> Option<usize> {
-        let length = self.entries.get(key).map(|entry| entry.value.len());
+    pub fn stamp_of(&self, key: &[u8]) -> Option<Stamp> {
+        self.entries.peek(key).map(|entry| entry.stamp)
+    }
+
+    /// The length of a value that `is_believed`. This counts as a use.
+    pub fn look_up(&mut self, key: &[u8], is_believed: impl FnOnce(Stamp) -> bool) -> Option<usize> {
+        let entry = if self.stamp_of(key).is_some_and(is_believed) { self.entries.get(key) } else { None };
+        let length = entry.map(|entry| entry.value.len());
         *if length.is_some() { &mut self.stats.hits } else { &mut self.stats.misses } += 1;
         length
     }
@@ -119,12 +126,6 @@ impl Store {
     pub fn clear(&mut self) -> LruCache<Box<[u8]>, Entry> {
         (self.occupied_bytes, self.peak_entries) = (0, 0);
         std::mem::replace(&mut self.entries, LruCache::unbounded())
-    }
-
-    /// Returns the entries whose keys were `chosen`.
-    pub fn remove_if(&mut self, chosen: impl Fn(&[u8]) -> bool) -> Vec<Entry> {
-        let keys = Vec::from_iter(self.entries.iter().map(|(key, _)| key).filter(|key| chosen(key)).cloned());
-        keys.iter().filter_map(|key| self.remove(key)).collect()
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Entry> {

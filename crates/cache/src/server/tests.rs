@@ -150,3 +150,27 @@ fn a_child_of_fork_keeps_no_reports_for_a_thread_that_it_lacks() {
         }));
     });
 }
+
+#[test]
+fn a_delete_or_clear_that_is_held_up_until_its_caller_has_given_up_removes_nothing() {
+    let (server, (sender, steps)) = (Server::new(1 << 20), std::sync::mpsc::sync_channel(0));
+    let cache = server.0.clone();
+    let held_up = Handler::blocking(move |request| {
+        sender.send(request.deadline()).unwrap();
+        sender.send(request.deadline()).unwrap();
+        let reply = cache.write(request);
+        sender.send(Instant::now()).unwrap();
+        reply
+    });
+    let both =
+        lanebreak::Endpoint::builder().without_keys().handle_others(held_up).bind("127.0.0.1:0").unwrap();
+    for method in [wire::DELETE, wire::CLEAR] {
+        let call = both.call(both.address(), method, wire::write_keys([&b"key"[..]]));
+        let deadline = steps.recv().unwrap();
+        assert!(call.wait().is_err());
+        std::thread::sleep(deadline - Instant::now());
+        lock(&server.0.store).insert(b"key"[..].into(), Entry::new(b"key", &"later".into(), 5)).unwrap();
+        assert_eq!(steps.iter().take(2).count(), 2);
+        assert_eq!(server.stats().keys, 1);
+    }
+}

@@ -11,7 +11,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use lanebreak::Method;
-use lanebreak::fork::Process;
+
+use crate::ownership::Stamp;
 
 /// Beyond this the oldest tickets are void.
 pub(super) const MAX_BYTES: usize = 32 << 20;
@@ -21,8 +22,6 @@ pub(super) const MAX_BYTES_A_PEER: usize = MAX_BYTES / 2;
 pub(super) const OVERHEAD_BYTES: usize = 240;
 
 pub(super) struct Tickets {
-    /// The one that drew the start.
-    process: Process,
     start: u64,
     issued: u64,
     /// By the order of issue, with the peer that offered each.
@@ -39,9 +38,7 @@ pub(super) struct Tickets {
 impl Default for Tickets {
     fn default() -> Self {
         Self {
-            process: Process::current(),
-            // Not from a generator of the process: the program may seed that, and a fork repeats it.
-            start: getrandom::u64().expect("the operating system has randomness"),
+            start: super::random(),
             issued: 0,
             keys: BTreeMap::new(),
             by_peer: BTreeSet::new(),
@@ -54,13 +51,6 @@ impl Default for Tickets {
 }
 
 impl Tickets {
-    /// Each child of `fork` is a run of its own, and must not issue the tickets that another did.
-    pub fn renew_if_forked(&mut self) {
-        if self.process != Process::current() {
-            *self = Self::default();
-        }
-    }
-
     pub fn issue(&mut self, peer: SocketAddr, key: &[u8]) -> Method {
         self.issued += 1;
         self.keys.insert(self.issued, (peer, key.into()));
@@ -102,8 +92,18 @@ impl Tickets {
         }
     }
 
-    pub fn outdate_if(&mut self, is_outdated: impl Fn(&[u8]) -> bool) {
-        self.current.retain(|(_, number)| !is_outdated(&self.keys[number].1));
+    pub fn outdate_all(&mut self) {
+        self.current.clear();
+    }
+
+    /// Later than every ticket so far, and earlier than the next.
+    pub fn next_stamp(&mut self) -> Stamp {
+        self.issued += 1;
+        Stamp(self.issued)
+    }
+
+    pub fn stamp_of(&self, ticket: Method) -> Stamp {
+        Stamp(self.number_of(ticket))
     }
 
     fn number_of(&self, ticket: Method) -> u64 {

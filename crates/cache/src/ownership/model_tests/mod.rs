@@ -1,0 +1,211 @@
+//! The rules, checked on the code that carries them out: every short history, and long ones at random.
+//!
+//! No hit may be stale, unless its value was replaced by a client that reached neither its server nor any of that one's witnesses.
+//! Nothing can cure that, and `tests/histories.rs` has it as an open bug.
+
+mod world;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use self::world::{KEY_COUNT, Roster, SERVERS, World, rosters};
+use super::{HEARTBEAT, LEASE};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// Paused or cut off, for one phase.
+    Silence(usize),
+    Restart(usize),
+    RestartOfAll,
+}
+
+/// Who acts in a phase. The idle ones took part in the first phase, and have been stopped since.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Actor {
+    New,
+    Idle,
+    IdleReader,
+    NewReader,
+}
+
+/// The members change, faults begin, time passes, and one client reads every key and then stores every key.
+#[derive(Clone, Debug)]
+struct Phase {
+    roster: Roster,
+    faults: Vec<Fault>,
+    rest: Duration,
+    actor: Actor,
+}
+
+impl Phase {
+    /// Returns its client, which has yet to store.
+    fn read(&self, world: &mut World) -> Result<(usize, usize), String> {
+        let mut cut = [false; SERVERS];
+        for &fault in &self.faults {
+            match fault {
+                Fault::Silence(server) => cut[server] = true,
+                Fault::Restart(server) => world.restart(server),
+                Fault::RestartOfAll => (0..SERVERS).for_each(|server| world.restart(server)),
+            }
+        }
+        world.clients.iter_mut().for_each(|client| (client.roster, client.cut) = (self.roster, cut));
+        world.now += self.rest;
+        let client = (self.actor as usize).min(2);
+        if matches!(self.actor, Actor::New | Actor::NewReader) {
+            world.clients[client].restart();
+        }
+        Ok((client, world.read_all(client)?))
+    }
+}
+
+fn phases(rosters: &[Roster], actors: &[Actor], most_faults: usize) -> Vec<Phase> {
+    let faults =
+        (0..SERVERS).flat_map(|it| [Fault::Silence(it), Fault::Restart(it)]).chain([Fault::RestartOfAll]);
+    let mut sets = vec![Vec::new()];
+    for fault in faults {
+        let more = sets.iter().filter(|set| set.len() < most_faults).map(|set| [set, &[fault][..]].concat());
+        sets.extend(Vec::from_iter(more));
+    }
+    let mut phases = Vec::new();
+    for (&roster, &actor) in rosters.iter().flat_map(|roster| actors.iter().map(move |actor| (roster, actor)))
+    {
+        for faults in &sets {
+            phases.extend([Duration::ZERO, 2 * LEASE].map(|rest| Phase {
+                roster,
+                faults: faults.clone(),
+                rest,
+                actor,
+            }));
+        }
+    }
+    phases
+}
+
+/// Every history of a first store, `changes` phases that store, and one that reads with one of `last_rosters`.
+fn check_every_history(changes: usize, most_faults: usize, last_rosters: fn(Roster) -> Vec<Roster>) {
+    fn explore(world: &World, steps: &[Vec<Phase>], faults_left: usize) -> Result<(usize, usize), String> {
+        let (mut histories, mut hits) = (0, 0);
+        for phase in steps[0].iter().filter(|phase| phase.faults.len() <= faults_left) {
+            let (mut world, blame) = (world.clone(), |error| format!("{phase:?}\n{error}"));
+            let (client, found) = phase.read(&mut world).map_err(blame)?;
+            let (more, found) = if steps.len() == 1 {
+                (1, found)
+            } else {
+                world.write_all(client);
+                explore(&world, &steps[1..], faults_left - phase.faults.len()).map_err(blame)?
+            };
+            (histories, hits) = (histories + more, hits + found);
+        }
+        Ok((histories, hits))
+    }
+
+    let everybody = [Actor::New, Actor::Idle, Actor::IdleReader, Actor::NewReader];
+    for first in [[Some(0), None, None], [Some(0), Some(1), None], [Some(0), Some(1), Some(2)]] {
+        let mut steps = vec![phases(&rosters(), &everybody[..2], most_faults); changes];
+        steps.push(phases(&last_rosters(first), &everybody, most_faults));
+        let mut world = World::new(3, first);
+        assert_eq!((world.write_all(1), world.read_all(2)), (KEY_COUNT, Ok(KEY_COUNT)));
+        let (histories, hits) =
+            explore(&world, &steps, most_faults).unwrap_or_else(|error| panic!("from {first:?}\n{error}"));
+        println!("from {first:?}: {histories} histories, {hits} hits");
+        assert!(hits > histories / 2, "it is safe only because it misses");
+    }
+}
+
+#[test]
+fn members_that_change_and_change_back_give_no_stale_hit_under_any_two_faults() {
+    check_every_history(1, 2, |first| vec![first]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_short_history_gives_a_stale_hit() {
+    check_every_history(1, 3, |_| rosters());
+    check_every_history(2, 2, |first| vec![first]);
+}
+
+/// Clients' messages interleave, and each client has cuts of its own.
+///
+/// If it `is_anchored`, clients also hear of changes at any time or never, but server 1 is always a member that all can reach.
+fn walk(seed: u64, is_anchored: bool) -> Result<usize, String> {
+    const CLIENTS: usize = 4;
+    let mut random = Rng::with_seed(seed);
+    let rosters = Vec::from_iter(rosters().into_iter().filter(|it| it[1].is_some() || !is_anchored));
+    let (mut world, mut hits) = (World::new(CLIENTS, rosters[random.usize(..rosters.len())]), 0);
+    for _ in 0..600 {
+        let (client, server, key) =
+            (random.usize(..CLIENTS), random.usize(..SERVERS), random.usize(..KEY_COUNT));
+        let roster = rosters[random.usize(..rosters.len())];
+        match random.u8(..100) {
+            0..4 if is_anchored => world.clients[client].roster = roster,
+            0..2 => world.clients.iter_mut().for_each(|client| client.roster = roster),
+            4..10 if is_anchored && server == 1 => {}
+            4 => world.restart(server),
+            5..7 => world.clients[client].cut[server] = true,
+            7 => world.clients.iter_mut().for_each(|client| client.cut[server] = true),
+            8..10 => world.clients.iter_mut().for_each(|client| client.cut[server] = false),
+            10..12 => world.clients[client].restart(),
+            12..20 => world.now += Duration::from_millis(random.u64(..2_000) >> random.u8(..8)),
+            20..30 => world.round(client, random.bool()),
+            30..45 => drop(world.write(client, key)),
+            _ => drop(world.step(client, random.bool(), |count| random.usize(..count))),
+        }
+        for (client, key) in (0..CLIENTS).flat_map(|client| (0..KEY_COUNT).map(move |key| (client, key))) {
+            hits += usize::from(world.read(client, key)?);
+        }
+    }
+    heals(&mut world, rosters[random.usize(..rosters.len())])?;
+    Ok(hits)
+}
+
+/// Once the faults have ended, every store succeeds and every client finds it, however long all are idle.
+fn heals(world: &mut World, roster: Roster) -> Result<(), String> {
+    let clients = 0..world.clients.len();
+    world.clients.iter_mut().for_each(|client| (client.roster, client.cut) = (roster, [false; _]));
+    // Clients deliver old news only to servers that have come round to their view, so that may cost values once more.
+    for heartbeat in 0..16 {
+        if heartbeat == 8 {
+            world.write_all(0);
+        }
+        clients.clone().for_each(|client| world.round(client, false));
+        world.now += HEARTBEAT;
+    }
+    let mut counts = vec![world.write_all(0)];
+    for _ in 0..2 {
+        for client in clients.clone() {
+            world.round(client, false);
+            counts.push(world.read_all(client)?);
+            world.clients[client].restart();
+            world.now += 1_000 * LEASE;
+        }
+    }
+    if counts.iter().all(|&count| count == KEY_COUNT) {
+        Ok(())
+    } else {
+        Err(format!("it did not heal: {counts:?}"))
+    }
+}
+
+fn check_walks(seeds: std::ops::Range<u64>, is_anchored: bool) {
+    let hits = seeds
+        .clone()
+        .map(|seed| walk(seed, is_anchored).unwrap_or_else(|error| panic!("seed {seed}: {error}")));
+    assert!(hits.sum::<usize>() > 100 * seeds.count(), "it is safe only because it misses");
+}
+
+#[test]
+fn clients_of_one_source_never_get_a_stale_hit_and_recover_from_any_faults() {
+    check_walks(0..2_000, false);
+}
+
+#[test]
+fn clients_that_disagree_on_all_members_but_one_never_get_a_stale_hit() {
+    check_walks(0..2_000, true);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn many_more_long_histories_give_no_stale_hit() {
+    [false, true].into_iter().for_each(|is_anchored| check_walks(2_000..100_000, is_anchored));
+}

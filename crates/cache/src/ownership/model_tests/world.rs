@@ -1,0 +1,227 @@
+//! Four servers, three names and some clients, made of the real [`Ledger`] and [`Survey`].
+
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use crate::ownership::survey::Round;
+use crate::ownership::*;
+
+pub const SERVERS: usize = 4;
+const NAMES: [Member; 3] = [Member(0), Member(1), Member(2)];
+
+/// One key for each order in which the names can bid.
+static KEYS: LazyLock<Vec<[u8; 1]>> = LazyLock::new(|| {
+    let order =
+        |key: &[u8; 1]| NAMES.map(|name| NAMES.iter().filter(|it| it.bid(key) > name.bid(key)).count());
+    let mut keys = Vec::from_iter((0..=255).map(|byte| [byte]));
+    keys.sort_by_key(order);
+    keys.dedup_by_key(|key| order(key));
+    keys
+});
+pub const KEY_COUNT: usize = 6;
+
+/// For each name that is a member, the server that it leads to.
+pub type Roster = [Option<usize>; 3];
+
+/// The first name may be pointed at the spare server.
+pub fn rosters() -> Vec<Roster> {
+    let firsts = [None, Some(0), Some(3)].into_iter();
+    let all =
+        firsts.flat_map(|a| [None, Some(1)].into_iter().flat_map(move |b| [[a, b, None], [a, b, Some(2)]]));
+    all.skip(1).collect()
+}
+
+#[derive(Clone, Copy)]
+struct Value {
+    version: u32,
+    stamp: Stamp,
+    /// It was replaced by a client that reached neither this server nor any of its witnesses, so nobody can know.
+    is_beyond_help: bool,
+}
+
+#[derive(Clone)]
+struct Server {
+    run: Run,
+    ledger: Ledger,
+    began: Duration,
+    stamp: u64,
+    values: [Option<Value>; KEY_COUNT],
+}
+
+impl Server {
+    fn new(run: u64, began: Duration) -> Self {
+        Self { run: Run(run), ledger: Ledger::new(Run(run)), began, stamp: 0, values: [None; _] }
+    }
+
+    fn answer(&mut self, query: Query, may_change: bool, now: Duration) -> Reply {
+        self.stamp += 1;
+        self.ledger.answer(query, may_change, Stamp(self.stamp), now - self.began)
+    }
+}
+
+#[derive(Clone)]
+struct Pass {
+    about: Roster,
+    round: Round,
+    unsent: Vec<(SocketAddr, Query)>,
+    replies: Vec<(SocketAddr, Reply)>,
+}
+
+#[derive(Clone, Default)]
+pub struct Client {
+    pub is_read_only: bool,
+    pub roster: Roster,
+    /// The servers that it cannot reach.
+    pub cut: [bool; SERVERS],
+    survey: Survey,
+    agreement: Option<(Roster, Agreement)>,
+    pass: Option<Pass>,
+}
+
+impl Client {
+    pub fn restart(&mut self) {
+        *self =
+            Self { is_read_only: self.is_read_only, roster: self.roster, cut: self.cut, ..Self::default() };
+    }
+}
+
+#[derive(Clone)]
+pub struct World {
+    pub now: Duration,
+    pub clients: Vec<Client>,
+    servers: [Server; SERVERS],
+    runs: u64,
+    versions: [u32; KEY_COUNT],
+}
+
+impl World {
+    /// The last client may only read.
+    pub fn new(clients: usize, roster: Roster) -> Self {
+        let client = |number| Client { roster, is_read_only: number == clients, ..Client::default() };
+        Self {
+            now: Duration::ZERO,
+            clients: (1..=clients).map(client).collect(),
+            servers: std::array::from_fn(|run| Server::new(run as u64 + 1, Duration::ZERO)),
+            runs: SERVERS as u64,
+            versions: [0; _],
+        }
+    }
+
+    pub fn restart(&mut self, server: usize) {
+        self.runs += 1;
+        self.servers[server] = Server::new(self.runs, self.now);
+    }
+
+    /// Takes a client's round one message further, or begins one. Returns whether it goes on.
+    pub fn step(&mut self, client: usize, wants_claim: bool, choose: impl FnOnce(usize) -> usize) -> bool {
+        let (client, now) = (&mut self.clients[client], self.now);
+        let (about, round, step) = match client.pass.take() {
+            None => {
+                let listed = NAMES.into_iter().zip(client.roster).filter_map(|(member, server)| {
+                    let addresses = vec![([10, 0, 0, 1], server? as u16).into()];
+                    Some(Listed { member, addresses, is_replaceable: true })
+                });
+                let (round, step) = client.survey.begin(listed.collect(), wants_claim, now);
+                (client.roster, round, step)
+            }
+            Some(mut pass) if pass.unsent.is_empty() => {
+                let step = client.survey.hear(&mut pass.round, pass.replies, now);
+                (pass.about, pass.round, step)
+            }
+            Some(mut pass) => {
+                let (address, query) = pass.unsent.swap_remove(choose(pass.unsent.len()));
+                let server = usize::from(address.port());
+                if !client.cut[server] {
+                    pass.replies
+                        .push((address, self.servers[server].answer(query, !client.is_read_only, now)));
+                }
+                client.pass = Some(pass);
+                return true;
+            }
+        };
+        match step {
+            Step::Ask(unsent) => client.pass = Some(Pass { about, round, unsent, replies: Vec::new() }),
+            Step::Done(agreement) => client.agreement = Some((about, agreement)),
+        }
+        client.pass.is_some()
+    }
+
+    /// Ends the round that is under way, and runs another.
+    pub fn round(&mut self, client: usize, wants_claim: bool) {
+        for _ in 0..=usize::from(self.clients[client].pass.is_some()) {
+            while self.step(client, wants_claim, |_| 0) {}
+        }
+    }
+
+    fn agreement(&self, client: usize) -> Option<&Agreement> {
+        let Client { roster, agreement, .. } = &self.clients[client];
+        agreement.as_ref().filter(|(about, it)| about == roster && it.holds_at(self.now)).map(|(_, it)| it)
+    }
+
+    fn admit(&self, client: usize, key: usize, usage: Use) -> Result<(usize, Permit), Obstacle> {
+        let members = NAMES.into_iter().zip(self.clients[client].roster);
+        let members = members.filter_map(|(member, server)| Some((member, server?)));
+        let (member, server) = members.max_by_key(|(member, _)| member.bid(&KEYS[key])).unwrap();
+        let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
+        Ok((server, agreement.ok_or(Obstacle::Silent)?.admit(member, Some(&KEYS[key]), usage, self.now)?))
+    }
+
+    /// Whether `key` is a hit, by the agreement that the client has. An error if the hit is stale.
+    pub fn read(&self, client: usize, key: usize) -> Result<bool, String> {
+        let Ok((index, permit)) = self.admit(client, key, Use::Read) else { return Ok(false) };
+        let Server { ledger, values, .. } = &self.servers[index];
+        let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(&KEYS[key], it.stamp);
+        match values[key].filter(|value| ledger.is_meant_by(permit) && counts(value)) {
+            Some(value) if value.version != self.versions[key] && !value.is_beyond_help => {
+                Err(format!("server {index} gave client {client} a stale value of key {key}"))
+            }
+            value => Ok(value.is_some()),
+        }
+    }
+
+    /// Whether `key` is stored, by the agreement that the client has.
+    pub fn write(&mut self, client: usize, key: usize) -> bool {
+        let Ok((index, permit)) = self.admit(client, key, Use::Change) else { return false };
+        if !self.servers[index].ledger.allows(permit, Some(&KEYS[key])) {
+            return false;
+        }
+        let reached =
+            Vec::from_iter(self.agreement(client).unwrap().standings.iter().map(|it| it.permit.run));
+        for server in &mut self.servers {
+            if let Some(value) = server.values[key].filter(|it| it.version == self.versions[key])
+                && !reached.contains(&server.run)
+            {
+                let record = server.answer(Query::default(), false, self.now).record.unwrap();
+                let is_beyond_help = record.view().unwrap().runs().all(|run| !reached.contains(&run));
+                server.values[key] = Some(Value { is_beyond_help, ..value });
+            }
+        }
+        let server = &mut self.servers[index];
+        self.versions[key] += 1;
+        server.stamp += 1;
+        server.values[key] =
+            Some(Value { version: self.versions[key], stamp: Stamp(server.stamp), is_beyond_help: false });
+        true
+    }
+
+    /// Reads every key as a real client does, and counts the hits.
+    pub fn read_all(&mut self, client: usize) -> Result<usize, String> {
+        if self.agreement(client).is_none() {
+            self.round(client, false);
+        }
+        (0..KEY_COUNT).map(|key| self.read(client, key).map(usize::from)).sum()
+    }
+
+    /// Stores every key, waits out any handover, and counts the successes.
+    pub fn write_all(&mut self, client: usize) -> usize {
+        self.round(client, true);
+        let left = Vec::from_iter((0..KEY_COUNT).filter(|&key| !self.write(client, key)));
+        let obstacle = left.iter().filter_map(|&key| self.admit(client, key, Use::Change).err()).max();
+        if let Some(Obstacle::HeldUntil(end)) = obstacle {
+            self.now = end;
+            self.round(client, true);
+        }
+        KEY_COUNT - left.into_iter().filter(|&key| !self.write(client, key)).count()
+    }
+}

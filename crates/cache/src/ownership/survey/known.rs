@@ -1,0 +1,105 @@
+//! What a client knows of one server, and what one server could tell another.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ownership::messages::{MAX_VIEWS, News, Record, Status, Term};
+use crate::ownership::{HANDOVER, Run, Stamp, View};
+
+#[derive(Clone)]
+pub(super) struct Known {
+    pub status: Status,
+    pub record: Record,
+    /// The client's pass in which it was first found in a view.
+    pub seated_in: Option<u64>,
+    /// The last pass in which it answered.
+    pub answered_in: u64,
+    /// It lacked some news in that pass.
+    pub is_behind: bool,
+    pub distrust: Distrust,
+}
+
+/// News that a client may not deliver, it takes upon itself: it wants no value that was stored before.
+#[derive(Clone, Default)]
+pub(super) struct Distrust {
+    pub heard: BTreeMap<Run, Term>,
+    /// Until then, clients that have yet to hear the news may store more.
+    pub rises_until: Option<Duration>,
+    pub floor: Stamp,
+}
+
+impl Known {
+    pub fn new(status: Status) -> Self {
+        let (record, seated_in, answered_in, is_behind, distrust) = Default::default();
+        Self { status, record, seated_in, answered_in, is_behind, distrust }
+    }
+
+    pub fn run(&self) -> Run {
+        self.status.version.run
+    }
+
+    pub fn term(&self) -> Term {
+        self.status.version.term
+    }
+
+    pub fn view(&self) -> Option<&View> {
+        self.record.view()
+    }
+
+    /// How long it has been in its view.
+    pub fn age(&self) -> Option<Duration> {
+        self.record.views.last().map(|&(_, entered_at)| self.status.now.saturating_sub(entered_at))
+    }
+
+    /// The views that it left less than a handover ago, with what remains of that. `None` stands for those that it has forgotten.
+    pub fn views_just_left(&self) -> impl Iterator<Item = (Option<&View>, Duration)> {
+        let views = &self.record.views;
+        let has_forgotten = self.term() > views.len() as Term;
+        let left = [None].into_iter().chain(views.iter().map(|(view, _)| Some(view)));
+        left.zip(views)
+            .skip(usize::from(!has_forgotten))
+            .map(|(view, &(_, left_at))| {
+                (view, HANDOVER.saturating_sub(self.status.now.saturating_sub(left_at)))
+            })
+            .filter(|(_, remaining)| !remaining.is_zero())
+    }
+
+    pub fn has_heard(&self, other: &Self) -> bool {
+        self.run() == other.run() || self.heard_of(other) >= other.term()
+    }
+
+    /// The views that `other` has entered, and this one has not heard of. `answers` says who can be asked.
+    pub fn news_from(&self, other: &Self, answers: impl Fn(Run) -> bool) -> News {
+        if self.has_heard(other) {
+            return News::default();
+        }
+        let unheard = (other.term() - self.heard_of(other)) as usize;
+        let views = other.record.views.iter().rev().take(unheard).map(|(view, _)| view);
+        let views = Vec::from_iter(views.filter(|&view| Some(view) != self.view()).cloned());
+        // A silent stranger in one of those may have entered later ones.
+        let is_witness = |run| self.view().is_some_and(|ours| ours.runs().any(|it| it == run));
+        let has_stranger = views.iter().flat_map(View::runs).any(|run| !answers(run) && !is_witness(run));
+        News { has_gaps: unheard > other.record.views.len() || has_stranger, views }
+    }
+
+    fn heard_of(&self, other: &Self) -> Term {
+        self.record.heard.get(&other.run()).copied().unwrap_or(0)
+    }
+}
+
+impl News {
+    pub(super) fn is_empty(&self) -> bool {
+        self.views.is_empty() && !self.has_gaps
+    }
+
+    pub(super) fn add(&mut self, more: Self) {
+        for view in more.views {
+            if !self.views.contains(&view) {
+                self.views.push(view);
+            }
+        }
+        if self.has_gaps || more.has_gaps || self.views.len() > MAX_VIEWS {
+            *self = Self { views: Vec::new(), has_gaps: true };
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! A client's part: it asks every server that it knows of, and tells each what the others have said.
+//!
+//! A *round* is made of *passes*, each of which asks all of them at once. It ends with a pass that finds no new server, no new term
+//! and nothing to tell, so its answers were all true at one moment. Usually that is the first.
+
+mod known;
+mod outcome;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use self::known::Known;
+use super::messages::{News, Term, Testimony, Update};
+use super::view::Seat;
+use super::{Agreement, LEASE, Member, Query, Reply, Run, View};
+
+/// Only other clients' claims can make a round this long.
+const MAX_PASSES: u64 = 16;
+
+/// A member, as the client's list or service has it.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    pub member: Member,
+    /// Calls go to the first. Other clients' may go to the others.
+    pub addresses: Vec<SocketAddr>,
+    /// See [`Query::is_replaceable`].
+    pub is_replaceable: bool,
+}
+
+/// Whom to ask. An address that is not a member's may have passed to a server of another cache, so only one run counts there.
+type Parties = BTreeMap<SocketAddr, Option<Run>>;
+
+/// What a client remembers between rounds.
+#[derive(Clone, Default)]
+pub struct Survey {
+    known: BTreeMap<Run, Known>,
+    /// The last round's members, and those that had yet to hear that they are none.
+    parties: Parties,
+    /// The last view that this client claimed, or found every server in.
+    claimed: Option<View>,
+    passes: u64,
+}
+
+#[derive(Clone)]
+pub struct Round {
+    listed: Vec<Listed>,
+    /// The client is about to change values.
+    wants_claim: bool,
+    is_claiming: bool,
+    /// All that have been asked.
+    parties: Parties,
+    answering: BTreeMap<SocketAddr, Run>,
+    /// Those that have had a renewal or testimony.
+    confirmed: BTreeSet<Run>,
+    /// Those that have been found in the client's view. One that leaves it again was claimed by another client, which stands.
+    entered: BTreeSet<Run>,
+    view: View,
+    first_pass: u64,
+    pass_began: Duration,
+}
+
+pub enum Step {
+    Ask(Vec<(SocketAddr, Query)>),
+    Done(Agreement),
+}
+
+/// What one server has yet to hear.
+#[derive(Default)]
+struct Tidings {
+    news: News,
+    /// Those that the news comes from, with their terms.
+    tellers: BTreeMap<Run, Term>,
+}
+
+impl Survey {
+    pub fn begin(&self, listed: Vec<Listed>, wants_claim: bool, now: Duration) -> (Round, Step) {
+        let mut parties = self.parties.clone();
+        parties.extend(listed.iter().flat_map(|it| &it.addresses).map(|&address| (address, None)));
+        let answering = self.parties.iter().filter_map(|(&address, &run)| Some((address, run?))).collect();
+        let mut round = Round {
+            listed,
+            wants_claim,
+            is_claiming: false,
+            parties,
+            answering,
+            confirmed: BTreeSet::new(),
+            entered: BTreeSet::new(),
+            view: View(Vec::new()),
+            first_pass: self.passes,
+            pass_began: now,
+        };
+        let addresses = Vec::from_iter(round.parties.keys().copied());
+        let step = self.ask(&mut round, addresses, BTreeMap::new(), now);
+        (round, step)
+    }
+
+    /// Takes the replies to a pass. Whoever gave none is not asked again in this round.
+    pub fn hear(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> Step {
+        let has_changed = self.note(round, replies);
+        if self.passes - round.first_pass > MAX_PASSES {
+            return Step::Done(Agreement::default());
+        }
+        let view = self.view(round);
+        if view != round.view {
+            (round.view, round.entered) = (view, BTreeSet::new());
+        }
+        let tidings = BTreeMap::from_iter(self.present().map(|it| (it.run(), self.tidings_for(it))));
+        for (run, known) in self.known.iter_mut().filter(|(run, _)| tidings.contains_key(run)) {
+            known.is_behind = !tidings[run].news.is_empty();
+            round.entered.extend((known.view() == Some(&round.view)).then_some(*run));
+        }
+        let mut addresses = self.meet_witnesses(round);
+        let testimonies =
+            if addresses.is_empty() { self.testify(round, &tidings, now) } else { BTreeMap::new() };
+        if !has_changed && addresses.is_empty() && testimonies.is_empty() {
+            return Step::Done(self.conclude(round, tidings, now));
+        }
+        addresses.extend(round.answering.keys());
+        self.ask(round, addresses, testimonies, now)
+    }
+
+    /// Those that answered the last pass.
+    fn present(&self) -> impl Iterator<Item = &Known> {
+        self.known.values().filter(|it| it.answered_in == self.passes)
+    }
+
+    fn answers(&self, run: Run) -> bool {
+        self.known.get(&run).is_some_and(|it| it.answered_in == self.passes)
+    }
+
+    /// Returns whether there is a new server, or a new term.
+    fn note(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>) -> bool {
+        let mut has_changed = false;
+        self.passes += 1;
+        round.answering.clear();
+        for (address, Reply { status, record }) in replies {
+            let run = status.version.run;
+            if round.parties[&address].is_some_and(|expected| expected != run) {
+                continue;
+            }
+            round.answering.insert(address, run);
+            if self.known.get(&run).is_none_or(|known| known.term() != status.version.term) {
+                round.confirmed.remove(&run);
+                has_changed = true;
+            }
+            let known = self.known.entry(run).or_insert_with(|| Known::new(status));
+            // A server with two addresses answers twice.
+            if status.stamp >= known.status.stamp {
+                known.status = status;
+                known.record = record.unwrap_or_else(|| std::mem::take(&mut known.record));
+            }
+            known.answered_in = self.passes;
+            known.seated_in = known.seated_in.or(known.view().map(|_| self.passes));
+        }
+        has_changed
+    }
+
+    /// The client's own view. A silent member keeps the run that the others last knew, so its death alone changes nothing.
+    fn view(&self, round: &Round) -> View {
+        let hearsay = |member| {
+            let told = self.present().filter_map(|it| Some((it.age()?, it.view()?.seat(member)?.holder?)));
+            told.min().map(|(_, holder)| holder).or_else(|| self.claimed.as_ref()?.seat(member)?.holder)
+        };
+        let seat =
+            |it: &Listed| Seat { member: it.member, holder: round.holder(it).or_else(|| hearsay(it.member)) };
+        View(round.listed.iter().map(seat).collect())
+    }
+
+    /// Adds the servers of the others' views that have not been asked, and returns their addresses.
+    fn meet_witnesses(&self, round: &mut Round) -> Vec<SocketAddr> {
+        let views =
+            self.present().flat_map(|it| it.views_just_left().filter_map(|(view, _)| view).chain(it.view()));
+        let holders = views.flat_map(|view| &view.0).filter_map(|seat| seat.holder);
+        let unasked =
+            holders.filter(|(run, address)| !self.answers(*run) && !round.parties.contains_key(address));
+        let unasked = Parties::from_iter(unasked.map(|(run, address)| (address, Some(run))));
+        round.parties.extend(&unasked);
+        unasked.into_keys().collect()
+    }
+
+    /// A server that has fallen silent still tells what it last said, but only to those that were in a view by then.
+    fn tidings_for(&self, server: &Known) -> Tidings {
+        let mut tidings = Tidings::default();
+        for other in
+            self.known.values().filter(|it| server.seated_in.is_some_and(|pass| pass <= it.answered_in))
+        {
+            let news = server.news_from(other, |run| self.answers(run));
+            if !news.is_empty() {
+                tidings.tellers.insert(other.run(), other.term());
+                tidings.news.add(news);
+            }
+        }
+        tidings
+    }
+
+    /// How long until this client may claim its view, if some server is in another. Clients that disagree take turns of a lease.
+    fn time_to_claim(&self, round: &Round) -> Option<Duration> {
+        let has_a_seat = round.listed.iter().any(|it| round.holder(it).is_some());
+        let is_needed = self.present().any(|it| it.status.may_change && it.view() != Some(&round.view));
+        let others = self.present().filter(|it| it.view() != Some(&round.view));
+        let youngest =
+            others.filter_map(Known::age).min().filter(|_| self.claimed.as_ref() == Some(&round.view));
+        (has_a_seat && is_needed).then(|| youngest.map_or(Duration::ZERO, |age| LEASE.saturating_sub(age)))
+    }
+
+    fn testify(
+        &self,
+        round: &mut Round,
+        tidings: &BTreeMap<Run, Tidings>,
+        now: Duration,
+    ) -> BTreeMap<Run, Testimony> {
+        let has_server_in = |view: &View| self.present().any(|it| it.view() == Some(view));
+        // Without a change of values, only a client that the servers agreed with moves them on. So no stray lookup costs a value.
+        let has_seen_change =
+            self.claimed.as_ref().is_some_and(|old| *old != round.view && has_server_in(old));
+        round.is_claiming |=
+            (round.wants_claim || has_seen_change) && self.time_to_claim(round) == Some(Duration::ZERO);
+        let delivers = round.wants_claim || round.is_claiming || has_server_in(&round.view);
+        let testimony = |server: &Known| {
+            let (run, Tidings { news, tellers }) = (server.run(), &tidings[&server.run()]);
+            let enters = round.is_claiming && !round.entered.contains(&run);
+            let lags = server.view().is_some() && !self.present().all(|other| server.has_heard(other));
+            let update =
+                (server.status.may_change && delivers && (enters || lags || !news.is_empty())).then(|| {
+                    let heard =
+                        self.present().map(|it| (it.run(), it.term())).chain(tellers.clone()).collect();
+                    Update { news: news.clone(), heard, enter: enters.then(|| round.view.clone()) }
+                });
+            let is_heard = |run: &Run| self.answers(*run) && (update.is_some() || !tellers.contains_key(run));
+            let is_due = update.is_some()
+                || server.status.has_lapsed
+                || server.record.awaited.iter().any(is_heard)
+                || server.view().is_some() && !round.confirmed.contains(&run);
+            let present = is_due.then(|| self.known.keys().copied().filter(is_heard).collect())?;
+            let as_of = server.status.now.saturating_sub(now - round.pass_began);
+            Some((run, Testimony { as_of, present, update }))
+        };
+        self.present().filter_map(testimony).collect()
+    }
+
+    fn ask(
+        &self,
+        round: &mut Round,
+        addresses: Vec<SocketAddr>,
+        testimonies: BTreeMap<Run, Testimony>,
+        now: Duration,
+    ) -> Step {
+        let mut queries = Vec::new();
+        for address in addresses {
+            let known = round.answering.get(&address).and_then(|run| self.known.get(run));
+            let query = Query {
+                is_replaceable: round
+                    .listed
+                    .iter()
+                    .any(|it| it.is_replaceable && it.addresses.contains(&address)),
+                seen: known.map(|it| it.status.version),
+                renews: known.is_some_and(|it| !it.is_behind && round.leaves_its_keys_to(it)),
+                testimony: known.and_then(|it| testimonies.get(&it.run())).cloned(),
+            };
+            round
+                .confirmed
+                .extend(known.filter(|_| query.renews || query.testimony.is_some()).map(Known::run));
+            queries.push((address, query));
+        }
+        round.pass_began = now;
+        Step::Ask(queries)
+    }
+}
+
+impl Round {
+    fn holder(&self, listed: &Listed) -> Option<(Run, SocketAddr)> {
+        let address = listed.addresses.first()?;
+        Some((*self.answering.get(address)?, *address))
+    }
+
+    /// Whether each of the server's names still leads to it, and the members include no newcomer.
+    fn leaves_its_keys_to(&self, server: &Known) -> bool {
+        let Some(view) = server.view() else { return false };
+        let seated = BTreeSet::from_iter(view.0.iter().map(|seat| seat.member));
+        let still_leads = |seat: &Seat| {
+            let listed = self.listed.iter().find(|it| it.member == seat.member);
+            listed.and_then(|it| self.holder(it)).is_some_and(|(run, _)| run == server.run())
+        };
+        self.listed.iter().all(|it| seated.contains(&it.member))
+            && view.0.iter().filter(|seat| seat.run() == Some(server.run())).all(still_leads)
+    }
+}

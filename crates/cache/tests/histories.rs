@@ -1,0 +1,305 @@
+//! Members that leave and return, fall silent and restart, under clients that are new, idle or may only read.
+
+#[path = "../../lanebreak/tests/common/address.rs"]
+mod address;
+
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use lanebreak::{Builder, Endpoint, Handler, Key, Keys, Outcome, Service};
+use lanebreak_cache::{Client, Error, Options, Server};
+use lanebreak_test_support::expect_failure;
+
+const KEYS: usize = 100;
+const OPTIONS: Options = Options { timeout: Duration::from_secs(1), streams: Some(1) };
+const ROLES: [&str; 4] = ["admin", "engine", "router", "nobody"];
+
+fn key_of(role: &str) -> Key {
+    Key::from([role.as_bytes()[0]; 32])
+}
+
+fn as_role(role: &str) -> Builder {
+    Endpoint::builder().keys(key_of(role))
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(future)
+}
+
+fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !has_happened() {
+        assert!(began.elapsed().as_secs() < 20, "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn let_the_leases_run_out() {
+    std::thread::sleep(Duration::from_millis(1_500));
+}
+
+struct Node {
+    address: SocketAddr,
+    server: Server,
+    endpoint: Option<Endpoint>,
+}
+
+impl Node {
+    fn start() -> Self {
+        let mut node = Self { address: address::own_address(), server: Server::new(1 << 20), endpoint: None };
+        node.resume();
+        node
+    }
+
+    /// It keeps its memory, as when it is paused or cut off.
+    fn silence(&mut self) {
+        self.endpoint = None;
+    }
+
+    fn resume(&mut self) {
+        let builder = (Endpoint::builder()
+            .keys(Keys::named(ROLES.map(|role| (role, key_of(role)))).unwrap()))
+        .allow("admin", ["*"])
+        .allow("engine", ["cache.look_up", "cache.get", "cache.store"])
+        .allow("router", ["cache.look_up", "cache.get"]);
+        self.endpoint = Some(self.server.serve(builder, Some(1)).bind(self.address).unwrap());
+    }
+
+    fn restart(&mut self) {
+        (self.endpoint, self.server) = (None, Server::new(1 << 20));
+        self.resume();
+    }
+
+    fn keys(&self) -> usize {
+        self.server.stats().keys as usize
+    }
+}
+
+fn nodes<const N: usize>() -> [Node; N] {
+    [(); N].map(|()| Node::start())
+}
+
+fn keys() -> impl Iterator<Item = String> {
+    (0..KEYS).map(|key| key.to_string())
+}
+
+struct User(Client, Service);
+
+impl User {
+    fn new(role: &str, members: &[&Node]) -> Self {
+        let service = Service::new(members.iter().map(|it| it.address)).unwrap();
+        Self(Client::of_service(&service, OPTIONS, || as_role(role)).unwrap(), service)
+    }
+
+    fn with_fixed_list(members: &[&Node]) -> Self {
+        let service = Service::new(members.iter().map(|it| it.address)).unwrap();
+        Self(Client::new(&service.members(), OPTIONS, || as_role("engine")).unwrap(), service)
+    }
+
+    fn follow(&self, members: &[&Node]) {
+        self.1.set_members(members.iter().map(|it| it.address)).unwrap();
+    }
+
+    fn store(&self, value: &'static str) {
+        let store = || block_on(self.0.set(keys().map(|key| (key, value))));
+        eventually("every key was stored", || store().iter().all(Result::is_ok));
+    }
+
+    /// How many keys have `value`.
+    fn count(&self, value: &'static str) -> usize {
+        block_on(self.0.load(keys())).into_iter().filter(|it| *it == Ok(Some(value.into()))).count()
+    }
+}
+
+#[test]
+fn a_member_that_returns_has_no_old_value_though_the_only_server_that_saw_it_leave_is_silent_or_has_restarted()
+ {
+    for (role, fault) in
+        [("engine", Node::silence as fn(&mut Node)), ("router", Node::silence), ("engine", Node::restart)]
+    {
+        let [a, b] = &mut nodes();
+        User::new("engine", &[a, b]).store("old");
+        a.silence();
+        User::new("engine", &[b]).store("new");
+        fault(b);
+        a.resume();
+        assert_eq!(User::new(role, &[a, b]).count("old"), 0);
+    }
+}
+
+#[test]
+fn a_member_that_leaves_is_told_so() {
+    let [a, b] = &nodes();
+    User::new("engine", &[a, b]).store("old");
+    User::new("engine", &[b]).store("new");
+    assert_eq!((a.keys(), b.keys()), (0, KEYS));
+}
+
+#[test]
+fn an_idle_client_tells_the_servers_when_all_of_them_are_replaced() {
+    let [a, b] = &nodes();
+    let idle = User::new("engine", &[a]);
+    idle.store("old");
+    idle.follow(&[b]);
+    eventually("the server that left forgot its values", || a.keys() == 0);
+}
+
+#[test]
+fn a_client_that_may_only_read_gets_no_old_value_from_a_member_that_nobody_has_told() {
+    let [a, b] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store("old");
+    a.silence();
+    User::with_fixed_list(&[b]).store("new");
+    a.resume();
+    let router = User::new("router", &[a, b]);
+    assert_eq!((router.count("old"), router.count("new")), (0, KEYS - a.keys()));
+    User::with_fixed_list(&[a, b]).store("last");
+    assert_eq!(router.count("old"), 0);
+    eventually("the router found the later values", || router.count("last") == KEYS);
+}
+
+#[test]
+fn a_fixed_list_that_is_rolled_back_has_no_old_value() {
+    let [a, b] = &nodes();
+    User::with_fixed_list(&[a]).store("old");
+    User::with_fixed_list(&[a, b]).store("new");
+    let user = User::with_fixed_list(&[a]);
+    assert_eq!((user.count("old"), user.count("new")), (0, KEYS - b.keys()));
+}
+
+#[test]
+fn a_client_from_before_a_restart_of_all_servers_finds_what_others_have_stored_since() {
+    for role in ["router", "engine"] {
+        let [a, b, c] = &mut nodes();
+        let old = User::new(role, &[a, b]);
+        for members in [&[&*a, b][..], &[a, b, c]] {
+            old.follow(members);
+            User::new("engine", members).store("old");
+            eventually("it found the old values", || old.count("old") == KEYS);
+        }
+        [&mut *a, b, c].into_iter().for_each(Node::restart);
+        User::new("engine", &[a, b, c]).store("new");
+        let_the_leases_run_out();
+        eventually("it found the new values", || old.count("new") == KEYS);
+    }
+}
+
+#[test]
+fn a_cache_that_nobody_uses_keeps_its_values() {
+    let [a, b] = &nodes();
+    User::new("engine", &[a, b]).store("value");
+    for role in ["router", "engine"] {
+        let_the_leases_run_out();
+        assert_eq!(User::new(role, &[a, b]).count("value"), KEYS);
+    }
+}
+
+#[test]
+fn a_lookup_costs_no_value_whatever_members_its_client_has() {
+    let [a, b, c] = &nodes();
+    let owner = User::new("admin", &[a, b]);
+    owner.store("value");
+    for members in [&[a][..], &[b, c], &[a, b, c]] {
+        User::new("engine", members).count("value");
+        assert_eq!((a.keys() + b.keys(), owner.count("value")), (KEYS, KEYS));
+    }
+}
+
+#[test]
+fn a_role_with_no_right_to_the_cache_learns_nothing_of_its_members() {
+    let ([a], nobody) = (nodes(), as_role("nobody").bind("127.0.0.1:0").unwrap());
+    let error = nobody.call(a.address, "cache.confer", "").wait().unwrap_err();
+    assert_eq!(error.outcome(), Outcome::NotExecuted);
+}
+
+#[test]
+fn a_server_does_not_go_through_its_keys_when_the_members_change() {
+    let [a, b] = &nodes();
+    let user = User::new("admin", &[a]);
+    user.store("old");
+    for members in [&[a, b][..], &[a]] {
+        user.follow(members);
+        let others = || (KEYS..2 * KEYS).map(|key| key.to_string());
+        eventually("the change was over", || block_on(user.0.delete(others())).iter().all(Result::is_ok));
+    }
+    assert!(user.count("old") < KEYS);
+    assert_eq!(a.keys(), KEYS, "those that moved wait for their eviction");
+}
+
+#[test]
+fn a_server_that_fails_after_its_first_answer_fails_no_others_keys() {
+    let mut all = nodes();
+    all.sort_by_key(|it| it.address.to_string());
+    let [a, c] = &mut all;
+    User::new("engine", &[a, c]).store("value");
+    let behind = c.server.serve(as_role("admin"), Some(1)).bind("127.0.0.1:0").unwrap();
+    let has_answered = AtomicBool::new(false);
+    let once = Handler::blocking(move |request| match has_answered.swap(true, SeqCst) {
+        false => Ok(behind.call(behind.address(), request.method(), request.body().clone()).wait()?),
+        true => Err("it has died".into()),
+    });
+    c.silence();
+    c.endpoint = Some(as_role("engine").handle_others(once).bind(c.address).unwrap());
+    let user = User::new("engine", &[a, c]);
+    let of_a = keys().filter(|key| user.0.server_of(key) == a.address.to_string());
+    assert_eq!(block_on(user.0.exists(of_a)).into_iter().find_map(Result::err), None::<Error>);
+}
+
+#[test]
+fn a_server_that_died_while_no_client_was_open_costs_only_its_own_keys() {
+    let ([a, b], [c, d]) = (&mut nodes(), &mut nodes());
+    User::new("engine", &[a, b]).store("value");
+    User::with_fixed_list(&[c, d]).store("value");
+    [&mut *b, d].into_iter().for_each(Node::silence);
+    let_the_leases_run_out();
+    assert_eq!(User::with_fixed_list(&[c, d]).count("value"), c.keys());
+
+    let user = User::new("engine", &[a, b]);
+    expect_failure(
+        "bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client",
+        "its own keys miss",
+        || {
+            assert_eq!(user.count("value"), a.keys(), "its own keys miss");
+        },
+    );
+    let key = (KEYS..).map(|key| key.to_string()).find(|key| user.0.server_of(key) == a.address.to_string());
+    eventually("a new value was found meanwhile", || {
+        block_on(user.0.set(key.iter().map(|key| (key, "new")))) == [Ok(())]
+            && block_on(user.0.exists(&key)) == [Ok(true)]
+    });
+    b.resume();
+    eventually("every value was back", || user.count("value") == KEYS);
+}
+
+#[test]
+fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_old_value() {
+    let [a, b] = &nodes();
+    User::new("engine", &[a]).store("old");
+    User::new("engine", &[b]).store("new");
+    expect_failure("bug-caches-that-never-meet-keep-each-others-old-values", "old values came back", || {
+        assert_eq!(User::new("engine", &[a]).count("old"), 0, "old values came back");
+    });
+    assert_eq!(User::new("engine", &[a, b]).count("old"), 0);
+}
+
+#[test]
+fn a_store_by_a_client_that_leaves_a_server_out_costs_no_other_value() {
+    let [a, b] = &nodes();
+    let owner = User::new("admin", &[a, b]);
+    owner.store("value");
+    let (on_b, store_as) = (b.keys(), |role| block_on(User::new(role, &[b]).0.set([("another", "value")])));
+    assert!(store_as("router")[0].is_err());
+    assert_eq!(owner.count("value"), KEYS);
+
+    assert_eq!(store_as("engine"), [Ok(())]);
+    assert!(owner.count("value") >= on_b);
+    expect_failure(
+        "bug-a-store-with-a-shorter-list-empties-the-servers-left-out",
+        "values were lost",
+        || {
+            assert_eq!(owner.count("value"), KEYS, "values were lost");
+        },
+    );
+}

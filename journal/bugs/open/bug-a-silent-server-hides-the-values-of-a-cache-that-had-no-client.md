@@ -1,0 +1,24 @@
+# One silent server hides the others' values, if the cache had no client for a second
+
+Found as: the price of [the fix for cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md)
+
+Kind: Restarts, failover and the rest
+
+Users see: After a second with no open client, a cache's older values all miss until every server of a service or of a list of names has answered. They are lost if one has restarted or is dropped first. New values are kept as usual, until the next such second.
+
+## How it showed
+
+A client stores on {A, B} and closes. B dies. A new client misses A's keys too, against P71.
+
+## Cause
+
+A sees just the same if it was cut off, left the service, had its keys changed on B, and came back as B died. There a hit would be an old value, against P270. No rule can keep both, and a miss is the lesser harm.
+
+## What was tried
+
+An open client, even an idle one, keeps the servers' leases running, so engines that stay up never meet this. Values are hidden and not removed, so they return with a server that was only paused.
+A fixed list of addresses is exempt. [The decision](../../decisions/a-cache-believes-only-its-witnesses.md) says why a majority is not enough.
+
+## Test
+
+`a_server_that_died_while_no_client_was_open_costs_only_its_own_keys` in `crates/cache/tests/histories.rs`. Outside the mark, a fixed list keeps its values, new stores work, and everything returns with the silent server.

@@ -1,0 +1,79 @@
+# A cache's server believes what it holds only while its witnesses can vouch for it
+
+## The problem
+
+[Epochs](a-cache-agrees-on-epochs.md) were an agreement among clients with no quorum, on a counter that restarts. An independent review found eight bugs in and around them, three of which gave old values.
+They had four causes: a member was a name and not a process; a member that left was never told; silence counted as consent; and numbers from before a restart outranked those after it.
+
+Servers cannot settle this among themselves. They do not know the service or their own names, and `deploy/cache.yaml` lets them send nothing. So clients must carry the word.
+
+## The rule
+
+A *view* lists the members' names, and the process that has each. Views have no order, and there is no agreement on one. Each server counts the views that it has entered, and remembers how far it has heard of each other server's count.
+
+1. **Claim.** A client changes a key at a server only if every server that it can reach is in a view that gives the key to that one. It has them enter its view if need be, former members too.
+2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others.
+3. **Hear.** A client uses a server only within a lease (1 s) of checking that it has heard of every view that the others have entered.
+4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a member, it hides what it holds until each witness has been heard.
+5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s).
+
+Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which entered its view, and that it then waited.
+A reader's check of A is younger than that wait. If W answered it, A heard of the view, and forgot the key. If W was silent or had restarted, A went a lease without being told that it was a member, and hides the key.
+
+Three details follow from what a lookup may cost:
+
+- Only a store, delete or clear claims a view, or else a client that sees its own members change after the servers agreed with it. So a lookup with a wrong list removes nothing.
+- A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind.
+- Rule 4 does not apply to a server that fixed lists name by its address, since nothing can lead its clients elsewhere. If such a list is edited and edited back, it has only the other four rules.
+
+## What no rule can do
+
+Each of these is two histories that look the same to every process that is asked, and need opposite answers.
+
+| | One history | The other | Chosen |
+|---|---|---|---|
+| [1](../bugs/open/bug-caches-that-never-meet-keep-each-others-old-values.md) | A is idle, and must hit (P69) | Clients that never met A used B meanwhile, so A must miss (P270) | Hit |
+| [2](../bugs/open/bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md) | B died while no client was open, and A must hit (P71) | A was cut off, its keys were changed on B, and then B died (P270) | Miss |
+| [3](../bugs/open/bug-a-store-with-a-shorter-list-empties-the-servers-left-out.md) | A writer's list lacks A by mistake, and A should keep its values | A has left, and must forget them | Forget |
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Patch the epochs: identities, a lapse, and word to those that left | The numbers still restart, and clients that begin epochs at once still empty servers |
+| Each request carries the members' hash. A server forgets after a lease with no matching request, and changes wait a lease after a new hash | It does cure history 1, by choosing the miss. But it empties every cache that is idle for a second, and every server at each change. A new cache's first store waits. It still misses a name that is pointed away and back while another client keeps the old server's lease alive |
+| Believe a majority of the witnesses | It would narrow history 2 to two servers. But a writer must be able to go on with a minority, as after scaling four servers down to one, so the two need not meet |
+| Use the time at which a `file:` was last changed | DNS has no such time. A new pod's copy of the same file looks just like a rollback, so each restart of the engines would empty the cache |
+| Gossip a growing set of views | It cannot be cut short without losing one that a silent server has yet to hear of. Counts for each server can: one that is too far behind forgets everything |
+| **The five rules** | |
+
+Only the last was built.
+
+## The check
+
+`crates/cache/src/ownership` has no I/O, so the model runs the real code: four servers, three names of which one can be pointed elsewhere, and clients that are new, idle or may only read.
+
+    cargo test -p lanebreak-cache --lib model_tests -- --include-ignored
+
+- Every history of a change and a change back under any two silences or restarts, 181,632 in all. The ignored test allows three faults and any last members, or two changes.
+- Random histories of 600 steps, in which clients' messages interleave and each client has its own cuts. In one family all follow one source. In the other each has any members that it likes, but one server is common to all.
+  Each ends by checking that every store succeeds, and that every client finds it after any idle time.
+
+The model excuses only history 1. It does not combine clients that disagree with cuts that leave them no server in common, which is history 1 again. Its stores are instantaneous.
+
+A wrong guess: that the servers are settled two seconds after the last fault. The model found that a client which alone knows of a former member delivers that news only once the servers are in its own view, which costs some values a second time.
+
+## What it costs
+
+Measured from Python on four shared cores, once each, so the times are rough.
+
+| | Epochs | Now |
+|---|---|---|
+| Lookup, load and store of one small key, four servers | 57, 106, 210 µs | 64, 110, 229 µs |
+| A new client's first store, 4 and 100 servers | 7, 35 ms | 7, 80 ms |
+| An idle client's share of a core, 4 and 100 servers | 0.05% | 0.3%, 2.5% |
+
+- A client has one more thread. Its work at each heartbeat grows with the square of the servers.
+- A fixed list now takes part too. A batch that needs a round may wait once for another server's silence: 0.25 s with a list of addresses, and otherwise `timeout`.
+- Clients need servers of this version. Older clients with a fixed list work as before.
+- Histories 2 and 3 lose values that were kept before.
