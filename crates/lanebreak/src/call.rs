@@ -217,7 +217,10 @@ impl<T> Call<T> {
     }
 
     fn has_ended(&self) -> bool {
-        if !self.slot.has_ended() && self.slot.is_overdue(self.partition.lanes().clock.now()) {
+        let lanes = self.partition.lanes();
+        if !self.slot.has_ended()
+            && (self.slot.is_overdue(lanes.clock.now()) || lanes.process.is_an_ancestor())
+        {
             self.slot.expire();
         }
         self.slot.has_ended()

@@ -27,7 +27,7 @@ use crate::{
 /// Calls peers and serves their calls, over one pair of UDP ports.
 ///
 /// Clones are cheap and share everything. The endpoint closes when the last is dropped, or on
-/// [`close`](Self::close).
+/// [`close`](Self::close). In a child of `fork` it is closed, and the child must make its own.
 #[derive(Clone)]
 pub struct Endpoint {
     inner: Arc<Inner>,

@@ -39,7 +39,7 @@ pub(crate) struct KeyFile {
 impl KeyFile {
     pub fn open(path: &Path) -> Result<Self, BindError> {
         // The process may change its directory later.
-        let file = Self::read(std::path::absolute(path).unwrap_or_else(|_| path.into()));
+        let file = Self::read(crate::paths::lasting_path(path).unwrap_or_else(|_| path.into()));
         if file.text.is_err() && path.to_string_lossy().parse::<Keys>().is_ok() {
             let reason = "that is a key; put it in a file, and give the file's path".into();
             return Err(BindError::KeyFile { path: "(not shown)".into(), reason });

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 
 use lanebreak_proto::{Keys, ToExpress, bulk_address};
-use lanebreak_udp::Inert;
+use lanebreak_udp::{Inert, Process};
 
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
@@ -64,6 +64,7 @@ impl Lanes {
             slow_steps: SlowSteps::default(),
             key_reloads: OnceLock::new(),
             key_hold: KeyHold::new(),
+            process: Process::current(),
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));
         express::start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;
@@ -116,7 +117,11 @@ impl Lanes {
 
     /// Returns once every call has ended, and the ports and descriptors are free. A thread that the lanes' threads wait for,
     /// or that is one of them, only begins that.
-    pub fn close(&self) {
+    pub fn close(self: &Arc<Self>) {
+        if self.process.is_an_ancestor() {
+            // To drop the lanes would wait for threads that are not here.
+            return std::mem::forget(self.clone());
+        }
         self.slow_steps.set_listener(None);
         #[cfg(feature = "admin")]
         if let Some(admin) = self.admin.get() {

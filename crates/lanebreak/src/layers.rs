@@ -20,6 +20,7 @@ use std::time::Instant;
 pub use lanebreak_proto::{CallerId, Tally as BulkCounters};
 
 pub use crate::memory::{Block, BufferPool, Pooled};
+pub use crate::paths::lasting_path;
 use crate::{Bytes, Call, Endpoint, Handler, HandlerError, Request};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).

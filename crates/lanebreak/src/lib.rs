@@ -80,6 +80,7 @@ mod meter;
 #[cfg(feature = "metrics")]
 mod metrics;
 mod names;
+mod paths;
 mod peer;
 mod per_process;
 mod quorum;
@@ -155,7 +156,7 @@ pub use self::wait::block_for;
 
 /// For state that a child of `fork` must not share with its parent, whose threads it lacks.
 pub mod fork {
-    pub use lanebreak_udp::Process;
+    pub use lanebreak_udp::{Process, Unshared};
 
     pub use crate::per_process::PerProcess;
 }

@@ -14,11 +14,11 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use lanebreak::fork::PerProcess;
+use lanebreak::fork::Unshared;
 use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
 use crate::lock;
 use crate::message::Ticket;
-use crate::unshared::Unshared;
 
 /// A writer that has just finished may take a moment to close its file. A call to a server lasts for two seconds.
 const WAIT_FOR_WRITERS: Duration = Duration::from_secs(1);

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Deref;
 
-use crate::unshared::Unshared;
+use lanebreak::fork::Unshared;
 
 pub(crate) struct Locked(Unshared);
 

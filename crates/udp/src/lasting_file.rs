@@ -17,7 +17,7 @@ use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
 use self::blocks::{BLOCK_BYTES, Blocks};
-use crate::Process;
+use crate::Unshared;
 
 const MAX_BYTES: usize = 32 << 20;
 /// A file that has no owner is removed so long after its last write. Callers forget a session in half of that.
@@ -32,9 +32,8 @@ const WRITE_TRIES: usize = 3;
 #[derive(Debug)]
 pub struct LastingFile {
     blocks: Mutex<Blocks>,
-    file: File,
+    file: Unshared,
     path: PathBuf,
-    owner: Process,
 }
 
 impl LastingFile {
@@ -69,7 +68,7 @@ impl LastingFile {
             );
             file.set_len(0)?;
         }
-        Ok(Self { blocks: blocks.unwrap_or_default().into(), file, path, owner: Process::current() })
+        Ok(Self { blocks: blocks.unwrap_or_default().into(), file: Unshared::new(file), path })
     }
 
     /// How many words it has.
@@ -124,8 +123,7 @@ impl LastingFile {
 
 impl Drop for LastingFile {
     fn drop(&mut self) {
-        // A child of `fork` shares the lock. It must neither give that up nor prolong it.
-        if self.owner != Process::current() {
+        if !self.file.is_this_process() {
             return;
         }
         let has_name = self.file.metadata().is_ok_and(|facts| facts.nlink() > 0);

@@ -25,6 +25,7 @@ mod send;
 mod send_errors;
 mod socket;
 mod sys;
+mod unshared;
 mod wait;
 
 pub use byte_lock::try_lock_byte;
@@ -45,6 +46,7 @@ pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tigh
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
+pub use unshared::Unshared;
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

@@ -16,6 +16,12 @@ pub struct Process {
 }
 
 impl Process {
+    /// Whether the running process descends from this one by `fork`. Unlike a comparison, it takes no system call.
+    #[inline]
+    pub fn is_an_ancestor(self) -> bool {
+        self.forks != FORKS.load(Relaxed)
+    }
+
     /// The one that is running.
     pub fn current() -> Self {
         extern "C" fn count() {

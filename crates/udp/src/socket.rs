@@ -9,6 +9,7 @@ use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP};
 use socket2::{Domain, Type};
 
 use crate::Fallback;
+use crate::Unshared;
 use crate::fallback::Fallbacks;
 use crate::sys::{check, set_option};
 
@@ -47,7 +48,7 @@ impl Default for Options {
 /// Bound to `[::]` it serves IPv4 too, and its user sees and gives plain IPv4 addresses.
 #[derive(Debug)]
 pub struct Socket {
-    pub(crate) inner: socket2::Socket,
+    pub(crate) inner: Unshared<socket2::Socket>,
     /// Cleared for good once the path turns out not to take batches.
     pub(crate) gso: AtomicBool,
     /// What was last given to `limit_queue`.
@@ -79,7 +80,11 @@ impl AsFd for Inert {
 impl Socket {
     /// Opens a socket on `address`. Port 0 picks a free one.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
-        let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        let inner = Unshared::new(socket2::Socket::new(
+            Domain::for_address(address),
+            Type::DGRAM.nonblocking(),
+            None,
+        )?);
         if options.share_port {
             inner.set_reuse_port(true)?;
         }
@@ -95,7 +100,7 @@ impl Socket {
 
     /// Another descriptor for the same socket.
     pub(crate) fn duplicate(&self) -> io::Result<Self> {
-        let (inner, gso) = (self.inner.try_clone()?, self.gso.load(Ordering::Relaxed).into());
+        let (inner, gso) = (Unshared::new(self.inner.try_clone()?), self.gso.load(Ordering::Relaxed).into());
         Ok(Self { inner, gso, queue_limit: 0.into(), fallbacks: Fallbacks::default(), ..*self })
     }
 

@@ -123,8 +123,8 @@ fn timespec(time: Duration) -> libc::timespec {
 #[cfg(feature = "tokio")]
 pub fn watch_with_tokio(
     descriptor: BorrowedFd<'_>,
-) -> io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
-    let copy = descriptor.try_clone_to_owned()?;
+) -> io::Result<tokio::io::unix::AsyncFd<crate::Unshared<std::os::fd::OwnedFd>>> {
+    let copy = crate::Unshared::new(descriptor.try_clone_to_owned()?);
     // SAFETY: it owns `copy`, which so stays open and stands for the same file.
     Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
 }

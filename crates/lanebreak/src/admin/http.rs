@@ -11,6 +11,7 @@ use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use lanebreak_udp::Unshared;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinHandle};
@@ -35,7 +36,7 @@ pub(crate) struct Server {
     pub address: SocketAddr,
     accepting: AbortHandle,
     /// The server's thread keeps this open.
-    socket: Weak<OwnedFd>,
+    socket: Weak<Unshared<OwnedFd>>,
 }
 
 impl Server {
@@ -48,7 +49,12 @@ impl Server {
         listener.set_nonblocking(true)?;
         // A probe that has yet to ask is then no connection that others could push out. A sandbox may refuse this.
         let _ = lanebreak_udp::defer_accept(&listener, CONNECTION_TIMEOUT);
-        let (address, socket) = (listener.local_addr()?, Arc::new(listener.try_clone()?.into()));
+        let (address, socket) =
+            (listener.local_addr()?, Arc::new(Unshared::new(listener.try_clone()?.into())));
+        let listener = {
+            let _entered = runtime.enter();
+            Unshared::new(TcpListener::from_std(listener)?)
+        };
         let accepting = runtime.spawn(accept(listener, site));
         let server = Self { address, accepting: accepting.abort_handle(), socket: Arc::downgrade(&socket) };
         std::thread::Builder::new().name("lb-admin".into()).spawn(move || {
@@ -68,8 +74,7 @@ impl Server {
     }
 }
 
-async fn accept(listener: std::net::TcpListener, site: Site) -> io::Result<()> {
-    let listener = TcpListener::from_std(listener)?;
+async fn accept(listener: Unshared<TcpListener>, site: Site) {
     // Oldest first.
     let mut open = Vec::<(IpAddr, JoinHandle<_>)>::new();
     loop {

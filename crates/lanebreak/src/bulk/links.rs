@@ -40,7 +40,7 @@ pub(super) struct Links {
 }
 
 struct Counter {
-    file: File,
+    file: lanebreak_udp::Unshared,
     slot: usize,
 }
 
@@ -103,7 +103,7 @@ impl Counter {
 
     fn claim(file: File) -> io::Result<Self> {
         let slot = (0..LINK_SLOTS).find(|slot| lanebreak_udp::try_lock_byte(&file, slot * COUNTER_BYTES));
-        Ok(Self { slot: slot.ok_or(io::ErrorKind::ResourceBusy)?, file })
+        Ok(Self { slot: slot.ok_or(io::ErrorKind::ResourceBusy)?, file: lanebreak_udp::Unshared::new(file) })
     }
 
     fn exchange(&self, count: u64) -> io::Result<LinkCounts> {

@@ -98,6 +98,8 @@ pub(crate) struct Lanes {
     pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
     pub key_hold: crate::serve::KeyHold,
     pub keyring: Keyring,
+    /// A child of `fork` must make no pass. It would use its parent's call numbers and nonces again.
+    pub process: lanebreak_udp::Process,
     pub health: Health,
     #[cfg(feature = "admin")]
     pub admin: OnceLock<crate::admin::http::Server>,
@@ -219,7 +221,7 @@ impl ExpressLane {
 
 impl Lanes {
     pub fn is_closed(&self) -> bool {
-        self.express.threads.is_stopping()
+        self.express.threads.is_stopping() || self.process.is_an_ancestor()
     }
 
     /// A message of the application's, in the form in which the lanes may have it.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
+use lanebreak_udp::Unshared;
 use rustc_hash::FxBuildHasher;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
@@ -24,7 +25,7 @@ const NO_RUNTIME: u64 = 0;
 const OUTSIDE_CALLS: u64 = 16;
 
 /// The partition's descriptors as the runtime watches them, and the relay on that runtime.
-type Watched = (Vec<AsyncFd<OwnedFd>>, Arc<Relay>);
+type Watched = (Vec<AsyncFd<Unshared<OwnedFd>>>, Arc<Relay>);
 
 #[derive(Default)]
 pub(super) struct Registration {
@@ -64,7 +65,11 @@ impl Registration {
     }
 
     /// Keeps the descriptors that `watch` registers. No [`deregister`](Self::deregister) comes between. Returns whether it did.
-    pub fn register(&self, relay: Arc<Relay>, watch: impl FnOnce() -> Option<Vec<AsyncFd<OwnedFd>>>) -> bool {
+    pub fn register(
+        &self,
+        relay: Arc<Relay>,
+        watch: impl FnOnce() -> Option<Vec<AsyncFd<Unshared<OwnedFd>>>>,
+    ) -> bool {
         let mut watched = self.watched();
         *watched = watch().map(|descriptors| (descriptors, relay));
         watched.is_some()

@@ -17,7 +17,7 @@ const MAX_FILE_BYTES: u64 = 20 << 20;
 pub(super) fn follow(service: &Service, path: &Path) -> Result<(), ServiceError> {
     let unusable = |reason| ServiceError::File { path: path.into(), reason };
     // The process may change its directory later.
-    let path = std::path::absolute(path).map_err(|error| unusable(error.to_string()))?;
+    let path = crate::paths::lasting_path(path).map_err(|error| unusable(error.to_string()))?;
     let mut last = read(&path);
     service.hear(Ok(last.clone().and_then(|text| parse(&text)).map_err(unusable)?));
     let mut is_in_use = true;

@@ -137,3 +137,17 @@ fn a_key_that_is_given_in_place_of_its_file_is_not_printed() {
         assert!(!format!("{error} {error:?}").contains(&hex(KEPT)[..16]), "{error}");
     }
 }
+
+#[test]
+fn a_file_above_the_working_directory_is_followed_after_that_directory_has_been_renamed() {
+    lanebreak_test_support::in_own_process(|| {
+        let Server { folder, .. } = Server::with(&hex(REMOVED));
+        fs::create_dir(folder.path().join("release")).unwrap();
+        std::env::set_current_dir(folder.path().join("release")).unwrap();
+        let server = Server { endpoint: bind(builder().key_file("../keys")), folder };
+        fs::rename("../release", "../old-release").unwrap();
+        server.replace(hex(KEPT));
+        server.reload();
+        assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false]);
+    });
+}

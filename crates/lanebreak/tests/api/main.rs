@@ -10,6 +10,7 @@ mod deadlines;
 mod dual_stack;
 mod failover;
 mod fairness;
+mod forks;
 mod giving_way;
 mod handlers;
 mod key_files;

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use lanebreak::fork::Unshared;
 
 use super::hidden::Hidden;
 use super::holder::Holder;
@@ -29,7 +30,6 @@ use crate::descriptors::{is_shortage, patiently};
 use crate::on_disk::{not_as_written, sync};
 use crate::place::{Place, is_same_folder};
 use crate::store::{again_if_gone, if_found};
-use crate::unshared::Unshared;
 use crate::{TransferError, Version, lock};
 
 pub struct Draft {

@@ -13,6 +13,7 @@ use std::io;
 use std::sync::OnceLock;
 
 use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
+use lanebreak::fork::Unshared;
 
 use super::manifest::{MAX_ENTRIES, Manifest};
 use super::parallel::{self, Stop};
@@ -26,7 +27,6 @@ use crate::message::Ticket;
 use crate::on_disk::is_ours_alone;
 use crate::place::Place;
 use crate::store::again_if_gone;
-use crate::unshared::Unshared;
 
 /// Ends the name of a draft that is only to be copied from.
 const SPOILT: &str = ".spoilt";

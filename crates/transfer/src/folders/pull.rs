@@ -30,7 +30,11 @@ pub(crate) struct Pull {
 impl Pull {
     pub fn new(path: PathBuf) -> Self {
         // Without a `/` at its end, and with a name of its own.
-        let path = if path.file_name().is_some() { path } else { std::path::absolute(&path).unwrap_or(path) };
+        let path = if path.file_name().is_some() {
+            path
+        } else {
+            lanebreak::layers::lasting_path(&path).unwrap_or(path)
+        };
         let path = PathBuf::from_iter(path.components());
         let (origin, draft, acquaintances) = Default::default();
         Self { place: Place::local(&path), path, origin, draft, acquaintances }

@@ -42,7 +42,7 @@ pub(crate) struct FolderPush {
 impl FolderPush {
     pub fn new(path: PathBuf) -> Self {
         let base = path.is_relative().then(working_directory).and_then(Result::ok);
-        let path = if base.is_some() { path } else { std::path::absolute(&path).unwrap_or(path) };
+        let path = if base.is_some() { path } else { lanebreak::layers::lasting_path(&path).unwrap_or(path) };
         Self { path, base, tree: None, survey: None }
     }
 

@@ -71,6 +71,9 @@ impl Partition {
 
     /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
     pub fn read(&self) -> Progress {
+        if self.lanes.process.is_an_ancestor() {
+            return Progress { is_finished: true, ..Progress::default() };
+        }
         self.send_shared();
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (clock.now(), Progress::default());

@@ -52,6 +52,9 @@ impl Partition {
 
     #[cfg_attr(not(feature = "tokio"), expect(unused_variables))]
     fn submit_as(&self, command: Command, is_of_stream: bool) {
+        if self.lanes.process.is_an_ancestor() {
+            return;
+        }
         // A thread's first pass maps memory, which can wait long for other threads. It must not hold the lock then.
         let _ = OUTPUT.try_with(|_| ());
         let (shared, is_answer) = (self.shared(), matches!(command, Command::Answer(..)));
@@ -81,6 +84,9 @@ impl Partition {
 
     /// Leaves a command to the background thread, for a thread that should not hold the lock.
     pub fn post(&self, command: Command) {
+        if self.lanes.process.is_an_ancestor() {
+            return;
+        }
         self.shared().state.push(command);
         self.call_for_help();
         if self.lanes.is_closed() {

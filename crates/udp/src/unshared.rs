@@ -1,4 +1,4 @@
-//! An open file that no child of `fork` shares. Such a child would keep the file's lock, and would count as its writer.
+//! A descriptor that no child of `fork` shares. Such a child would keep a socket's port or a file's lock, and count as a writer.
 //!
 //! The child closes its copies as it starts. It has none of the threads that would use them.
 
@@ -6,15 +6,14 @@ use std::cell::Cell;
 use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lanebreak::fork::Process;
-use rustix::event::{EventfdFlags, eventfd};
+use nix::sys::eventfd::{EfdFlags, EventFd};
 
-use crate::lock;
+use crate::Process;
 
 /// The descriptor of each [`Unshared`] that this process has made.
 static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
@@ -24,16 +23,22 @@ type Held = ManuallyDrop<MutexGuard<'static, Vec<RawFd>>>;
 // It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
 thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
 
+fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
+    DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// A file or a socket. In a child of `fork` its descriptor stands for nothing of its parent's.
 #[derive(Debug)]
-pub(crate) struct Unshared<F: AsRawFd = File> {
+pub struct Unshared<F: AsRawFd = File> {
     file: F,
     process: Process,
 }
 
 impl<F: AsRawFd> Unshared<F> {
+    /// A child that was made before this keeps its copy.
     pub fn new(file: F) -> Self {
         mind_forks();
-        lock(&DESCRIPTORS).push(file.as_raw_fd());
+        descriptors().push(file.as_raw_fd());
         Self { file, process: Process::current() }
     }
 
@@ -51,18 +56,29 @@ impl<F: AsRawFd> Deref for Unshared<F> {
     }
 }
 
+impl<F: AsRawFd> AsRawFd for Unshared<F> {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}
+
+impl<F: AsFd + AsRawFd> AsFd for Unshared<F> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
 impl<F: AsRawFd> Drop for Unshared<F> {
     fn drop(&mut self) {
         if self.is_this_process() {
-            lock(&DESCRIPTORS).retain(|descriptor| *descriptor != self.file.as_raw_fd());
+            descriptors().retain(|descriptor| *descriptor != self.file.as_raw_fd());
         }
     }
 }
 
-#[allow(unsafe_code)]
 fn mind_forks() {
     extern "C" fn before() {
-        FORKING.set(Some(ManuallyDrop::new(lock(&DESCRIPTORS))));
+        FORKING.set(Some(ManuallyDrop::new(descriptors())));
     }
     extern "C" fn in_the_parent() {
         drop(FORKING.take().map(ManuallyDrop::into_inner));
@@ -70,8 +86,8 @@ fn mind_forks() {
     extern "C" fn in_the_child() {
         let Some(mut descriptors) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
         for descriptor in descriptors.drain(..) {
-            // Its number stays taken, since a `File` still owns that.
-            let Ok(stand_in) = eventfd(0, EventfdFlags::CLOEXEC) else { continue };
+            // Its number stays taken, since its owner will close that.
+            let Ok(stand_in) = EventFd::from_flags(EfdFlags::EFD_CLOEXEC) else { continue };
             // SAFETY: it takes no pointer, and the descriptor is that of an `Unshared`, which is listed only while it is open.
             unsafe { libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC) };
         }
