@@ -1,6 +1,6 @@
 # A Python stream that never started was called executed
 
-Found as: an independent review, bindings-2 and bindings-3
+Found as: an independent review, bindings-2, bindings-3 and mixed-3
 
 ## How it showed
 

@@ -21,7 +21,7 @@ pub use self::pool::{Block, BufferPool, Pooled};
 pub use self::receive_buffer::{ReceiveBuffer, Scatter};
 use crate::workers::Workers;
 
-/// From this size on, a buffer is mapped, so that nothing has to clear it at once, and is freed by a worker.
+/// From this size on, a message that has been sent is freed by a worker.
 const LARGE_BYTES: usize = 1 << 20;
 
 /// What the bulk threads draw their buffers from.
@@ -51,10 +51,11 @@ impl Memory for BulkMemory {
     }
 }
 
+/// A mapping need not be cleared at once, and goes back to the system when it is freed. `malloc` would keep the pages.
 fn new_block(capacity: usize) -> Result<Block, Infallible> {
-    Ok(match (capacity >= LARGE_BYTES).then(|| MmapMut::map_anon(capacity)) {
-        Some(Ok(map)) => Box::new(map),
-        _ => Box::new(vec![0; capacity]),
+    Ok(match MmapMut::map_anon(capacity) {
+        Ok(map) => Box::new(map),
+        Err(_) => Box::new(vec![0; capacity]),
     })
 }
 

@@ -27,3 +27,25 @@ fn an_unused_block_is_freed_and_then_nothing_waits_for_the_pool() {
     }
     assert!(pool.0.lock().bytes == 0 && began.elapsed() > KEEP_FOR / 2);
 }
+
+#[test]
+fn small_blocks_go_back_to_the_system_though_the_program_has_allocated_between_them() {
+    lanebreak_test_support::in_own_process(|| {
+        let resident_mb = || {
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
+            line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() / 1_000
+        };
+        let before = resident_mb();
+        let filled = |nth: usize| {
+            let Ok(mut block) = crate::memory::new_block(16_384 << (nth % 3));
+            block.fill(1);
+            (block, vec![1_u8; 2_000])
+        };
+        let (blocks, programs): (Vec<_>, Vec<_>) = (0..3_000).map(filled).unzip();
+        assert!(resident_mb() > before + 100);
+        drop(blocks);
+        assert!(resident_mb() < before + 30, "from {before} MB to {}", resident_mb());
+        std::hint::black_box(programs);
+    });
+}
