@@ -156,6 +156,9 @@ fn stop<T>(mut transfer: Transfer<T>, signal: usize) -> ! {
         match transfer.wait() {
             Ok(_) => say("lanebreak: it was too late to stop, and the copy is complete"),
             Err(TransferError::Cancelled) => {}
+            Err(TransferError::Call(_) | TransferError::Silent { .. }) => say(
+                "lanebreak: the server did not say whether it stopped in time; see whether it has the copy",
+            ),
             Err(error) => say(format_args!("lanebreak: {error}")),
         }
     }

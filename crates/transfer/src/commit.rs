@@ -1,6 +1,8 @@
 //! The one step of a commit that makes a draft the object. A cancellation comes wholly before that step, which then
 //! never happens, or wholly after it, and knows that it is too late.
 //!
+//! A cancellation may not reach a server. So a push's step is taken only while its pusher is still asking for it.
+//!
 //! The terms of a commit go with its thread, so that they reach a draft through any that are wrapped around it.
 
 use std::cell::RefCell;
@@ -8,8 +10,15 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use crate::{Draft, Version, lock, try_lock};
+
+/// How long a push that is cancelled in its commit tries to tell its peer, and so how long its request to commit holds.
+pub(crate) const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
+/// A pusher asks again whenever a call has run out of time. One that has not for so long has gone.
+const GONE_AFTER: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 thread_local!(static COMMITTING: RefCell<Option<Arc<Decision>>> = const { RefCell::new(None) });
 
@@ -19,6 +28,8 @@ pub(crate) struct Decision {
     verdict: Mutex<Verdict>,
     /// Set once no withdrawal could reach it any more. That counts as one, since the pusher may have tried.
     unreachable: Arc<AtomicBool>,
+    /// When a pusher last asked for the commit.
+    asked_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -40,7 +51,22 @@ impl Verdict {
 
 impl Decision {
     pub fn open_until(unreachable: Arc<AtomicBool>) -> Self {
-        Self { verdict: Mutex::default(), unreachable }
+        Self { unreachable, ..Self::default() }
+    }
+
+    pub fn on_request(&self) {
+        *lock(&self.asked_at) = Some(Instant::now());
+    }
+
+    /// Waits until the pusher's last request holds. If no such request comes, that is a withdrawal.
+    fn wait_for_a_request(&self) {
+        while *self.verdict() == Verdict::Open {
+            let age = lock(&self.asked_at).map_or(Duration::ZERO, |at| at.elapsed());
+            if age < WITHDRAW_WITHIN || age > GONE_AFTER && self.withdraw() {
+                return;
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
     }
 
     fn verdict(&self) -> MutexGuard<'_, Verdict> {
@@ -70,6 +96,7 @@ impl Decision {
 
     /// Runs the step that makes a draft visible, unless the draft has been withdrawn.
     pub fn publish(&self, step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
+        self.wait_for_a_request();
         let mut verdict = self.verdict();
         if *verdict == Verdict::Withdrawn {
             return Err(start_again());
@@ -109,6 +136,12 @@ pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
 /// Whether [`publish`] is already sure to refuse.
 pub(crate) fn is_withdrawn() -> bool {
     COMMITTING.with_borrow(|decision| decision.as_ref().is_some_and(|it| *it.verdict() == Verdict::Withdrawn))
+}
+
+/// The same, once a pusher has been heard from or has gone. After this, [`publish`] seldom has to wait.
+pub(crate) fn is_unwanted() -> bool {
+    COMMITTING.with_borrow(|decision| decision.iter().for_each(|it| it.wait_for_a_request()));
+    is_withdrawn()
 }
 
 /// The error of a draft that can go no further, though a new one may. Nothing has been replaced.

@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
-use lanebreak::{Endpoint, ToPeer, block_for};
+use lanebreak::{CallError, Doubt, Endpoint, Failure, ToPeer, block_for};
 
 use crate::commit::Decision;
 use crate::link::Link;
@@ -68,6 +68,8 @@ pub(crate) struct Controls {
     decision: Mutex<Arc<Decision>>,
     /// Whether a push has asked its peer to commit, in this run or an earlier one.
     pub has_asked_to_commit: AtomicBool,
+    /// How many of those commits the peer has not agreed to withdraw. Any of them may have been made.
+    pub commits_not_withdrawn: AtomicUsize,
     /// Of a push. It outlasts a run that fails, so that a cancellation after that still reaches the peer.
     pub unanswered_commit: Mutex<Option<AskedCommit>>,
     /// How many runs have ended because the peer was silent.
@@ -162,7 +164,8 @@ impl<T> Transfer<T> {
     /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.
     ///
     /// Once this has returned, a pull replaces no file. A push tells its peer not to. If the destination had been
-    /// replaced already, the transfer ends as if it had not been cancelled.
+    /// replaced already, the transfer ends as if it had not been cancelled, or as `Unsynced` if its last sync is slow. A push
+    /// that cannot learn what became of its commit ends as a [call](TransferError::Call) of unknown outcome.
     pub fn cancel(&self) {
         self.job.controls.cancelled.store(true, SeqCst);
         self.job.controls.decision().withdraw();
@@ -215,6 +218,13 @@ impl<T: Send + 'static> Job<T> {
             self.controls.silences.fetch_add(1, SeqCst);
         }
         self.controls.outage.on_end_of_run(result.as_ref().err());
+        let result = result.map_err(|error| match error {
+            TransferError::Cancelled if self.controls.commits_not_withdrawn.load(SeqCst) > 0 => {
+                let peer = self.route.last().map(|last| last.peer);
+                TransferError::Call(CallError::new(peer, Failure::Unknown(Doubt::TimedOut)))
+            }
+            error => error,
+        });
         let has_asked_to_commit = self.controls.has_asked_to_commit.load(SeqCst);
         *self.result() =
             Some(if has_asked_to_commit { result.map_err(TransferError::after_a_commit) } else { result });

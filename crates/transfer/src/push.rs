@@ -2,7 +2,6 @@
 //! restart of the peer, and so the push keeps its place among its rivals.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,20 +10,20 @@ use crate::buffers::Buffers;
 use crate::error::AttemptError;
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
-use crate::message::{Offer, Ticket, Verb};
+use crate::message::{METHOD, Offer, Ticket, Verb};
 use crate::pass::{self, Direction};
-use crate::withdrawal::AskedCommit;
-use crate::{Source, TransferError, lock};
+use crate::withdrawal::LastCommit;
+use crate::{Source, TransferError};
 
 pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
-    last_commit: Option<AskedCommit>,
+    last_commit: LastCommit,
 }
 
 impl Push {
     pub fn new(source: Source) -> Self {
-        Self { source, claim: None, last_commit: None }
+        Self { source, claim: None, last_commit: LastCommit::default() }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
@@ -52,36 +51,10 @@ impl Push {
                 link.pause(at.saturating_duration_since(Instant::now()))?;
                 link.at_disk(|_| self.source.check_unwritten())??;
             }
-            self.commit(link, draft.ticket)
+            let commit = link.header(Verb::Commit, draft.ticket, 0..0);
+            self.last_commit.ask(link, draft.ticket, METHOD, &commit).map(drop)
         });
-        match (result, self.last_commit.clone()) {
-            (Err(TransferError::Cancelled), Some(commit)) => {
-                // It may have moved on from a dead address to another server, or to the same one.
-                if commit.peer != link.peer {
-                    commit.withdraw_in_the_background(&link.endpoint);
-                }
-                AskedCommit::new(link.peer, commit.addresses, commit.ticket)
-                    .withdraw(&link.endpoint, link.name)
-            }
-            (result, _) => result,
-        }
-    }
-
-    fn commit(&mut self, link: &mut Link<'_>, ticket: Ticket) -> Result<(), AttemptError> {
-        // In this order, so that whoever cancels and finds it unset knows that no commit will follow.
-        link.controls.has_asked_to_commit.store(true, SeqCst);
-        if link.controls.is_cancelled() {
-            return Err(TransferError::Cancelled.into());
-        }
-        self.last_commit = Some(AskedCommit::new(link.peer, link.addresses.clone(), ticket));
-        *lock(&link.controls.unanswered_commit) = self.last_commit.clone();
-        let result = link.ask(&link.header(Verb::Commit, ticket, 0..0));
-        use TransferError::{Call, Cancelled, Silent, Stalled};
-        if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_) | Cancelled)))
-        {
-            *lock(&link.controls.unanswered_commit) = None;
-        }
-        result.map(drop)
+        self.last_commit.withdraw_if_cancelled(link, result)
     }
 
     fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {

@@ -3,23 +3,19 @@
 //! Forgetting is always safe: the push begins again, and the fence says whether it may.
 
 use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use crate::commit::Decision;
 use crate::error::ServerError;
 use crate::fence::Admission;
 use crate::message::{NameHash, Ticket};
 use crate::quota::Permit;
+use crate::sweeper::{FORGET_AFTER, SWEEP_EVERY, Swept};
 use crate::{Draft, lock, try_lock};
 
 /// The most names whose pushes are remembered. Far fewer can have a draft or a request, so there is always one to forget.
 const MAX_NAMES: usize = 2_048;
-/// A push that has not been heard from for this long is forgotten. A draft on disk stays there.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Uploads(Arc<Mutex<Table>>);
 
@@ -27,7 +23,6 @@ struct Table {
     /// With when each was last asked for.
     by_name: HashMap<String, (Arc<Entry>, Instant)>,
     swept_at: Instant,
-    /// Whether a thread sweeps it. An idle server gets no request that could.
     has_sweeper: bool,
 }
 
@@ -61,6 +56,11 @@ pub(crate) enum State {
 }
 
 impl Entry {
+    pub fn decision_of(&self, ticket: Ticket) -> Option<Arc<Decision>> {
+        let (holder, decision) = &*lock(&self.decision);
+        (*holder == ticket).then(|| decision.clone())
+    }
+
     /// A commit can take minutes. Callers ask again meanwhile, and must not each take a thread to wait for it.
     pub fn exclude_commits(&self) -> Result<MutexGuard<'_, ()>, ServerError> {
         try_lock(&self.committing).ok_or(ServerError::Busy)
@@ -78,10 +78,7 @@ impl Uploads {
 
     /// Of the push that holds `ticket`. It waits for no upload.
     pub fn decision(&self, ticket: Ticket) -> Option<Arc<Decision>> {
-        lock(&self.0).by_name.values().find_map(|(entry, _)| {
-            let (holder, decision) = &*lock(&entry.decision);
-            (*holder == ticket).then(|| decision.clone())
-        })
+        lock(&self.0).by_name.values().find_map(|(entry, _)| entry.decision_of(ticket))
     }
 
     /// Puts off the forgetting of `name`.
@@ -98,33 +95,9 @@ impl Uploads {
         let mut table = lock(&self.0);
         let forgotten = table.sweep(now);
         let entry = table.touch(name, now).unwrap_or_else(|| table.add(name, now));
-        if !table.has_sweeper {
-            let swept = Arc::downgrade(&self.0);
-            let sweeper = thread::Builder::new().name("lb-drafts".into());
-            table.has_sweeper = sweeper.spawn(move || sweep_until_empty(&swept)).is_ok();
-        }
-        // Freeing a draft takes a while.
+        table.keep_swept(&self.0);
         drop((table, forgotten));
         entry
-    }
-}
-
-/// Or until the table has gone.
-fn sweep_until_empty(table: &Weak<Mutex<Table>>) {
-    loop {
-        thread::sleep(SWEEP_EVERY);
-        let Some(table) = table.upgrade() else { return };
-        let mut locked = lock(&table);
-        let forgotten = locked.sweep(Instant::now());
-        let is_empty = locked.by_name.is_empty();
-        locked.has_sweeper = !is_empty;
-        drop(locked);
-        drop(table);
-        // A store's draft may panic as it is dropped.
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(forgotten)));
-        if is_empty {
-            return;
-        }
     }
 }
 
@@ -149,6 +122,18 @@ impl Table {
         let entry = Arc::new(Entry { name: NameHash::of(name), ..Entry::default() });
         self.by_name.insert(name.into(), (entry.clone(), now));
         entry
+    }
+}
+
+impl Swept for Table {
+    type Push = Arc<Entry>;
+
+    fn is_empty(&self) -> bool {
+        self.by_name.is_empty()
+    }
+
+    fn has_sweeper(&mut self) -> &mut bool {
+        &mut self.has_sweeper
     }
 
     fn sweep(&mut self, now: Instant) -> Vec<Arc<Entry>> {

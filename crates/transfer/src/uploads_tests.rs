@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 use crate::quota::Quota;
 use crate::{MemoryStore, Store};

@@ -10,42 +10,101 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanebreak::{CallError, Endpoint, Failure, Fault};
 
-use crate::TransferError;
-use crate::error::ServerError;
-use crate::message::{Header, METHOD, Ticket, Verb, WITHDRAW_METHOD};
+use crate::commit::WITHDRAW_WITHIN;
+use crate::error::{AttemptError, ServerError};
+use crate::link::Link;
+use crate::message::{Ticket, WITHDRAW_METHOD};
+use crate::{TransferError, lock};
 
-/// How long a push that is cancelled in its commit tries to tell its peer.
-const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
-/// If that is too late, how long it waits for the rest of the commit. The tests of that must not race a clock.
+/// If a withdrawal is too late, how long a push waits for the rest of the commit. The tests of that must not race a clock.
 const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+/// The commit that a push of a file or a folder last asked for, with the method and the request that did so.
+#[derive(Default)]
+pub(crate) struct LastCommit {
+    asked: Option<(AskedCommit, &'static str, Vec<u8>)>,
+    is_withdrawn: bool,
+}
+
+impl LastCommit {
+    pub fn is_some(&self) -> bool {
+        self.asked.is_some()
+    }
+
+    /// Asks for a commit. The peer must answer `request` with success only once that is complete.
+    pub fn ask(
+        &mut self,
+        link: &mut Link<'_>,
+        ticket: Ticket,
+        method: &'static str,
+        request: &[u8],
+    ) -> Result<Bytes, AttemptError> {
+        // In this order, so that whoever cancels and finds it unset knows that no commit will follow.
+        link.controls.has_asked_to_commit.store(true, SeqCst);
+        if link.controls.is_cancelled() {
+            return Err(TransferError::Cancelled.into());
+        }
+        let commit = AskedCommit::new(link.peer, link.addresses.clone(), ticket);
+        *lock(&link.controls.unanswered_commit) = Some(commit.clone());
+        *self = Self { asked: Some((commit, method, request.into())), is_withdrawn: false };
+        link.controls.commits_not_withdrawn.fetch_add(1, SeqCst);
+        let result = link.ask_of(method, request);
+        use TransferError::{Call, Cancelled, Silent, Stalled};
+        if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_) | Cancelled)))
+        {
+            *lock(&link.controls.unanswered_commit) = None;
+        }
+        result
+    }
+
+    /// Gives the result of a run. If the peer had replaced the object before it heard of a cancellation, that is the commit's.
+    pub fn withdraw_if_cancelled(
+        &mut self,
+        link: &Link<'_>,
+        result: Result<(), TransferError>,
+    ) -> Result<(), TransferError> {
+        let is_due = matches!(result, Err(TransferError::Cancelled)) && !self.is_withdrawn;
+        let Some((asked, method, request)) = self.asked.as_ref().filter(|_| is_due) else { return result };
+        // It may have moved on from a dead address to another server, or to the same one.
+        if asked.peer != link.peer {
+            asked.withdraw_in_the_background(&link.endpoint);
+        }
+        let commit = AskedCommit::new(link.peer, asked.addresses.clone(), asked.ticket);
+        Err(match commit.forbid(&link.endpoint) {
+            None | Some(Err(_)) => TransferError::Cancelled,
+            Some(Ok(in_time)) if *in_time != [0] => {
+                self.is_withdrawn = true;
+                link.controls.commits_not_withdrawn.fetch_sub(1, SeqCst);
+                TransferError::Cancelled
+            }
+            Some(Ok(_)) => match commit.ask(&link.endpoint, method, request, RESULT_WITHIN) {
+                Some(Ok(_)) => return Ok(()),
+                Some(Err(ServerError::Unsynced(reason))) => TransferError::Unsynced { reason },
+                Some(Err(ServerError::Displaced(reason))) => TransferError::Displaced { reason },
+                _ => TransferError::Unsynced {
+                    reason: "it was too late to cancel, and the last sync has not been seen to end".into(),
+                },
+            },
+        })
+    }
+}
 
 /// A commit that has been asked for. That may be done with no answer, or be going on after its push has failed or been resumed.
 #[derive(Clone)]
 pub(crate) struct AskedCommit {
     /// A push that is resumed may be at another by now.
-    pub peer: SocketAddr,
+    peer: SocketAddr,
     /// All that the peer's name had. Any may be the same server's, and no other server knows the ticket.
-    pub addresses: Arc<[SocketAddr]>,
-    pub ticket: Ticket,
+    addresses: Arc<[SocketAddr]>,
+    ticket: Ticket,
     /// How many withdrawals in the background were asked for. Zero again if the peer has heard none of them.
     withdrawals: Arc<AtomicUsize>,
 }
 
 impl AskedCommit {
-    pub fn new(peer: SocketAddr, addresses: Arc<[SocketAddr]>, ticket: Ticket) -> Self {
+    fn new(peer: SocketAddr, addresses: Arc<[SocketAddr]>, ticket: Ticket) -> Self {
         Self { peer, addresses, ticket, withdrawals: Arc::default() }
-    }
-
-    /// If the peer has replaced the object already, this gives the result of the commit.
-    pub fn withdraw(self, endpoint: &Endpoint, name: &str) -> Result<(), TransferError> {
-        let again = Header { verb: Verb::Commit, ticket: self.ticket, range: 0..0, name }.encode();
-        let is_too_late = matches!(self.forbid(endpoint), Some(Ok(in_time)) if *in_time == [0]);
-        match is_too_late.then(|| self.ask(endpoint, METHOD, &again, RESULT_WITHIN)).flatten() {
-            Some(Ok(_)) => Ok(()),
-            Some(Err(ServerError::Unsynced(reason))) => Err(TransferError::Unsynced { reason }),
-            _ => Err(TransferError::Cancelled),
-        }
     }
 
     /// For a push that may have no thread any more. The new one keeps the endpoint for as long as it tries.

@@ -191,6 +191,8 @@ impl Draft {
         let stamps = lock(&self.stamps).take().ok_or_else(start_again)?;
         self.holder.checks_reads.store(true, SeqCst);
         let folder_to_sync = patiently(|| self.parent.open("."))?.into_std();
+        #[cfg(test)]
+        crate::file_draft::tests::before_a_folders_commit(&folder_to_sync)?;
         let path =
             self.hidden.as_ref().map_or_else(|| self.place.name.clone(), |hidden| hidden.path().into());
         let is_ready =

@@ -5,6 +5,8 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -17,23 +19,48 @@ use super::parallel::Stop;
 use super::wire::{self, Push, Stage};
 use crate::commit::Decision;
 use crate::error::ServerError;
+use crate::message::Ticket;
 use crate::place::Place;
 use crate::quota::{Permit, Quota};
 use crate::service::PULL;
+use crate::sweeper::{FORGET_AFTER, Swept};
 use crate::{Folder, TransferError, lock};
 
 /// Of one peer, and of all. Each has two descriptors.
 const MAX_PUSHES: (usize, usize) = (16, 64);
-const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// How long a request waits for the disk before it is told to ask again.
 const HOLD: Duration = Duration::from_millis(500);
 /// So that an answer is a short message.
 const PARTS_AT_ONCE: usize = 512;
 
 pub struct Intake {
-    folder: Folder,
-    pushes: Mutex<HashMap<u64, Arc<Pushed>>>,
+    pub folder: Folder,
+    pushes: Arc<Mutex<Pushes>>,
     quota: Quota,
+    /// Set once no withdrawal could reach a push any more.
+    retired: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+struct Pushes {
+    by_ticket: HashMap<u64, Arc<Pushed>>,
+    has_sweeper: bool,
+}
+
+impl Swept for Pushes {
+    type Push = Arc<Pushed>;
+
+    fn sweep(&mut self, now: Instant) -> Vec<Arc<Pushed>> {
+        self.by_ticket.extract_if(|_, pushed| pushed.is_abandoned(now)).map(|(_, pushed)| pushed).collect()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.by_ticket.is_empty()
+    }
+
+    fn has_sweeper(&mut self) -> &mut bool {
+        &mut self.has_sweeper
+    }
 }
 
 struct Pushed {
@@ -42,6 +69,9 @@ struct Pushed {
     heard_at: Mutex<Instant>,
     state: Mutex<State>,
     worked: Condvar,
+    decision: Arc<Decision>,
+    /// Its result has been given. It is kept, in case that was lost, until its room is needed.
+    is_answered: AtomicBool,
     _permit: Permit,
 }
 
@@ -54,8 +84,12 @@ enum State {
 }
 
 impl Intake {
-    pub fn new(folder: Folder) -> Self {
-        Self { folder, pushes: Mutex::default(), quota: Quota::new(MAX_PUSHES.0, MAX_PUSHES.1) }
+    pub fn new(folder: Folder, retired: Arc<AtomicBool>) -> Self {
+        Self { folder, pushes: Arc::default(), quota: Quota::new(MAX_PUSHES.0, MAX_PUSHES.1), retired }
+    }
+
+    pub fn decision(&self, ticket: Ticket) -> Option<Arc<Decision>> {
+        lock(&self.pushes).by_ticket.get(&ticket.0).map(|pushed| pushed.decision.clone())
     }
 
     pub fn answer(&self, request: &Request) -> Result<Bytes, ServerError> {
@@ -63,7 +97,7 @@ impl Intake {
         if let Push::Manifest { name, manifest_bytes, offset: 0 } = push {
             self.begin(ticket, request.peer(), name, manifest_bytes)?;
         }
-        let pushed = lock(&self.pushes).get(&ticket).cloned().ok_or(ServerError::Stale)?;
+        let pushed = lock(&self.pushes).by_ticket.get(&ticket).cloned().ok_or(ServerError::Stale)?;
         *lock(&pushed.heard_at) = Instant::now();
         match push {
             // Which blocks need not be sent tells of the folders beside it, so only a reader may learn that.
@@ -76,9 +110,12 @@ impl Intake {
         }
         let stage = pushed.stage();
         if matches!(stage, Ok(Stage::Committed) | Err(_)) {
-            lock(&self.pushes).remove(&ticket);
+            pushed.is_answered.store(true, SeqCst);
         }
-        Ok(wire::encode(&stage?))
+        match (push, stage?) {
+            (Push::Commit, Stage::Working) => Err(ServerError::Busy),
+            (_, stage) => Ok(wire::encode(&stage)),
+        }
     }
 
     fn begin(
@@ -93,24 +130,36 @@ impl Intake {
         }
         let place = self.folder.place_to_write(name)?;
         let mut pushes = lock(&self.pushes);
-        pushes.retain(|_, pushed| !pushed.is_abandoned());
+        pushes.keep_swept(&self.pushes);
+        let pushes = &mut pushes.by_ticket;
         if !pushes.contains_key(&ticket) {
-            let has_room = pushes.values().map(|it| it.manifest_bytes).sum::<usize>() + manifest_bytes
-                <= MAX_ENCODED_BYTES;
-            let _permit = self.quota.take(peer).filter(|_| has_room).ok_or(ServerError::Busy)?;
-            let (heard_at, state) = (Instant::now().into(), State::Manifest(Vec::new()).into());
-            pushes.insert(
-                ticket,
-                Pushed { place, manifest_bytes, heard_at, state, worked: Condvar::new(), _permit }.into(),
-            );
+            let admit = |pushes: &HashMap<_, Arc<Pushed>>| {
+                let held = pushes.values().map(|it| it.manifest_bytes).sum::<usize>();
+                self.quota.take(peer).filter(|_| held + manifest_bytes <= MAX_ENCODED_BYTES)
+            };
+            let permit = admit(pushes).or_else(|| {
+                pushes.retain(|_, pushed| !pushed.is_answered.load(SeqCst));
+                admit(pushes)
+            });
+            let pushed = Pushed {
+                place,
+                manifest_bytes,
+                heard_at: Instant::now().into(),
+                state: State::Manifest(Vec::new()).into(),
+                worked: Condvar::new(),
+                decision: Decision::open_until(self.retired.clone()).into(),
+                is_answered: false.into(),
+                _permit: permit.ok_or(ServerError::Busy)?,
+            };
+            pushes.insert(ticket, pushed.into());
         }
         Ok(())
     }
 }
 
 impl Pushed {
-    fn is_abandoned(&self) -> bool {
-        lock(&self.heard_at).elapsed() > FORGET_AFTER
+    fn is_abandoned(&self, now: Instant) -> bool {
+        now > *lock(&self.heard_at) + FORGET_AFTER
     }
 
     fn add_to_manifest(self: &Arc<Self>, offset: usize, data: &[u8], may_reuse: bool) {
@@ -138,18 +187,27 @@ impl Pushed {
             return Err(ServerError::Other("a piece does not have its hash".into()));
         }
         let written = draft.write(part, data).map_err(of_the_disk);
-        written.inspect_err(|error| *lock(&self.state) = State::Ended(Err(error.clone())))
+        written.inspect_err(|error| {
+            // A late piece must not end a push whose commit may have begun.
+            if let state @ State::Open(_) = &mut *lock(&self.state) {
+                *state = State::Ended(Err(error.clone()));
+            }
+        })
     }
 
-    fn commit(&self) {
+    fn commit(self: &Arc<Self>) {
+        self.decision.on_request();
         let mut state = lock(&self.state);
         let State::Synced(draft) = &*state else { return };
-        *state = State::Ended(draft.commit(&Decision::default()).map_err(|error| match error {
-            TransferError::Unsynced { reason } => ServerError::Unsynced(reason),
-            TransferError::Displaced { reason } => ServerError::Displaced(reason),
-            TransferError::Local(error) => of_the_disk(error),
-            other => ServerError::Other(other.to_string()),
-        }));
+        let (draft, decision) = (draft.clone(), self.decision.clone());
+        self.work(&mut state, move |_| {
+            Ok(State::Ended(draft.commit(&decision).map_err(|error| match error {
+                TransferError::Unsynced { reason } => ServerError::Unsynced(reason),
+                TransferError::Displaced { reason } => ServerError::Displaced(reason),
+                TransferError::Local(error) => of_the_disk(error),
+                other => ServerError::Other(other.to_string()),
+            })))
+        });
     }
 
     fn stage(self: &Arc<Self>) -> Result<Stage, ServerError> {
@@ -185,7 +243,7 @@ impl Pushed {
     ) {
         let (pushed, failed) = (self.clone(), |error| State::Ended(Err(of_the_disk(error))));
         let run = move || {
-            *lock(&pushed.state) = work(&|| pushed.is_abandoned()).unwrap_or_else(failed);
+            *lock(&pushed.state) = work(&|| pushed.is_abandoned(Instant::now())).unwrap_or_else(failed);
             pushed.worked.notify_all();
         };
         **state = std::thread::Builder::new()
@@ -204,3 +262,7 @@ fn of_the_disk(error: io::Error) -> ServerError {
         ServerError::Other(text)
     }
 }
+
+#[cfg(test)]
+#[path = "intake_tests.rs"]
+mod tests;

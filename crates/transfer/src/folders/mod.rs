@@ -29,6 +29,7 @@ mod throughput;
 mod window;
 mod wire;
 
+pub(crate) use self::intake::Intake;
 pub(crate) use self::pull::Pull;
 pub(crate) use self::push::FolderPush;
 pub(crate) use self::service::handlers;

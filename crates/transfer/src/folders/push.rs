@@ -3,7 +3,6 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,6 +23,7 @@ use crate::error::AttemptError;
 use crate::link::Link;
 use crate::message::Ticket;
 use crate::place::working_directory;
+use crate::withdrawal::LastCommit;
 use crate::{Progress, TransferError, lock};
 
 const PIECES_AT_ONCE: usize = 8;
@@ -37,16 +37,24 @@ pub(crate) struct FolderPush {
     /// Each is made once. Whenever the push is resumed, it sends that version of that folder or fails.
     tree: Option<Tree>,
     survey: Option<Survey>,
+    last_commit: LastCommit,
 }
 
 impl FolderPush {
     pub fn new(path: PathBuf) -> Self {
         let base = path.is_relative().then(working_directory).and_then(Result::ok);
         let path = if base.is_some() { path } else { lanebreak::layers::lasting_path(&path).unwrap_or(path) };
-        Self { path, base, tree: None, survey: None }
+        Self { path, base, tree: None, survey: None, last_commit: LastCommit::default() }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
+        let mut last_commit = std::mem::take(&mut self.last_commit);
+        let result = self.send(link, &mut last_commit);
+        self.last_commit = last_commit;
+        self.last_commit.withdraw_if_cancelled(link, result)
+    }
+
+    fn send(&mut self, link: &mut Link<'_>, last_commit: &mut LastCommit) -> Result<(), TransferError> {
         let (stop, controls, path) = (link.stop_at_disk(), link.controls, self.path.clone());
         let explain = |error| match error {
             _ if controls.is_cancelled() => TransferError::Cancelled,
@@ -72,7 +80,7 @@ impl FolderPush {
         };
         link.is_push = true;
         link.persist(TransferError::Restarting { peer: link.peer }, |link| {
-            attempt(link, tree, &survey.manifest, &mut confirm)
+            attempt(link, tree, &survey.manifest, last_commit, &mut confirm)
         })
     }
 
@@ -95,6 +103,7 @@ fn attempt(
     link: &mut Link<'_>,
     tree: &Tree,
     manifest: &Manifest,
+    last_commit: &mut LastCommit,
     mut confirm: impl FnMut(&mut Link<'_>) -> Result<(), AttemptError>,
 ) -> Result<(), AttemptError> {
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
@@ -127,12 +136,9 @@ fn attempt(
             }
             Stage::Synced => {
                 confirm(link)?;
-                // In this order, so that a cancellation either stops the commit or knows that it may not have.
-                controls.has_asked_to_commit.store(true, SeqCst);
-                if controls.is_cancelled() {
-                    return Err(TransferError::Cancelled.into());
-                }
-                ask(link, Push::Commit, &[])?
+                let answer =
+                    last_commit.ask(link, Ticket(ticket), PUSH, &wire::encode(&(ticket, Push::Commit)))?;
+                wire::decode_answer(link, &answer)?
             }
             Stage::Committed => {
                 note(total_bytes);

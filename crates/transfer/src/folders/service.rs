@@ -8,7 +8,6 @@ use super::catalog::Catalog;
 use super::holder::{self, for_pullers};
 use super::intake::Intake;
 use super::wire::{self, JOIN, LIST, MANIFEST, MANIFEST_PART_BYTES, OF_THE_SOURCE};
-use crate::Folder;
 use crate::error::ServerError;
 use crate::quota::Quota;
 use crate::service::{PUSH, answering};
@@ -17,16 +16,18 @@ use crate::service::{PUSH, answering};
 const MAX_REQUESTS: (usize, usize) = (32, 256);
 
 /// For a store that is no folder they only refuse, and so replace those of any folder that was served before.
-pub(crate) fn handlers(folder: Option<Folder>) -> Vec<(&'static str, Handler)> {
-    let Some(folder) = folder else {
+pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handler)> {
+    let Some(intake) = intake else {
         let refuse = Handler::inline(answering(|_| {
             Err(ServerError::Other("it serves no folder, only single objects".into()))
         }));
         let methods = [LIST, MANIFEST, JOIN, wire::PUSH, OF_THE_SOURCE.choose, OF_THE_SOURCE.fetch];
         return methods.map(|method| (method, for_pullers(refuse.clone()))).into();
     };
-    let (catalog, requests) =
-        (Arc::new(Catalog::new(folder.root.clone())), Arc::new(Quota::new(MAX_REQUESTS.0, MAX_REQUESTS.1)));
+    let (catalog, requests) = (
+        Arc::new(Catalog::new(intake.folder.root.clone())),
+        Arc::new(Quota::new(MAX_REQUESTS.0, MAX_REQUESTS.1)),
+    );
     let (listed, listings) = (catalog.clone(), requests.clone());
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
@@ -44,7 +45,6 @@ pub(crate) fn handlers(folder: Option<Folder>) -> Vec<(&'static str, Handler)> {
         let ((id, is_pulling), _) = wire::decode(request.body())?;
         Ok(wire::encode(&joined.find(id).ok_or(ServerError::Stale)?.join(request.peer(), is_pulling)))
     };
-    let intake = Intake::new(folder);
     let push = move |request: &Request| {
         let _permit = requests.take(request.peer()).ok_or(ServerError::Busy)?;
         intake.answer(request)

@@ -120,6 +120,7 @@ pub enum Push<'a> {
     Status,
     /// The part's bytes follow. The answer is empty.
     Put(Part),
+    /// The answer is "busy" until the commit has ended.
     Commit,
 }
 

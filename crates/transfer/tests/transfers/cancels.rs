@@ -265,3 +265,27 @@ fn a_push_that_is_dropped_while_its_cancellation_goes_unanswered_tells_its_serve
     eventually("the drop is told", || unanswered.lock().unwrap().len() >= 3);
     gate.open();
 }
+
+#[test]
+fn a_push_whose_cancellation_is_never_heard_says_so_and_replaces_nothing_later() {
+    in_own_network(|| {
+        let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+        let server = serve(gate.before(store.clone()));
+        let mut push = client.push(server.address(), "a", "");
+        gate.wait_for_commits_under_way(1);
+        if !cut("", &gate) {
+            return;
+        }
+        push.cancel();
+        let result = push.wait();
+        // A request that was on its way as the path was cut holds for a second more.
+        std::thread::sleep(Duration::from_millis(1_500));
+        gate.open();
+        gate.wait_for_commits_under_way(0);
+        assert_eq!(store.get("a"), None, "it was made afterwards");
+        assert!(
+            matches!(&result, Err(TransferError::Call(it)) if matches!(it.failure, Failure::Unknown(_))),
+            "{result:?}"
+        );
+    });
+}

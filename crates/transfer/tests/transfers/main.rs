@@ -17,6 +17,7 @@ mod remote_file;
 mod restarts;
 mod rights;
 mod rivals;
+mod shared_folders;
 mod turns;
 
 use std::path::{Path, PathBuf};

@@ -9,18 +9,21 @@ use lanebreak_test_support::{in_own_network, in_own_process, skip};
 use crate::remote_file::{RemoteFile, Request};
 use crate::*;
 
-fn with_an_old_file() -> TempDir {
+pub fn with_an_old_file() -> TempDir {
     let there = TempDir::new().unwrap();
     fs::write(there.path().join("a"), "old").unwrap();
     there
 }
 
-fn contents(folder: &Path) -> String {
+pub fn contents(folder: &Path) -> String {
     fs::read_to_string(folder.join("a")).unwrap()
 }
 
 /// Commits "first" through a mount, whose server runs `at_the_rename` when it is asked to rename that into place.
-fn commit_held(folder: &Path, at_the_rename: impl FnOnce(&Path) + Send + 'static) -> Option<io::Result<()>> {
+pub fn commit_held(
+    folder: &Path,
+    at_the_rename: impl FnOnce(&Path) + Send + 'static,
+) -> Option<io::Result<()>> {
     let (path, mut hook) = (folder.to_owned(), Some(at_the_rename));
     let held = RemoteFile::mount_with(File::open(folder).unwrap(), move |name| {
         hook.take_if(|_| name == c"a").into_iter().for_each(|hook| hook(&path));

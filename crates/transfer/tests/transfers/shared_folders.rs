@@ -1,0 +1,91 @@
+//! The open bugs of commits on network file systems.
+
+use std::fs::{self, File};
+
+use lanebreak_test_support::{expect_failure, in_own_network};
+
+use crate::remote_file::{RemoteFile, Request};
+use crate::turns::{contents, with_an_old_file};
+use crate::*;
+
+/// The client of SMB removes a target that is open, and its second try at the rename fails too.
+#[test]
+fn a_commit_that_fails_on_smb_because_the_old_file_is_open_leaves_that_at_its_name() {
+    in_own_network(|| {
+        let there = with_an_old_file();
+        let path = there.path().join("a");
+        let Some(mounted) =
+            RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| match request {
+                Request::RenameTo(name) if name == c"a" => {
+                    let _ = fs::remove_file(&path);
+                    Some(libc::EACCES)
+                }
+                Request::Link => (!path.exists()).then_some(libc::EACCES),
+                _ => None,
+            })
+        else {
+            return;
+        };
+        written(&Folder::open(mounted.path()).unwrap(), "a", b"new").commit().unwrap_err();
+        let is_there = there.path().join("a").exists();
+        folder(&there).version("a").unwrap();
+        assert!(there.path().join("a").exists(), "the next transfer puts no file back");
+        expect_failure("bug-a-failed-commit-on-smb-empties-the-name", "is empty", || {
+            assert!(is_there, "the name is empty")
+        });
+    });
+}
+
+#[test]
+fn an_object_that_is_deleted_while_a_commit_on_a_network_file_system_has_stopped_stays_deleted() {
+    in_own_network(|| {
+        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let Some(_) = crate::turns::commit_held(there.path(), move |path| {
+            fs::remove_file(path.join("a")).unwrap();
+            Folder::open(path).unwrap().version("a").unwrap();
+            tell.send(fs::read_to_string(path.join("a")).ok()).unwrap();
+        }) else {
+            return;
+        };
+        let found = told.recv().unwrap();
+        assert!(found.as_ref().is_none_or(|whole| whole == "first"));
+        expect_failure("bug-a-deleted-object-returns-on-a-network-file-system", "is back", || {
+            assert!(found.is_none(), "it is back")
+        });
+    });
+}
+
+/// The outer mount's daemon works on the inner mount, whose cache is out of a transfer's reach.
+#[test]
+fn a_daemon_with_a_cache_of_its_own_lets_no_push_replace_a_later_one() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let Some(inner) = RemoteFile::mount(File::open(&there).unwrap()) else { return };
+        let outer = RemoteFile::mount(File::open(inner.path()).unwrap()).unwrap();
+        let (gate, client) = (Gate::shut(), bind(builder()));
+        let server = serve(gate.before(Folder::open(outer.path()).unwrap()));
+        let mut earlier = client.push(server.address(), "a", "earlier");
+        gate.wait_until_reached();
+        written(&folder(&there), "a", b"later").commit().unwrap();
+        gate.open();
+        let result = earlier.wait();
+        assert_eq!(contents(there.path()), if result.is_ok() { "earlier" } else { "later" });
+        expect_failure("bug-a-daemons-own-cache-hides-a-later-push", "has replaced", || {
+            assert!(result.is_err(), "it has replaced the later one");
+        });
+    });
+}
+
+/// Such a server takes no turn. It has finished its draft, has had its last look at the object, and is then paused.
+#[test]
+fn a_paused_commit_of_a_server_from_before_the_turn_replaces_no_later_push() {
+    let there = with_an_old_file();
+    let finished = there.path().join(format!(".lanebreak-draft-{}-2", &blake3::hash(b"a").to_hex()[..32]));
+    fs::write(&finished, "earlier").unwrap();
+    written(&folder(&there), "a", b"later").commit().unwrap();
+    assert_eq!(contents(there.path()), "later");
+    let renamed = fs::rename(finished, there.path().join("a"));
+    expect_failure("bug-a-server-of-wire-version-2-takes-no-turn", "has replaced", || {
+        assert!(renamed.is_err(), "it has replaced the later one");
+    });
+}
