@@ -20,6 +20,16 @@ pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
 pub const HOLD: Duration = Duration::from_millis(300);
 /// A client sends a `Ping` when what either end knows of the other is this old, not counting a [`HOLD`].
 pub const PING_AFTER: Duration = Duration::from_millis(400);
+/// The [`SILENCE`] of a patient stream's client. It covers a pause of 8 s, the [`HOLD`] and [`PING_AFTER`] that may come before,
+/// and a handshake after it.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(10);
+/// That of its server, which does not count its own pauses.
+pub const SERVERS_PATIENCE: Duration = Duration::from_millis(4_500);
+
+/// For how long a client bears silence.
+pub fn clients_silence(is_patient: bool) -> Duration {
+    if is_patient { CLIENTS_PATIENCE } else { SILENCE }
+}
 
 /// When the other end was last heard.
 #[derive(Debug)]
@@ -48,6 +58,18 @@ impl Heard {
                 return;
             }
             sleep_until(due).await;
+        }
+    }
+
+    /// Like [`not_for`](Self::not_for), but it counts from now at the earliest, and not while this process is paused.
+    pub async fn not_while_running_for(&self, length: Duration) {
+        let mut now = Instant::now();
+        let mut due = now + length;
+        while now < due {
+            let tick = due.min(now + HOLD);
+            sleep_until(tick).await;
+            now = Instant::now();
+            due = (due + (now - tick)).max(self.when() + length);
         }
     }
 

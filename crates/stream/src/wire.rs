@@ -9,7 +9,7 @@
 //! metadata = of Open: the application's | of the others: lag_us:u32, or nothing
 //! ```
 //!
-//! An item is a run of pieces, of which all but the last continue. The detail is a trailer or a handler's status.
+//! `OpenPatiently` has the form of `Open`. An item is a run of pieces, of which all but the last continue. The detail is a trailer or a handler's status.
 //!
 //! What is read is copied. A slice would keep the whole of its call in memory, and count only for its own length.
 
@@ -26,6 +26,7 @@ const PUSH: u8 = 1;
 const PULL: u8 = 2;
 pub const PING: u8 = 3;
 const CLOSE: u8 = 4;
+const OPEN_PATIENTLY: u8 = 5;
 
 const GOES_ON: u8 = 1;
 const FINISHED: u8 = 2;
@@ -197,6 +198,8 @@ pub struct Chunk {
 pub enum Ask {
     /// Start the handler for so long at most, with the first requests. Answered with the first responses.
     Open(Option<Duration>, Chunk),
+    /// The same for a [patient](crate::Client::patient) stream. Its answer has no responses, so the stream can do without it.
+    OpenPatiently(Option<Duration>, Chunk),
     /// Take more requests. Answered with whether there is room for yet more.
     Push(Offset, Bytes),
     /// Give more responses. It also says that everything before them has arrived.
@@ -219,9 +222,10 @@ impl Ask {
             out
         };
         match self {
-            Self::Open(timeout, chunk) => {
+            Self::Open(timeout, chunk) | Self::OpenPatiently(timeout, chunk) => {
+                let kind = if matches!(self, Self::Open(..)) { OPEN } else { OPEN_PATIENTLY };
                 let mut out =
-                    start(OPEN, Some(timeout.and_then(micros).unwrap_or(u64::MAX)), chunk.usual_bytes());
+                    start(kind, Some(timeout.and_then(micros).unwrap_or(u64::MAX)), chunk.usual_bytes());
                 chunk.write(&mut out);
                 Bytes::from(out).into()
             }
@@ -241,9 +245,10 @@ impl Ask {
     pub fn decode(mut bytes: Bytes) -> Result<(StreamId, Self), Malformed> {
         let (kind, stream) = (bytes.try_get_u8()?, StreamId(bytes.try_get_u64()?));
         let ask = match kind {
-            OPEN => {
+            OPEN | OPEN_PATIENTLY => {
+                let open = if kind == OPEN { Self::Open } else { Self::OpenPatiently };
                 let micros = Some(bytes.try_get_u64()?).filter(|&micros| micros != u64::MAX);
-                Self::Open(micros.map(Duration::from_micros), Chunk::decode(&bytes)?)
+                open(micros.map(Duration::from_micros), Chunk::decode(&bytes)?)
             }
             PUSH => Self::Push(Offset(bytes.try_get_u64()?), bytes),
             PULL => {

@@ -15,7 +15,8 @@ fn every_ask_is_read_as_it_was_written() {
         (Offset::default().plus(9), Piece::all_of(vec![7; 3 * PIECE_BYTES].into()).collect());
     let (push, pull) = (Ask::Push(offset, "a part".into()), Ask::Pull(Wanted { offset, most_bytes: 5 }));
     let long = Ask::Open(None, Chunk { pieces: long, end: None });
-    for ask in [open(), Ask::Open(None, Chunk::default()), long, push, pull, Ask::Ping, Ask::Close] {
+    let patient = Ask::OpenPatiently(Some(Duration::from_secs(60)), Chunk::default());
+    for ask in [open(), patient, Ask::Open(None, Chunk::default()), long, push, pull, Ask::Ping, Ask::Close] {
         assert_eq!(Ask::decode(encoded(&ask)).unwrap(), (StreamId(7), ask));
     }
 }

@@ -3,6 +3,7 @@
 use lanebreak::Endpoint;
 use tokio::time::Instant;
 
+use super::Client;
 use crate::timing::{HOLD, Heard, PING_AFTER, SILENCE};
 use crate::wire::Lag;
 
@@ -52,12 +53,14 @@ pub struct News {
 }
 
 impl News {
-    /// `endpoint`, with calls that bring this news if they are made `now`.
+    /// The `client`'s endpoint, with calls that bring this news if they are made `now`.
     ///
     /// The server keeps a stream until the latest deadline of such calls, less its [`Lag`]. That moves only with an answer, so a
     /// client that cannot hear does not keep its handler alive by asking.
-    pub fn on(self, endpoint: &Endpoint, now: Instant) -> Endpoint {
-        let lag = Lag(self.answered_at - self.sent_at);
-        endpoint.with_metadata(lag.encode()).with_timeout(self.answered_at + SILENCE - now)
+    /// A patient client asks for longer than a call lasts, so the age of its news is all in the lag.
+    pub fn on(self, client: &Client, now: Instant) -> Endpoint {
+        let counts_from = if client.is_patient { now } else { self.answered_at };
+        let lag = Lag(counts_from - self.sent_at);
+        client.endpoint.with_metadata(lag.encode()).with_timeout(counts_from + SILENCE - now)
     }
 }

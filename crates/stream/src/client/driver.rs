@@ -18,7 +18,7 @@ use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
 use crate::task::is_shutting_down;
-use crate::timing::{Deadline, HOLD, SILENCE};
+use crate::timing::{Deadline, HOLD, clients_silence};
 use crate::wire::{self, Ask, Chunk, Wanted};
 
 pub struct Driver {
@@ -45,6 +45,7 @@ impl Driver {
     /// Runs until the responses have ended, or their reader has gone.
     pub fn spawn(self, unsent: Option<Receiver>, responses: Pipe) {
         let responses = Ender(responses);
+        let silence = clients_silence(self.stream.client.is_patient);
         tokio::spawn(async move {
             let (responses, unsent) = (&{ responses }.0, unsent.as_ref().map(|requests| &requests.pipe));
             let failure = tokio::select! {
@@ -56,7 +57,7 @@ impl Driver {
                 Err(failure) = self.push_all(unsent) => failure,
                 Err(failure) = self.pull_all(responses) => failure,
                 failure = self.ping_when_idle() => failure,
-                () = self.contact.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
+                () = self.contact.heard.not_for(silence) => Failure::Unknown(Doubt::TimedOut),
             };
             responses.add([], Some(Err(self.stream.error(self.reason_for(failure)))));
         });
@@ -145,8 +146,8 @@ impl Driver {
 
     /// Makes one call.
     async fn ask(&self, ask: Ask) -> Result<Bytes, Failure> {
-        let (Client { endpoint, peer, method, .. }, asked_at) = (&self.stream.client, Instant::now());
-        let call = self.contact.tell().on(endpoint, asked_at).call(peer, *method, ask.encode(self.stream.id));
+        let (client @ Client { peer, method, .. }, asked_at) = (&self.stream.client, Instant::now());
+        let call = self.contact.tell().on(client, asked_at).call(peer, *method, ask.encode(self.stream.id));
         let answer = call.await.map_err(|error| error.failure)?;
         // A `Pull` that brings nothing has been held to the end.
         let was_held = matches!(ask, Ask::Pull(_)) && answer.is_empty();

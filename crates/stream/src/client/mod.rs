@@ -22,7 +22,7 @@ use self::driver::Driver;
 use self::pace::STALL_LIMIT;
 use crate::pipe::Pipe;
 use crate::task::{Task, is_shutting_down};
-use crate::timing::{Deadline, PING_AFTER};
+use crate::timing::{Deadline, PING_AFTER, SILENCE};
 use crate::wire::{Ask, Chunk, End, Malformed, StreamId};
 use crate::{Receiver, channel};
 
@@ -39,6 +39,7 @@ pub struct Client {
     method: Method,
     timeout: Option<Duration>,
     stall_limit: Duration,
+    is_patient: bool,
 }
 
 /// A [`Peer`] that can be kept.
@@ -80,6 +81,7 @@ impl Client {
             method: method.into(),
             timeout: None,
             stall_limit: STALL_LIMIT,
+            is_patient: false,
         }
     }
 
@@ -87,6 +89,13 @@ impl Client {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: Some(timeout), ..self }
+    }
+
+    /// Has each stream that has begun outlast a pause of its server of up to 8 seconds. Nothing tells a pause from a death, so
+    /// it ends up to 10 seconds after its server's death, and 5 after its client's. It takes a round trip more.
+    #[must_use]
+    pub fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
     }
 
     /// Calls another server of the same peer.
@@ -190,8 +199,11 @@ impl Opened {
 
     /// Makes the first call, once.
     fn open(&mut self, first: Chunk) -> Call {
-        let Client { endpoint, peer, method, timeout, .. } = &mut self.client;
-        let request = Ask::Open(*timeout, first).encode(self.id);
+        let Client { endpoint, peer, method, timeout, is_patient, .. } = &mut self.client;
+        // A stream that is over before any silence could end it needs no patience.
+        *is_patient &= timeout.is_none_or(|timeout| timeout > SILENCE);
+        let open = if *is_patient { Ask::OpenPatiently } else { Ask::Open };
+        let request = open(*timeout, first).encode(self.id);
         let call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
         *endpoint = endpoint.with_metadata("");
         call
@@ -203,6 +215,10 @@ impl Opened {
         self.sent_at = call.left_at().map_or(self.sent_at, |at| self.sent_at.max(at.into()));
         if let Some(address) = call.peer() {
             self.client.peer = Target::Address(address);
+            if self.client.is_patient && answer.as_ref().is_err_and(|error| was_too_slow(&error.failure)) {
+                // The next call finds out whether the server has the stream.
+                return Ok(Chunk::default());
+            }
         }
         let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted);
         let answer = answer.map_err(|error| CallError { failure: of_stream(error.failure), ..error })?;
@@ -231,6 +247,11 @@ impl Drop for Opened {
 
 fn refusal(first_answer: &Chunk) -> Option<&CallError> {
     first_answer.end.as_ref()?.as_ref().err().filter(|error| error.outcome() == Outcome::NotExecuted)
+}
+
+/// Whether a call may have run, and only lacked the time for its answer.
+fn was_too_slow(failure: &Failure) -> bool {
+    matches!(failure, Failure::Unknown(Doubt::TimedOut) | Failure::Executed(Fault::Interrupted))
 }
 
 /// That an `Open` has run does not show that its stream's handler has. An answer that was refused does, since only a handler

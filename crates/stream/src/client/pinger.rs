@@ -30,8 +30,8 @@ const REST_FOR_A_STREAM: Duration = Duration::from_micros(2);
 /// The longest such rest, by which a ping may be late.
 const MAX_REST: Duration = Duration::from_millis(30);
 
-/// A runtime, a thread, and a server.
-type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method);
+/// A runtime, a thread, a server, and whether the streams are patient.
+type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method, bool);
 
 /// Those of one endpoint.
 type Pingers = Mutex<HashMap<Route, Weak<Pinger>>>;
@@ -81,7 +81,13 @@ pub async fn ping_for(client: &Client, id: StreamId, contact: &Arc<Contact>) -> 
 
 impl Pinger {
     fn of(client: &Client) -> Arc<Self> {
-        let route = (Handle::current().id(), thread::current().id(), client.peer.address(), client.method);
+        let route = (
+            Handle::current().id(),
+            thread::current().id(),
+            client.peer.address(),
+            client.method,
+            client.is_patient,
+        );
         let pingers = client.endpoint.extension::<Pingers>();
         let mut pingers = pingers.lock().unwrap_or_else(PoisonError::into_inner);
         pingers.get(&route).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -154,7 +160,7 @@ impl Streams {
         // An answer to any of them shows that both ways worked.
         let Some(news) = due.iter().map(|(_, contact)| contact.tell()).max() else { return };
         let (request, asked_at) = (wire::encode_ping(due.iter().map(|&(id, _)| id)), Instant::now());
-        let call = news.on(&client.endpoint, asked_at).call(&client.peer, client.method, request);
+        let call = news.on(client, asked_at).call(&client.peer, client.method, request);
         let (answer, mut roll) = (call.await, self.roll());
         let forgotten = match answer.map_err(|error| retry_after(&error.failure)) {
             Ok(answer) => Vec::from_iter(wire::decode_streams(&answer)),

@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout};
 use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, HOLD, Heard, SILENCE};
+use crate::timing::{Deadline, HOLD, Heard, SILENCE, clients_silence};
 use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE};
 use crate::{Receiver, Sender};
 
@@ -61,12 +61,15 @@ pub struct Exchange {
 /// Tells by the clock whether a stream's client can still be waiting. After a pause of the process, another thread may run
 /// before the timer that drops the handler.
 #[derive(Clone, Debug)]
-pub struct Presence(Arc<Heard>);
+pub struct Presence {
+    heard: Arc<Heard>,
+    silence: Duration,
+}
 
 impl Presence {
     /// Whether it has been silent for so long that it has given the stream up.
     pub fn is_lost(&self) -> bool {
-        Instant::now() >= self.0.when() + SILENCE
+        Instant::now() >= self.heard.when() + self.silence
     }
 }
 
@@ -168,7 +171,8 @@ impl Server {
         self.table.note_key(&call);
         let stream = || self.table.find(key, heard_at(&call));
         Ok(match ask {
-            Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk).await.encode(),
+            Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk, false).await.encode(),
+            Ask::OpenPatiently(timeout, chunk) => self.open(key, &call, timeout, chunk, true).await.encode(),
             Ask::Push(offset, part) => stream()?.push(offset, &part).await?,
             Ask::Pull(wanted) => stream()?.pull(wanted).await?,
             Ask::Ping | Ask::Close => answer_heartbeat(&self.table, &call)?,
@@ -181,7 +185,14 @@ impl Server {
         if self.is_draining.load(Relaxed) { Err(Refusal::Draining) } else { place.map_err(|_| NO_PLACE) }
     }
 
-    async fn open(&self, key: Key, call: &Request, time_left: Option<Duration>, first: Chunk) -> Chunk {
+    async fn open(
+        &self,
+        key: Key,
+        call: &Request,
+        time_left: Option<Duration>,
+        first: Chunk,
+        is_patient: bool,
+    ) -> Chunk {
         if call.metadata().len() > METADATA_BYTES {
             return Chunk::failing(Failure::NotExecuted(Refusal::TooLarge));
         }
@@ -207,18 +218,19 @@ impl Server {
             deadline: deadline.0.map(Instant::into_std),
             requests: Receiver::new(requests),
             responses: Sender::of_handler(responses.clone(), last_write),
-            client: Presence(stream.heard.clone()),
+            client: Presence { heard: stream.heard.clone(), silence: clients_silence(is_patient) },
         });
         let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =
             Run { handler, responses: responses.clone(), last, start_by, place }.spawn();
 
         // A client with more to send needs its answer first.
-        if whole {
+        if whole && !is_patient {
             let _ =
                 timeout(first_hold(time_left, Instant::from(call.deadline()) - arrived), has_responses).await;
         }
-        let answer = responses.take_first();
+        let (stream, answer) =
+            if is_patient { (stream.patient(), Chunk::default()) } else { (stream, responses.take_first()) };
         if answer.end.is_none() {
             // Never sooner than its client gives it up, which then knows the reason.
             self.table.keep(key, stream, handler, Deadline::after(time_left, arrived));

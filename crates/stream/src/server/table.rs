@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
 use crate::task::Task;
-use crate::timing::{Deadline, HOLD, Heard, SILENCE};
+use crate::timing::{Deadline, HOLD, Heard, SERVERS_PATIENCE, SILENCE};
 use crate::wire::{self, Chunk, Malformed, Offset, StreamId, Wanted};
 
 /// A handler whose requests were cut short runs for this long more, to read that they were.
@@ -94,7 +94,7 @@ impl Table {
             tokio::select! {
                 () = kept.stream.closed.notified() => {}
                 () = deadline.passes() => {}
-                () = kept.stream.heard.not_for(SILENCE) => {}
+                () = kept.stream.loses_its_client() => {}
             };
             let was_reading = !kept.stream.requests.is_closed();
             drop(kept);
@@ -175,6 +175,7 @@ pub struct Stream {
     pub heard: Arc<Heard>,
     /// When the `Open` was answered. Any later call shows that both ways worked then.
     welcomed_at: Instant,
+    is_patient: bool,
     closed: Notify,
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -196,7 +197,30 @@ impl Stream {
     ) -> Self {
         let (pushed, pulled, closed) = Default::default();
         let (heard, welcomed_at) = (Heard::at(opened).into(), opened);
-        Self { client, requests, responses, pushed, pulled, heard, welcomed_at, closed, _place: place }
+        Self {
+            client,
+            requests,
+            responses,
+            pushed,
+            pulled,
+            heard,
+            welcomed_at,
+            is_patient: false,
+            closed,
+            _place: place,
+        }
+    }
+
+    pub fn patient(mut self) -> Self {
+        self.is_patient = true;
+        self
+    }
+
+    async fn loses_its_client(&self) {
+        match self.is_patient {
+            true => self.heard.not_while_running_for(SERVERS_PATIENCE).await,
+            false => self.heard.not_for(SILENCE).await,
+        }
     }
 
     /// Takes a part at once. After the last of a chunk, it waits a while for room for another.
