@@ -9,6 +9,8 @@
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
+//! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
+//! | Bound the requests that it keeps | [`Builder::memory_limit`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
 use std::any::Any;
@@ -17,17 +19,24 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
-pub use lanebreak_proto::{CallerId, Tally as BulkCounters};
+pub use lanebreak_proto::{CallerId, HedgePolicy, Tally as BulkCounters};
 
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
-use crate::{Bytes, Call, Endpoint, Handler, HandlerError, Request};
+use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Request};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
 pub const MAX_URGENT_BYTES: usize = 1 << 10;
 
 /// At most one value of each type.
 pub(crate) type Extensions = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
+
+impl Builder {
+    /// What [`memory_bytes`](Self::memory_bytes) is set to.
+    pub fn memory_limit(&self) -> usize {
+        self.settings.config.memory_bytes
+    }
+}
 
 impl Endpoint {
     /// The one `T` that all clones of this endpoint share. A `T` that held one of those would keep the endpoint open.

@@ -217,6 +217,23 @@ impl ToPeer for Choice {
     }
 }
 
+impl WithBackup {
+    /// The member that a call would go to now, and its backup if it has one. Neither choice ever moves to the other's member.
+    pub fn members(&self) -> (Choice, Option<Choice>) {
+        let (Self(choice), members) = (self, self.0.service.read());
+        let best_but = |taken: Option<usize>| {
+            let is_usable = |index: usize| members.all[index].usable_addresses().is_some();
+            let usable = choice.first(&members, |index| Some(index) != taken && is_usable(index));
+            usable.or_else(|| choice.first(&members, |index| Some(index) != taken))
+        };
+        let named = |index: usize| choice.service.member(&members.names[index]);
+        match best_but(None) {
+            Some(first) => (named(first), best_but(Some(first)).map(named)),
+            None => (Choice { has_backup: false, ..choice.clone() }, None),
+        }
+    }
+}
+
 /// The service finds the backup itself, each time that it sends the call.
 impl Target for WithBackup {
     fn peers(&self) -> (Peer<'_>, Option<Peer<'_>>) {

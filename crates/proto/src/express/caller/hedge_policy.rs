@@ -18,7 +18,8 @@ const CALLS_PER_HEDGE: u32 = 25;
 /// The bucket's size, which is enough for all of a usual step. It starts a quarter full.
 const MAX_HEDGES: u32 = 40;
 
-pub(super) struct HedgePolicy {
+/// When a call that has a backup is late, and whether its backup may be called.
+pub struct HedgePolicy {
     /// A ring, in microseconds.
     latencies: Vec<u32>,
     sampled: usize,
@@ -39,13 +40,14 @@ impl Default for HedgePolicy {
 }
 
 impl HedgePolicy {
+    /// How long a call may take before it is late.
     pub fn delay(&self) -> Duration {
         self.delay
     }
 
     /// Takes how long a call with a backup took to succeed.
     pub fn sample(&mut self, latency: Duration) {
-        let micros = latency.as_micros() as u32 + 1;
+        let micros = u32::try_from(latency.as_micros() + 1).unwrap_or(u32::MAX);
         match self.latencies.get_mut(self.sampled % SAMPLES) {
             Some(oldest) => *oldest = micros,
             None => self.latencies.push(micros),
