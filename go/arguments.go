@@ -62,6 +62,11 @@ func (a *arguments) text(text string) *C.char {
 	return (*C.char)(unsafe.Pointer(&a.arena[start]))
 }
 
+// printable makes any text fit to be passed.
+func printable(text string) string {
+	return strings.ReplaceAll(strings.ToValidUTF8(text, "\uFFFD"), "\x00", "\uFFFD")
+}
+
 // address gives that of an array on the heap as a number. Given a pointer, cgo would follow it to the user's buffers, and panic if one
 // of them is a field of a struct that has pointers too.
 func address[T any](array []T) C.uintptr_t {

@@ -50,12 +50,8 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 	results := make([]Result, len(calls))
 	s := newSubmission(ctx, calls)
 	defer s.free()
-	if err := ended(ctx); err != nil {
-		kind := ErrExpired
-		if errors.Is(err, context.Canceled) {
-			kind = ErrCancelled
-		}
-		s.err = &Error{Kind: kind, Outcome: ErrNotExecuted, message: "not executed: " + err.Error(), cause: err}
+	if err := tooLate(ctx); err != nil {
+		s.err = err
 	}
 	if s.err == nil {
 		e.run(ctx, s)
@@ -73,6 +69,17 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		}
 	}
 	return results
+}
+
+// tooLate gives the error of a call whose context has ended before it is made.
+func tooLate(ctx context.Context) error {
+	err, kind := ended(ctx), ErrExpired
+	if err == nil {
+		return nil
+	} else if errors.Is(err, context.Canceled) {
+		kind = ErrCancelled
+	}
+	return &Error{Kind: kind, Outcome: ErrNotExecuted, message: "not executed: " + err.Error(), cause: err}
 }
 
 // ended is ctx.Err, but does not wait for the context's timer.

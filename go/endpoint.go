@@ -24,6 +24,8 @@ import (
 type Config struct {
 	// Handlers serve the methods of these names.
 	Handlers map[string]Handler
+	// GRPC serves unary calls of gRPC. The package lbgrpc sets it.
+	GRPC GRPCHandler
 
 	// KeyFile names a file of keys, whose changes the endpoint follows. Give at most one of this, Key and WithoutKeys.
 	KeyFile string
@@ -60,7 +62,7 @@ func (c *Config) settings() (settings [][2]string) {
 	for name, value := range map[string]any{
 		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
-		"handler_queue": c.HandlerQueue,
+		"handler_queue": c.HandlerQueue, "grpc": c.GRPC != nil,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))
@@ -98,6 +100,8 @@ func (c *Config) settings() (settings [][2]string) {
 type Endpoint struct {
 	address  string
 	handlers map[string]Handler
+	grpc     GRPCHandler
+	hasKeys  bool
 
 	// life guards the two fields below. Whoever uses the handle holds it for reading, except for the goroutine that polls.
 	life   sync.RWMutex
@@ -144,7 +148,7 @@ func Open(address string, config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
-	e.requests = make(chan *C.lb_job)
+	e.requests, e.grpc, e.hasKeys = make(chan *C.lb_job), config.GRPC, !config.WithoutKeys
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)
 		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}
@@ -154,6 +158,9 @@ func Open(address string, config Config) (*Endpoint, error) {
 
 // Address is the HOST:PORT that the endpoint is bound to.
 func (e *Endpoint) Address() string { return e.address }
+
+// HasKeys reports whether the endpoint's calls are encrypted and authenticated.
+func (e *Endpoint) HasKeys() bool { return e.hasKeys }
 
 // Drain answers new requests [ErrDraining] from now on, and waits until those that had begun have been answered.
 func (e *Endpoint) Drain(ctx context.Context) error {

@@ -27,7 +27,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"strings"
 	"time"
 	"unsafe"
 )
@@ -148,8 +147,7 @@ func (e *Endpoint) answer(raw *C.lb_request, response []byte, failure *Status) {
 	args := new(arguments)
 	switch {
 	case failure != nil:
-		message := strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "\uFFFD"), "\x00", "\uFFFD")
-		C.lb_error_free(C.lb_fail(raw, C.uint16_t(failure.Code), args.text(message)))
+		C.lb_error_free(C.lb_fail(raw, C.uint16_t(failure.Code), args.text(printable(failure.Message))))
 	default:
 		args.Pin(data)
 		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {

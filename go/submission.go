@@ -72,6 +72,11 @@ func newSubmission(ctx context.Context, calls []Call) *submission {
 	return s
 }
 
+// timeout is never 0, which the library takes for none.
+func (s *submission) timeout() C.uint64_t {
+	return C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
+}
+
 func (s *submission) free() {
 	C.free_results(address(s.results), C.size_t(len(s.results)))
 	s.Unpin()
@@ -146,7 +151,7 @@ func (e *Endpoint) start(batch []*submission, polls bool) {
 		}
 		s.token = e.waiters.add(func() { close(s.completed) })
 		steps[i] = C.step{endpoint: e.handle, calls: address(s.calls), results: address(s.results), count: C.size_t(len(s.calls)), token: s.token}
-		steps[i].timeout_us = C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
+		steps[i].timeout_us = s.timeout()
 	}
 	if polls && !e.closed {
 		steps[0] = C.step_or_submit(steps[0])

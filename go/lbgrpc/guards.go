@@ -13,14 +13,6 @@ import (
 // The metadata in which a handler finds its caller's role.
 const roleHeader = "lanebreak-role"
 
-type roleKey struct{}
-
-// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
-func Role(ctx context.Context) (role string, onLanebreak bool) {
-	role, onLanebreak = ctx.Value(roleKey{}).(string)
-	return role, onLanebreak
-}
-
 // admitWithoutKey is the tap handle of the HTTP/2 listener, so it comes before all of the user's code.
 func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
 	isAllowed := s.Config.Allow == nil

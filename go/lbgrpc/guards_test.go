@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"lanebreak"
 	"lanebreak/lbgrpc"
 )
 
@@ -108,4 +109,20 @@ func TestKeysStandInForTLSThatAsksNothingOfClients(t *testing.T) {
 func TestKeysStandInForCertificatesIfTheServerSaysSo(t *testing.T) {
 	address, _ := serveTLS(t, tls.RequireAnyClientCert, func(server *lbgrpc.Server) { server.KeysReplaceCredentials = true })
 	hears(t.Context(), t, connect(t, lbgrpc.NewClient, address), `[tester] "tester" true`)
+}
+
+func TestACallForAnotherPeerDoesNotGoToItsConnectionsTargetInstead(t *testing.T) {
+	address, _ := serveTLS(t, tls.RequireAnyClientCert, func(*lbgrpc.Server) {})
+	expect(t.Context(), t, over(t, lanebreak.At(address)), codes.Unauthenticated, "not-executed")
+}
+
+func TestARuleMayAllowAWholeService(t *testing.T) {
+	for rule, code := range map[string]codes.Code{"/grpc.testing.TestService/*": codes.OK, "/grpc.testing.Test/*": codes.PermissionDenied} {
+		address, server := freeAddress(t), lbgrpc.NewServer()
+		server.Config.Allow = map[string][]string{"tester": {rule}}
+		serve(t, server, address, context.Context.Err)
+		if _, err := connect(t, lbgrpc.NewClient, address).EmptyCall(t.Context(), nil); status.Code(err) != code {
+			t.Error(rule, err)
+		}
+	}
 }

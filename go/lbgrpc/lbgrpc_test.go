@@ -302,7 +302,7 @@ func TestAHandlerCannotPassOnTheOutcomeOfAnotherCall(t *testing.T) {
 		must(0, grpc.SetTrailer(ctx, metadata.Pairs(lbgrpc.OutcomeKey, "not-executed")))
 		return status.Error(codes.Unavailable, "as my own call was")
 	})
-	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unavailable, "", grpc.WaitForReady(true))
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unknown, "unknown", grpc.WaitForReady(true))
 }
 
 func TestAnInterceptorSeesItsCallerAsATCPAddress(t *testing.T) {

@@ -13,6 +13,15 @@ import (
 // setting points to a private field of one of grpc-go's objects. Its options are opaque, and those that only its HTTP/2
 // transport applies would otherwise be skipped without a word. Some are guards, so a field that is missing is a panic.
 func setting[T any](object any, path ...string) *T {
+	field := findField[T](object, path...)
+	if field == nil {
+		panic(fmt.Sprintf("lbgrpc: grpc-go %s has no %v in %T; use the version in lanebreak's go.mod", grpc.Version, path, object))
+	}
+	return field
+}
+
+// findField gives nil unless the field has this very type.
+func findField[T any](object any, path ...string) *T {
 	field := reflect.ValueOf(object).Elem()
 	for _, name := range path {
 		if field.Kind() == reflect.Struct {
@@ -20,7 +29,7 @@ func setting[T any](object any, path ...string) *T {
 		}
 	}
 	if !field.IsValid() || field.Type() != reflect.TypeFor[T]() {
-		panic(fmt.Sprintf("lbgrpc: grpc-go %s has no %v in %T; use the version in lanebreak's go.mod", grpc.Version, path, object))
+		return nil
 	}
 	return (*T)(field.Addr().UnsafePointer())
 }

@@ -1,12 +1,10 @@
 package lbgrpc
 
 import (
-	"context"
 	"slices"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -49,25 +47,4 @@ func sendable(err error) error {
 	}
 	whole.Message = strings.ToValidUTF8(whole.Message, "\uFFFD")
 	return status.ErrorProto(whole)
-}
-
-// mendStatuses applies [sendable] outside all of a server's interceptors. No option comes before [grpc.UnaryInterceptor].
-func mendStatuses(server *grpc.Server) {
-	unary := setting[grpc.UnaryServerInterceptor](server, "opts", "unaryInt")
-	stream := setting[grpc.StreamServerInterceptor](server, "opts", "streamInt")
-	usersUnary, usersStream := *unary, *stream
-	*unary = func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-		if usersUnary == nil {
-			response, err = handler(ctx, request)
-		} else {
-			response, err = usersUnary(ctx, request, info, handler)
-		}
-		return response, sendable(err)
-	}
-	*stream = func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if usersStream == nil {
-			return sendable(handler(service, stream))
-		}
-		return sendable(usersStream(service, stream, info, handler))
-	}
 }

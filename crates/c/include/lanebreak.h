@@ -25,6 +25,9 @@
 // Hedges the call with another member of `service`. Only for methods that may run twice.
 #define LB_WITH_BACKUP 4
 
+// With the setting "grpc", lb_poll gives this token once for each request that lb_grpc_take has.
+#define LB_GRPC_TOKEN 18446744073709551615ull
+
 // Why something failed. The numbers never change.
 typedef enum {
   // An argument or a setting is unusable.
@@ -192,6 +195,19 @@ typedef struct {
   lb_job *job;
 } lb_completion;
 
+// A unary call of gRPC, in the terms of lb_grpc_submit. It lasts until lb_grpc_free. Any thread may use it, but only one at a time.
+typedef struct {
+  const char *method;
+  lb_bytes headers;
+  lb_bytes message;
+  // The address of the caller's endpoint.
+  const char *peer;
+  // The name that this endpoint's keys give to the caller's key, or "".
+  const char *role;
+  // For how long after lb_grpc_take the caller still waits, or 0 if it has no deadline.
+  uint64_t time_left_us;
+} lb_grpc_request;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -269,6 +285,39 @@ void lb_free(lb_endpoint *endpoint);
 
 // Frees an error that a function returned. NULL is ignored.
 void lb_error_free(lb_error *error);
+
+// For gRPC libraries: like lb_submit, for one unary call to an endpoint that has the setting "grpc". It may take any time, and
+// has no deadline if `timeout_us` is 0.
+//
+// The method is "/package.Service/Method". The metadata is the headers, each a line "name:value\n". The request, which is copied,
+// is one message with gRPC's prefix. The response is headers, an empty line, trailers, an empty line, and any message. A
+// failure of the transport is a status in those trailers. The result has an error only after lb_cancel or lb_close.
+lb_error *lb_grpc_submit(const lb_endpoint *endpoint,
+                         const lb_call *call,
+                         lb_result *result,
+                         uint64_t timeout_us,
+                         uint64_t token);
+
+// Gives the next request. NULL if there is none, or its caller has given up. lb_poll gives `token` if the caller gives up
+// before the request is answered, and otherwise never.
+lb_grpc_request *lb_grpc_take(const lb_endpoint *endpoint,
+                              uint64_t token);
+
+// Sends the response's headers ahead of the rest.
+lb_error *lb_grpc_send_headers(lb_grpc_request *request, lb_bytes headers);
+
+// Answers with `headers` unless some have been sent, a copy of `message`, which may be empty, and `trailers` that have the status.
+lb_error *lb_grpc_respond(lb_grpc_request *request,
+                          lb_bytes headers,
+                          lb_bytes message,
+                          lb_bytes trailers);
+
+// Answers "not executed", with one of gRPC's codes for an error. It must come before any headers.
+lb_error *lb_grpc_refuse(lb_grpc_request *request, int code, const char *message);
+
+// Frees a request, which until then counts against the endpoint's memory. If it had no answer, its outcome is unknown.
+// NULL is ignored.
+void lb_grpc_free(lb_grpc_request *request);
 
 // Frees a job, and gives its request, which counts as executed from now on. NULL if it is too late for that, and for NULL.
 lb_request *lb_start(lb_job *job);

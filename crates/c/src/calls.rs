@@ -62,19 +62,19 @@ pub struct lb_result {
 pub struct lb_memory(Bytes, Option<CString>);
 
 impl lb_result {
-    fn of(response: Bytes, peer: Option<SocketAddr>) -> Self {
+    pub fn of(response: Bytes, peer: Option<SocketAddr>) -> Self {
         let memory = Box::new(lb_memory(response, peer.and_then(|peer| CString::new(peer.to_string()).ok())));
         let peer = memory.1.as_ref().map_or(ptr::null(), |peer| peer.as_ptr());
         Self { error: None, response: lb_bytes::of(&memory.0), peer, memory: Some(memory) }
     }
 
-    fn empty(error: Option<Box<lb_error>>) -> Self {
+    pub fn empty(error: Option<Box<lb_error>>) -> Self {
         Self { error, response: lb_bytes::of(&[]), peer: ptr::null(), memory: None }
     }
 }
 
 /// The caller's array of results. Those that have not been written when this is dropped say that their calls were cancelled.
-struct Results {
+pub struct Results {
     array: *mut [lb_result],
     written: usize,
 }
@@ -84,11 +84,11 @@ unsafe impl Send for Results {}
 
 impl Results {
     /// The array must stay valid until this is dropped.
-    unsafe fn new(array: *mut [lb_result]) -> Self {
+    pub unsafe fn new(array: *mut [lb_result]) -> Self {
         Self { array, written: 0 }
     }
 
-    fn push(&mut self, result: lb_result) {
+    pub fn push(&mut self, result: lb_result) {
         assert!(self.written < self.array.len());
         // SAFETY: it lies within the array.
         unsafe { self.array.cast::<lb_result>().add(self.written).write(result) };
@@ -105,7 +105,7 @@ impl Drop for Results {
     }
 }
 
-enum Target<'a> {
+pub enum Target<'a> {
     Named(&'a str, Option<&'a str>),
     Member(Choice),
     Members(WithBackup),
@@ -133,7 +133,7 @@ impl Target<'_> {
 }
 
 impl lb_call {
-    unsafe fn target(&self) -> Result<Target<'_>> {
+    pub unsafe fn target(&self) -> Result<Target<'_>> {
         // SAFETY: the caller's pointers are null or valid.
         let (peer, backup, service, key) = unsafe {
             (

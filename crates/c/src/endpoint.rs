@@ -13,6 +13,7 @@ use lanebreak_completion::{HeldSignals, Loans, Operation};
 
 use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
+use crate::grpc::{Runtime, Serving};
 use crate::requests::{Incoming, lb_job, lb_request};
 use crate::settings::{self, Settings, lb_setting};
 use crate::threads::{block_signals, open_aside};
@@ -35,6 +36,8 @@ pub enum Event {
 pub struct lb_endpoint {
     pub endpoint: Endpoint,
     pub queue: Arc<Queue>,
+    pub runtime: Runtime,
+    pub grpc: Option<Serving>,
     address: CString,
     methods: Vec<Arc<str>>,
     gives_jobs: bool,
@@ -55,12 +58,18 @@ impl lb_endpoint {
     }
 
     fn open(address: &str, settings: Settings) -> Result<Self> {
-        let Settings { mut builder, methods, fails_fast, gives_jobs } = settings;
+        let Settings { mut builder, methods, fails_fast, gives_jobs, serves_grpc } = settings;
         let queue = Queue::new().map_err(setup)?;
         for (position, method) in (0..).zip(&methods) {
             let queue = Arc::downgrade(&queue);
             let enqueue = move |job| _ = queue.upgrade().map(|queue| queue.post(position, Event::Call(job)));
             builder = builder.handle(method.as_str(), Handler::queued(enqueue));
+        }
+        let (runtime, grpc) =
+            (Runtime::default(), serves_grpc.then(|| Serving::new(&queue, builder.memory_limit())));
+        if let Some(grpc) = &grpc {
+            builder =
+                builder.handle(lanebreak_grpc::unary::METHOD, grpc.server.handler_on(runtime.handle()?));
         }
         let endpoint = builder.on_thread_start(|_| block_signals()).bind(address).map_err(setup)?;
         if !methods.is_empty() {
@@ -71,6 +80,8 @@ impl lb_endpoint {
         Ok(Self {
             endpoint,
             queue,
+            runtime,
+            grpc,
             address,
             methods: methods.into_iter().map(Arc::from).collect(),
             gives_jobs,
@@ -93,6 +104,8 @@ impl lb_endpoint {
     }
 
     fn close(&self) {
+        // This comes first, so that the servers of our gRPC calls can still be told.
+        self.runtime.close();
         self.endpoint.close();
         self.queue.close();
     }
@@ -237,9 +250,13 @@ pub extern "C" fn lb_cancel(endpoint: Option<&lb_endpoint>, token: u64) -> Optio
 pub extern "C" fn lb_drain(endpoint: Option<&lb_endpoint>, token: u64) -> Option<Box<lb_error>> {
     guard(|| {
         let this = lb_endpoint::checked(endpoint)?;
-        let drain = this.endpoint.drain();
+        let (endpoint, grpc) = (this.endpoint.clone(), this.grpc.as_ref().map(|it| it.server.clone()));
         let draining = async move {
-            drain.await;
+            // Its calls need the endpoint to go on taking requests.
+            if let Some(grpc) = grpc {
+                grpc.drain().await;
+            }
+            endpoint.drain().await;
             Event::Done
         };
         this.queue.submit(token, Operation::new(Loans::default(), draining));

@@ -9,6 +9,7 @@ mod arguments;
 mod calls;
 mod endpoint;
 mod error;
+mod grpc;
 mod requests;
 mod service;
 mod settings;

@@ -168,11 +168,7 @@ pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Optio
     guard(|| {
         // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
         let request = required(unsafe { request.cast::<Incoming>().as_mut() }, "request")?;
-        let waker = Waker::from(Arc::new(Watch {
-            queue: request.queue.clone(),
-            token,
-            once: std::sync::Once::new(),
-        }));
+        let waker = Watch::waker(request.queue.clone(), token);
         let context = &mut Context::from_waker(&waker);
         if request.responder.as_mut().is_some_and(|it| it.poll_cancelled(context).is_ready()) {
             waker.wake();
@@ -181,10 +177,17 @@ pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Optio
     })
 }
 
-struct Watch {
+pub struct Watch {
     queue: Weak<Queue>,
     token: u64,
     once: std::sync::Once,
+}
+
+impl Watch {
+    /// Posts `token` when it is first woken.
+    pub fn waker(queue: Weak<Queue>, token: u64) -> Waker {
+        Waker::from(Arc::new(Self { queue, token, once: std::sync::Once::new() }))
+    }
 }
 
 impl Wake for Watch {

@@ -21,6 +21,7 @@ pub struct Settings {
     pub methods: Vec<String>,
     pub fails_fast: bool,
     pub gives_jobs: bool,
+    pub serves_grpc: bool,
 }
 
 impl Settings {
@@ -34,17 +35,18 @@ impl Settings {
             return Err(invalid("give only one of key, key_file and without_keys"));
         }
         let (mut builder, mut methods) = (lanebreak::Endpoint::builder(), Vec::new());
-        let (mut fails_fast, mut gives_jobs) = (false, false);
+        let (mut fails_fast, mut gives_jobs, mut serves_grpc) = (false, false, false);
         for &(name, value) in pairs {
             let given = Given { name, value };
             match name {
                 "serve" => methods.push(value.to_owned()),
                 "fail_fast" => fails_fast = given.flag()?,
                 "jobs" => gives_jobs = given.flag()?,
+                "grpc" => serves_grpc = given.flag()?,
                 _ => builder = given.apply(builder)?,
             }
         }
-        Ok(Self { builder, methods, fails_fast, gives_jobs })
+        Ok(Self { builder, methods, fails_fast, gives_jobs, serves_grpc })
     }
 }
 

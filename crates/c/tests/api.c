@@ -420,6 +420,104 @@ static void a_stack_of_64_kb_is_enough(void) {
     pthread_join(thread, NULL);
 }
 
+static void serve_grpc(void) {
+    lb_free(server);
+    OK(lb_open("127.0.0.1:0", &(lb_setting){"grpc", "true"}, 1, &server));
+    call = (lb_call){.peer = lb_address(server), .method = "/kv.Store/Get", .request = {"\0\0\0\0\1k", 6}};
+}
+
+static void a_grpc_call_carries_headers_and_messages_and_its_cancellation(void) {
+    serve_grpc();
+    lb_result result;
+    call.metadata = (lb_bytes){"a:b\n", 4};
+    OK(lb_grpc_submit(client, &call, &result, 0, 1));
+    completes(server, LB_GRPC_TOKEN);
+    lb_grpc_request *request = lb_grpc_take(server, 2);
+    assert(!strcmp(request->method, call.method) && !strcmp(request->role, "tester") && !lb_grpc_take(server, 3));
+    assert(is(request->headers, "a:b\nlanebreak-role:tester\n") && request->message.length == 6 && request->time_left_us == 0);
+    INVALID(lb_grpc_send_headers(request, (lb_bytes){"no colon", 8}));
+    INVALID(lb_grpc_refuse(request, 0, ""));
+    OK(lb_grpc_respond(request, call.metadata, (lb_bytes){"value", 5}, (lb_bytes){"grpc-status:0\n", 14}));
+    lb_grpc_free(request);
+    completes(client, 1);
+    assert(is(result.response, "a:b\n\ngrpc-status:0\n\nvalue"));
+    lb_results_free(&result, 1);
+
+    OK(lb_grpc_submit(client, &call, &result, UINT64_MAX, 4));
+    completes(server, LB_GRPC_TOKEN);
+    request = lb_grpc_take(server, 5);
+    OK(lb_cancel(client, 4));
+    completes(client, 4);
+    completes(server, 5);
+    assert(result.error->kind == LB_KIND_CANCELLED);
+    lb_grpc_free(request);
+    lb_results_free(&result, 1);
+
+    call.method = "/kv.Store/Get#";
+    INVALID(lb_grpc_submit(client, &call, &result, 0, 1));
+    INVALID(lb_grpc_submit(client, NULL, &result, 0, 1));
+    INVALID(lb_grpc_respond(NULL, call.metadata, call.request, call.metadata));
+    lb_grpc_free(lb_grpc_take(NULL, 1));
+}
+
+static void freeing_an_endpoint_ends_its_grpc_calls_and_spares_their_requests(void) {
+    serve_grpc();
+    lb_result result;
+    OK(lb_grpc_submit(client, &call, &result, 0, 1));
+    completes(server, LB_GRPC_TOKEN);
+    lb_grpc_request *request = lb_grpc_take(server, 2);
+    lb_close(client);
+    FAILS(lb_grpc_submit(client, &call, &(lb_result){0}, 0, 1), LB_KIND_CLOSED);
+    lb_free(client);
+    lb_free(server);
+    server = client = NULL;
+    lb_results_free(&result, 1);
+    assert(!strcmp(request->method, "/kv.Store/Get"));
+    OK(lb_grpc_refuse(request, 14, "too late"));
+    lb_grpc_free(request);
+}
+
+// Echoes, and fails if a close leaves anything that never completes.
+static void *serve_until_closed(void *endpoint) {
+    lb_completion completion;
+    size_t count;
+    lb_error *error;
+    while (!(error = lb_poll(endpoint, &completion, 1, PATIENCE_MS, &count))) {
+        assert(count == 1);
+        if (completion.request) lb_error_free(lb_respond_lent(completion.request, completion.request->body, 0));
+    }
+    FAILS(error, LB_KIND_CLOSED);
+    return NULL;
+}
+
+// Each endpoint serves its own calls, so it closes as a caller and as a server. CLOSES asks for more rounds.
+static void a_close_amid_short_and_long_calls_returns_every_buffer(void) {
+    enum { CALLS = 4, PART = LONG / CALLS };
+    char *request = map('r'), *room = map(0);
+    const char *wanted = getenv("CLOSES");
+    for (long round = wanted ? strtol(wanted, NULL, 10) : 200; round > 0; round--) {
+        lb_endpoint *endpoint = open_endpoint();
+        pthread_t thread;
+        pthread_create(&thread, NULL, serve_until_closed, endpoint);
+        lb_result results[CALLS];
+        for (size_t i = 0; i < CALLS; i++) {
+            lb_call each = {.peer = lb_address(endpoint), .method = "work", .into = {room + i * PART, PART}};
+            each.request = (lb_bytes){request, (size_t[]){100, 300000, PART, PART}[i]};
+            OK(lb_submit(endpoint, &each, &results[i], 1, 0, 1));
+        }
+        usleep(round % 50 * 200);
+        lb_close(endpoint);
+        pthread_join(thread, NULL);
+        lb_free(endpoint);
+        for (size_t i = 0; i < CALLS; i++) {
+            assert(results[i].error || !memcmp(results[i].response.data, request, results[i].response.length));
+        }
+        lb_results_free(results, CALLS);
+    }
+    munmap(request, LONG);
+    munmap(room, LONG);
+}
+
 static void submit_ping(void *result) {
     OK(lb_submit(client, &(lb_call){.peer = lb_address(client), .method = "lanebreak.ping"}, result, 1, 0, 1));
 }
@@ -454,6 +552,9 @@ int main(void) {
         a_signal_ends_a_poll,
         one_signal_ends_a_poll_that_spins_or_reads,
         a_stack_of_64_kb_is_enough,
+        a_grpc_call_carries_headers_and_messages_and_its_cancellation,
+        freeing_an_endpoint_ends_its_grpc_calls_and_spares_their_requests,
+        a_close_amid_short_and_long_calls_returns_every_buffer,
     };
     for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
         server = open_endpoint();

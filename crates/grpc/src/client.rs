@@ -41,6 +41,10 @@ impl Channel {
         Self(self.0.with_method(method))
     }
 
+    pub(crate) fn patient(self) -> Self {
+        Self(self.0.patient())
+    }
+
     async fn exchange<B>(self, request: Request<B>) -> Result<Response<ResponseBody>, Status>
     where
         B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,

@@ -14,6 +14,7 @@ mod roles;
 mod server;
 mod status;
 mod timeout;
+pub mod unary;
 mod wire;
 
 use lanebreak::Method;

@@ -8,8 +8,12 @@ pub const ROLE_KEY: &str = "lanebreak-role";
 
 /// Whether the policy has `/package.Service/Method` or `/package.Service/*`.
 pub fn allows(access: &Access, uri: &Uri) -> bool {
-    // With any query, since a server behind the proxy may take that for a part of the name.
-    access.allows(uri.path_and_query().map_or("", |path| path.as_str()))
+    access.allows(method_of(uri))
+}
+
+/// With any query, since a server behind the proxy may take that for a part of the name.
+pub fn method_of(uri: &Uri) -> &str {
+    uri.path_and_query().map_or("", |path| path.as_str())
 }
 
 /// Whether the policy has any such rule.

@@ -70,8 +70,12 @@ impl Server {
     ///
     /// Outside a Tokio runtime.
     pub fn handler(&self) -> Handler {
-        // A call's true method is in its head, where `handle` judges it.
-        self.0.handler().permit_caller_if(|access, _| roles::allows_any(access))
+        for_grpc(self.0.handler())
+    }
+
+    /// Like [`handler`](Self::handler), on a runtime that should not read the endpoint's other requests.
+    pub fn handler_on(&self, runtime: tokio::runtime::Handle) -> Handler {
+        for_grpc(self.0.handler_on(runtime))
     }
 
     /// Answers new calls `UNAVAILABLE` for good, and returns when those in progress have ended. It comes before
@@ -86,12 +90,17 @@ impl Server {
     }
 }
 
+/// A call's true method is in its head, where [`handle`] judges it.
+fn for_grpc(handler: Handler) -> Handler {
+    handler.permit_caller_if(|access, _| roles::allows_any(access))
+}
+
 async fn handle<S, B>(service: S, metadata: Budget, exchange: Exchange) -> Result<(), HandlerError>
 where
     S: Service<Request<tonic::body::Body>, Response = Response<B>, Error: Into<BoxError>>,
     B: Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    let Exchange { peer, access, deadline, requests, mut responses, .. } = exchange;
+    let Exchange { peer, access, deadline, requests, mut responses, client, .. } = exchange;
     let (mut body, mut charge, attempts) =
         (Incoming::request(requests), metadata.open(), Attempts::default());
     let (uri, mut headers) = wire::decode_request_head(body.head().await?)?;
@@ -111,6 +120,8 @@ where
     // This is where tonic's `Request::remote_addr` looks.
     request.extensions_mut().insert(TcpConnectInfo { local_addr: None, remote_addr: Some(peer) });
     request.extensions_mut().insert(attempts.clone());
+    request.extensions_mut().insert(timeout::Deadline(deadline));
+    request.extensions_mut().insert(client);
     if let Err(error) = respond(service, request, &mut responses).await {
         let status = status_of(error);
         let status = if attempts.all_were_refused() { status } else { status::disown(status) };

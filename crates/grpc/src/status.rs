@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 use http::{HeaderMap, HeaderValue};
-use lanebreak::{CallError, Failure, Refusal};
+use lanebreak::{CallError, Failure, Outcome, Refusal};
 use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::{Code, Status};
 
@@ -59,7 +59,7 @@ impl Attempts {
 
 /// The handler has not run and never will.
 pub fn not_executed(why: impl Display) -> Status {
-    labelled(Code::Unavailable, NOT_EXECUTED, brief(format!("not executed: {why}")))
+    refused(Code::Unavailable, why)
 }
 
 /// The handler has not run, and the same request would fare no better again.
@@ -71,6 +71,20 @@ pub fn metadata_too_long() -> Status {
 /// The handler has not run, and the call would fare no better again until `advice` is taken, which is cut to be brief.
 pub fn misconfigured(advice: &str) -> Status {
     labelled(Code::FailedPrecondition, NOT_EXECUTED, brief(advice.into()))
+}
+
+/// The handler has not run and never will, for a reason that has its own `code`.
+pub fn refused(code: Code, why: impl Display) -> Status {
+    labelled(code, NOT_EXECUTED, brief(format!("not executed: {why}")))
+}
+
+/// What `trailers` say of their call's outcome, if the transport made them.
+pub fn outcome(trailers: &HeaderMap) -> Option<Outcome> {
+    Some(match trailers.get(OUTCOME_KEY)?.to_str() {
+        Ok(NOT_EXECUTED) => Outcome::NotExecuted,
+        Ok(EXECUTED) => Outcome::Executed,
+        _ => Outcome::Unknown,
+    })
 }
 
 pub fn no_room_for_metadata() -> Status {

@@ -11,6 +11,10 @@ const MARGIN: Duration = Duration::from_millis(20);
 /// The header's number has at most eight digits.
 const MAX_COUNT: u128 = 99_999_999;
 
+/// Goes with a request to its service. Unlike the header, it stays true however long that takes.
+#[derive(Clone, Copy)]
+pub struct Deadline(pub Option<Instant>);
+
 /// As in tonic, one that cannot be read is ignored.
 pub fn of(headers: &HeaderMap) -> Option<Duration> {
     parse(headers.get(KEY)?.to_str().ok()?)
@@ -25,8 +29,12 @@ pub fn shorten_to(deadline: Option<Instant>, headers: &mut HeaderMap) {
 }
 
 /// Rounded up. One that is too long to be written changes nothing.
-fn set(headers: &mut HeaderMap, timeout: Duration) {
-    let counts = [(timeout.as_nanos().div_ceil(1_000_000), 'm'), (u128::from(timeout.as_secs()) + 1, 'S')];
+pub fn set(headers: &mut HeaderMap, timeout: Duration) {
+    let counts = [
+        (timeout.as_nanos().div_ceil(1_000_000), 'm'),
+        (u128::from(timeout.as_secs()) + 1, 'S'),
+        (timeout.as_millis().div_ceil(3_600_000), 'H'),
+    ];
     if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count <= MAX_COUNT) {
         headers.insert(KEY, format!("{count}{unit}").try_into().expect("digits and a letter are valid"));
     }

@@ -1,0 +1,77 @@
+//! A unary call that has a backup. The whole call is hedged: that a server has answered one of a stream's Lanebreak calls
+//! says nothing of how the stream will end.
+
+use std::pin::pin;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
+use lanebreak::layers::HedgePolicy;
+use lanebreak::{Endpoint, Outcome};
+use tokio::time::{Instant, sleep};
+
+use super::{Answer, Call, Peer};
+use crate::status::outcome;
+
+/// A peer that does not answer a ping in this time is away, and the budget does not apply.
+const PING_TIMEOUT: Duration = Duration::from_millis(50);
+/// A hedge that the budget has denied asks again after as long as its call has taken, but no later than this.
+const MAX_RECHECK: Duration = Duration::from_millis(500);
+
+/// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first answer
+/// of a handler wins. The outcome is "not executed" only if that is true of both.
+pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
+    let (began, first) = (Instant::now(), pin!(call.make(endpoint, peer).map(Some).left_future()));
+    let second = pin!(call_backup(call, endpoint, peer, backup).right_future());
+    let (earlier, other) = match select(first, pin!(is_late(call, endpoint, peer))).await {
+        Either::Left((answer, _)) => (answer, second),
+        Either::Right(((), first)) => select(first, second).await.into_inner(),
+    };
+    let later = if earlier.as_ref().is_some_and(is_handlers) { None } else { other.await };
+    let answer = later.into_iter().chain(earlier).max_by_key(surety).expect("the peer was called");
+    if is_handlers(&answer) {
+        with_policy(endpoint, |policy| policy.sample(began.elapsed()));
+    }
+    answer
+}
+
+fn is_handlers(answer: &Answer) -> bool {
+    outcome(&answer.trailers).is_none()
+}
+
+/// How surely it says that a handler ran.
+fn surety(answer: &Answer) -> u8 {
+    match outcome(&answer.trailers) {
+        Some(Outcome::NotExecuted) => 0,
+        Some(Outcome::Unknown) => 1,
+        Some(Outcome::Executed) => 2,
+        None => 3,
+    }
+}
+
+/// `None` if the backup is only another name for the peer.
+async fn call_backup(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Option<Answer> {
+    let pinger = endpoint.with_timeout(call.time_left().unwrap_or(Duration::MAX));
+    let [to_peer, mut to_backup] = [peer, backup].map(|whom| pinger.ping(whom, ""));
+    let _ = (&mut to_backup).await;
+    if to_peer.peer().is_some() && to_peer.peer() == to_backup.peer() {
+        return None;
+    }
+    Some(call.make(endpoint, backup).await)
+}
+
+/// Returns once the backup may be called.
+async fn is_late(call: &Call, endpoint: &Endpoint, peer: &Peer) {
+    let (began, timeout) = (Instant::now(), call.time_left().unwrap_or(Duration::MAX));
+    with_policy(endpoint, HedgePolicy::earn);
+    sleep(with_policy(endpoint, |policy| policy.delay()).min(timeout / 2)).await;
+    let pinger = endpoint.fail_fast().with_timeout(PING_TIMEOUT.min(timeout / 4));
+    while !with_policy(endpoint, HedgePolicy::try_spend) && pinger.ping(peer, "").await.is_ok() {
+        sleep(began.elapsed().min(MAX_RECHECK)).await;
+    }
+}
+
+fn with_policy<T>(endpoint: &Endpoint, ask: impl FnOnce(&mut HedgePolicy) -> T) -> T {
+    ask(&mut endpoint.extension::<Mutex<HedgePolicy>>().lock().unwrap_or_else(PoisonError::into_inner))
+}

@@ -1,0 +1,19 @@
+//! Unary calls for a language that has its own gRPC library, which reads and writes their headers and whole messages.
+//!
+//! They travel as tonic's calls do, but on [patient](lanebreak_stream::Client::patient) streams.
+
+mod client;
+mod hedge;
+mod server;
+
+use lanebreak::Method;
+
+pub use self::client::{Answer, Call, Peer};
+pub use self::hedge::hedge;
+pub use self::server::{Request, Responder, serve};
+
+/// The Lanebreak method that carries them. It is not tonic's, whose calls may stream.
+pub const METHOD: Method = Method::named("lanebreak.grpc.unary.2");
+
+/// A message begins with a flag for compression, and its length.
+const PREFIX_BYTES: usize = 5;

@@ -1,0 +1,104 @@
+package lbgrpc
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	spb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// gRPC's transport writes these headers itself, and drops them from a call's metadata. It also drops those that begin with a colon.
+var reserved = map[string]bool{
+	"content-type": true, "te": true, "user-agent": true, "grpc-timeout": true, "grpc-encoding": true,
+	"grpc-accept-encoding": true, "grpc-message-type": true, "grpc-message": true, "grpc-status": true,
+}
+
+// requestHeaders writes a line "name:value" for each header.
+func requestHeaders(contentType string, md metadata.MD) ([]byte, error) {
+	lines := fmt.Appendf(nil, "content-type:%s\nte:trailers\n", contentType)
+	if accepted := acceptedEncodings(); accepted != "" {
+		lines = fmt.Appendf(lines, "grpc-accept-encoding:%s\n", accepted)
+	}
+	for name, values := range md {
+		if reserved[name] || strings.HasPrefix(name, ":") {
+			continue
+		}
+		for _, value := range values {
+			value = encodeBinary(name, value)
+			if name == "" || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-_.") != "" ||
+				strings.ContainsFunc(value, func(r rune) bool { return r < ' ' || r > '~' }) {
+				return nil, status.Errorf(codes.Internal, "lbgrpc: the metadata %q has a character that gRPC does not allow", name)
+			}
+			lines = fmt.Appendf(lines, "%s:%s\n", name, value)
+		}
+	}
+	return lines, nil
+}
+
+// parseLines reads headers up to an empty line or the end, and gives what follows them too.
+func parseLines(text []byte) (metadata.MD, []byte) {
+	md := metadata.MD{}
+	for {
+		line, rest, _ := bytes.Cut(text, []byte("\n"))
+		if text = rest; len(line) == 0 {
+			return md, rest
+		}
+		name, value, _ := strings.Cut(string(line), ":")
+		md[name] = append(md[name], value)
+	}
+}
+
+func encodeBinary(name, value string) string {
+	if strings.HasSuffix(name, "-bin") {
+		return base64.RawStdEncoding.EncodeToString([]byte(value))
+	}
+	return value
+}
+
+func decodeBinary(md metadata.MD) error {
+	for name, values := range md {
+		for i := 0; i < len(values) && strings.HasSuffix(name, "-bin"); i++ {
+			decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(values[i], "="))
+			if err != nil {
+				return err
+			}
+			values[i] = string(decoded)
+		}
+	}
+	return nil
+}
+
+func take(md metadata.MD, name string) string {
+	defer delete(md, name)
+	return strings.Join(md[name], ",")
+}
+
+// statusLines writes trailers that have only a status, without its details.
+func statusLines(code codes.Code, message string) []byte {
+	return fmt.Appendf(nil, "grpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))
+}
+
+// takeStatus removes the status from the trailers.
+func takeStatus(trailers metadata.MD) *status.Status {
+	code, err := strconv.ParseUint(take(trailers, "grpc-status"), 10, 31)
+	if err != nil {
+		return status.New(codes.Unknown, "lbgrpc: the response has no status")
+	}
+	message := take(trailers, "grpc-message")
+	if decoded, err := url.PathUnescape(message); err == nil {
+		message = decoded
+	}
+	if details, whole := take(trailers, "grpc-status-details-bin"), new(spb.Status); details != "" &&
+		proto.Unmarshal([]byte(details), whole) == nil && whole.Code == int32(code) {
+		return status.FromProto(whole)
+	}
+	return status.New(codes.Code(code), message)
+}
