@@ -56,8 +56,24 @@ type observer struct{}
 // TagRPC makes the caller's address a [*net.TCPAddr] again, as programs assume that it is. ServeHTTP gives it a private type.
 func (observer) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	if r := runOf(ctx); r != nil {
-		return peer.NewContext(ctx, &r.peer)
+		return peer.NewContext(blamingDeadline(ctx), &r.peer)
 	}
+	return ctx
+}
+
+// blamingDeadline gives a context that ends with its parent, but never as cancelled once its deadline has passed. At that moment
+// ServeHTTP and the library each cancel the call too.
+func blamingDeadline(parent context.Context) context.Context {
+	deadline, ok := parent.Deadline()
+	if !ok {
+		return parent
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(parent), deadline)
+	context.AfterFunc(parent, func() {
+		if time.Until(deadline) > 0 {
+			cancel()
+		}
+	})
 	return ctx
 }
 
