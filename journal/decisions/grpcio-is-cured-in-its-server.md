@@ -56,6 +56,8 @@ Uploads of 1 MB messages through test builds of the proxies moved 300 to 350 MB/
 
 ## The proxy
 
+This part and the next describe the first guard. It now [refuses every call](../bugs/fixed/bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md) to a server that it does not know, and holds nothing.
+
 **The invariant:** `proxy out` sends `END_STREAM` only if the client did. It knows a C core by an HTTP/2 setting, and gives one streamed requests only if the interceptor answers a probe, or `--server-checks-uploads` is given.
 
 - **Each connection is probed**, when it first carries a request that has not all arrived. A probe at start-up would fail a proxy that starts first. An answer that connections shared, as the old question about compression was,

@@ -45,7 +45,7 @@ pub struct Out {
     /// The TCP address of the gRPC server, without TLS
     #[arg(long, value_name = "HOST:PORT")]
     upstream: String,
-    /// The server tells a cut upload from a whole one by its messages. Without this, gRPC's C core gets streamed requests only if it has Lanebreak's Python interceptor
+    /// The server takes no streams of requests, or tells a cut one from a whole one. Without this, it is given calls only if it is in Go, Java or tonic, or has Lanebreak's Python interceptor
     #[arg(long)]
     server_checks_uploads: bool,
     #[command(flatten)]

@@ -13,6 +13,7 @@ import functools
 import gc
 import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import grpc
@@ -48,7 +49,7 @@ class Interceptor(grpc.ServerInterceptor):
         handler_call_details: grpc.HandlerCallDetails,
     ) -> grpc.RpcMethodHandler[Any, Any] | None:
         if handler_call_details.method == _PROBE_METHOD:
-            return grpc.unary_unary_rpc_method_handler(lambda request, context: _PROBE_ANSWER)
+            return grpc.unary_unary_rpc_method_handler(_ThreadedProbe())
         return _guarded(continuation(handler_call_details), _guard_threaded)
 
 
@@ -66,6 +67,17 @@ class AsyncInterceptor(grpc.aio.ServerInterceptor):
         if handler_call_details.method == _PROBE_METHOD:
             return grpc.unary_unary_rpc_method_handler(_answer_probe)
         return _guarded(await continuation(handler_call_details), _guard_asyncio)
+
+
+class _ThreadedProbe:
+    """It has its own thread, so that a call does not wait twice for a server whose threads are all busy."""
+
+    def __init__(self) -> None:
+        self.experimental_thread_pool = ThreadPoolExecutor(1)
+
+    def __call__(self, request: bytes, context: object) -> bytes:
+        self.experimental_thread_pool.shutdown(wait=False)
+        return _PROBE_ANSWER
 
 
 async def _answer_probe(request: bytes, context: object) -> bytes:

@@ -157,19 +157,33 @@ def test_a_server_without_the_interceptor_is_given_no_streamed_request(style: st
     run(test, interceptors="", style=style)
 
 
-def test_without_the_interceptor_one_message_over_the_limit_looks_empty_with_or_without_the_proxies() -> None:
-    """This is why the guide demands the interceptor. The proxy must pass the same bytes to a unary method."""
+@pytest.mark.parametrize("style", UPLOAD)
+@pytest.mark.parametrize(
+    "options", ["", "http2.true_binary=0", "http2.true_binary=0 http2.bdp_probe=0 http2.max_frame_size=16384"]
+)
+def test_a_server_without_the_interceptor_is_given_no_upload_however_short(options: str, style: str) -> None:
+    async def test(rig: Rig) -> None:
+        for messages in [], [b"m"], [b"m" * 5_000_000], [b"m", b"m"]:
+            assert await rig.verdict(*messages) == REFUSED
+        rig.kill_server()
+        assert await rig.server.seen() == ""
+
+    run(test, interceptors="", options=options, style=style)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-a-vouched-for-c-core-takes-cut-uploads-for-whole"
+)
+def test_with_the_flag_and_no_interceptor_a_message_over_the_limit_cuts_its_upload() -> None:
+    """grpcio stands in for C++ and Ruby, which have no interceptor."""
 
     async def test(rig: Rig) -> None:
-        for address in [rig.upstream, rig.inlet]:
-            async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as rig.channel:
-                endings = set()
-                for _ in range(5):
-                    assert await rig.upload([b"m" * 5_000_000]).code() != grpc.StatusCode.OK
-                    endings.add(await rig.server.seen())
-                assert "complete" in endings
+        for _ in range(50):
+            assert await rig.upload([b"m" * 5_000_000]).code() != grpc.StatusCode.OK
+            if await rig.server.seen() == "complete":
+                pytest.fail("the upload looked whole")
 
-    run(test, interceptors="", options="")
+    run(test, interceptors="", options="", flags="--server-checks-uploads")
 
 
 def test_the_proxy_says_once_what_to_add_to_its_server(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -184,12 +198,12 @@ def test_the_proxy_says_once_what_to_add_to_its_server(monkeypatch: pytest.Monke
 
 
 @pytest.mark.parametrize("interceptors", ["", "denial", "guard"])
-def test_unary_calls_of_any_length_pass_with_or_without_the_interceptor(interceptors: str) -> None:
+def test_unary_calls_of_any_length_pass_with_the_interceptor_or_the_flag(interceptors: str) -> None:
     async def test(rig: Rig) -> None:
         for length in [0, 100, 300_000, 40 << 20]:
             assert int(await rig.channel.unary_unary("/Generic/length")(bytes(length))) == length
 
-    run(test, interceptors)
+    run(test, interceptors, flags="" if interceptors == "guard" else "--server-checks-uploads")
 
 
 def test_the_flag_lets_requests_stream_to_a_server_without_the_interceptor() -> None:

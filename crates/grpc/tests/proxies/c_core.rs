@@ -1,26 +1,29 @@
 //! The frames that `proxy out` sends to a stand-in for gRPC's C core, with and without the interceptor.
 
-use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use http::Request;
 use http_body::Frame;
+use lanebreak_grpc::proxy::Upstream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::raw::{DATA, END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS, frame};
-use crate::support::{Frames, Process, listener, message, plain, post, soon, verdict};
+use crate::support::{Frames, Process, listener, message, post, soon, verdict};
 
 const ACK: u8 = 1;
 const WINDOW_UPDATE: u8 = 8;
 const STATUS_200: &[u8] = b"\x88";
+const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
+/// Frames of 4 MiB, which is also what a C core with `grpc.http2.true_binary` off allows.
+const LONG_FRAMES: &[u8] = b"\0\x05\0\x40\0\0";
 const INTERCEPTOR: &[u8] = b"uploads are checked";
 
 /// The server's end of a connection. It answers the proxy's `SETTINGS` only while it reads.
@@ -37,11 +40,14 @@ const RESET: Ending = Ending::Reset(h2::Reason::INTERNAL_ERROR);
 
 impl Core {
     async fn accept(listener: &TcpListener) -> Self {
-        const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
+        Self::accept_with(listener, C_CORES_SETTING).await
+    }
+
+    async fn accept_with(listener: &TcpListener, settings: &[u8]) -> Self {
         let (mut socket, _) = soon(listener.accept()).await.unwrap();
         socket.set_nodelay(true).unwrap();
         socket.read_exact(&mut [0; 24]).await.unwrap();
-        socket.write_all(&frame(SETTINGS, 0, 0, C_CORES_SETTING)).await.unwrap();
+        socket.write_all(&frame(SETTINGS, 0, 0, settings)).await.unwrap();
         Self(socket)
     }
 
@@ -100,16 +106,17 @@ impl Core {
         self.answer(stream, response, code).await;
     }
 
-    /// Reads what the proxy has written, answers nothing, and returns whether the connection has closed.
-    fn is_closed(&self) -> bool {
-        loop {
-            match self.0.try_read(&mut [0; 1 << 10]) {
-                Ok(1..) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-                _ => return true,
-            }
-        }
+    /// Answers the first probe with `UNIMPLEMENTED`.
+    async fn lack_probe(&mut self, words: &str) {
+        assert_eq!(self.read_request().await, (message(b"").into(), Ending::EndStream));
+        let fields = b"\0\x0bgrpc-status\x0212\0\x0cgrpc-message";
+        let block = [STATUS_200, fields, &[words.len() as u8], words.as_bytes()].concat();
+        self.0.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, &block)).await.unwrap();
     }
+}
+
+fn guarded(server: SocketAddr) -> Upstream {
+    Upstream::new(&server.to_string()).unwrap()
 }
 
 /// A request with `data`, which has already arrived, and then `rest`.
@@ -134,7 +141,7 @@ async fn the_server_gets_end_stream_only_if_the_client_sent_it_wherever_the_uplo
     {
         let (data, (stop, stopped)) = (two_messages().slice(..length), oneshot::channel());
         let rest = stopped.into_stream().filter_map(async |ending| ending.unwrap());
-        let call = tokio::spawn(plain(address).oneshot(upload(&data, rest)));
+        let call = tokio::spawn(guarded(address).oneshot(upload(&data, rest)));
         let mut core = Core::accept(&listener).await;
         core.answer_probe(1, INTERCEPTOR, Code::Ok).await;
         assert_eq!(core.next().await.unwrap().0, HEADERS);
@@ -161,7 +168,7 @@ async fn the_shutdown_of_the_proxys_runtime_sends_no_end_stream_and_no_false_byt
     // The long one outruns the server's window, so the shutdown comes within it.
     for data in [two_messages(), message(&[7; 1_000_000])] {
         let proxy = Process::start();
-        let call = proxy.runtime.spawn(plain(address).oneshot(upload(&data, stream::pending())));
+        let call = proxy.runtime.spawn(guarded(address).oneshot(upload(&data, stream::pending())));
         let mut core = Core::accept(&listener).await;
         core.answer_probe(1, INTERCEPTOR, Code::Ok).await;
         assert_eq!(core.next().await.unwrap().0, HEADERS);
@@ -176,7 +183,7 @@ async fn the_shutdown_of_the_proxys_runtime_sends_no_end_stream_and_no_false_byt
 async fn only_the_interceptors_own_answer_lets_requests_stream() {
     let (listener, address) = listener().await;
     for (response, code) in [(&b""[..], Code::Unimplemented), (b"", Code::Ok), (b"an echo", Code::Ok)] {
-        let call = tokio::spawn(plain(address).oneshot(upload(&two_messages(), stream::empty())));
+        let call = tokio::spawn(guarded(address).oneshot(upload(&two_messages(), stream::empty())));
         let mut core = Core::accept(&listener).await;
         core.answer_probe(1, response, code).await;
         let refusal = soon(call).await.unwrap().unwrap_err();
@@ -192,7 +199,7 @@ async fn only_the_interceptors_own_answer_lets_requests_stream() {
 #[tokio::test]
 async fn a_server_that_was_too_busy_for_the_probe_is_asked_again() {
     let (listener, address) = listener().await;
-    let upstream = plain(address);
+    let upstream = guarded(address);
     let call = || tokio::spawn(upstream.clone().oneshot(upload(&two_messages(), stream::empty())));
     let (first, mut core) = (call(), Core::accept(&listener).await);
     core.answer_probe(1, b"", Code::ResourceExhausted).await;
@@ -204,91 +211,46 @@ async fn a_server_that_was_too_busy_for_the_probe_is_asked_again() {
 }
 
 #[tokio::test]
-async fn without_the_interceptor_nothing_of_a_request_is_sent_before_its_end_has_come() {
-    let (listener, address) = listener().await;
-    for (is_finished, data) in [true, false].map(|is_finished| (is_finished, message(&[7; 300_000]))) {
-        let (stop, stopped) = oneshot::channel();
-        let rest = stopped.into_stream().filter_map(async |ending| ending.unwrap());
-        let _call = tokio::spawn(plain(address).oneshot(upload(&data, rest)));
-        let mut core = Core::accept(&listener).await;
-        core.answer_probe(1, b"", Code::Unimplemented).await;
-        assert!(timeout(Duration::from_millis(300), core.next()).await.is_err(), "the call was started");
-        stop.send((!is_finished).then(|| Err(Status::cancelled("")))).unwrap();
-        let expected = if is_finished { (data.into(), Ending::EndStream) } else { (vec![], Ending::Closed) };
-        assert!(core.read_request().await == expected);
+async fn a_request_of_one_message_goes_only_to_a_server_that_is_known_to_report_cuts() {
+    for (settings, words, is_sound) in [
+        (C_CORES_SETTING, "Method not found!", false),
+        (LONG_FRAMES, "Method not found!", false),
+        (LONG_FRAMES, "", false),
+        (b"", "Method not found!", false),
+        (C_CORES_SETTING, "unknown service lanebreak.Proxy", false),
+        (LONG_FRAMES, "unknown service lanebreak.Proxy", true),
+        (b"", "Method not found: lanebreak.Proxy/CheckInterceptor", true),
+    ] {
+        let (listener, address) = listener().await;
+        let call = tokio::spawn(guarded(address).oneshot(unary()));
+        let mut core = Core::accept_with(&listener, settings).await;
+        core.lack_probe(words).await;
+        if is_sound {
+            assert_eq!(core.read_request().await, (message(b"one").into(), Ending::EndStream), "{words}");
+        } else {
+            let refusal = soon(call).await.unwrap().unwrap_err();
+            assert_eq!(verdict(&refusal), (Code::FailedPrecondition, "not-executed"), "{words}");
+            assert_eq!(core.next().await, None, "{words}");
+        }
     }
 }
 
 #[tokio::test]
-async fn a_unary_call_does_not_wait_for_a_probe_that_is_never_answered() {
-    let ((listener, address), (stop, stopped)) = (listener().await, oneshot::channel::<()>());
-    let rest = stopped.into_stream().filter_map(async |_| None);
-    let _call = tokio::spawn(plain(address).oneshot(upload(&message(b"one"), rest)));
-    let mut core = Core::accept(&listener).await;
-    core.read_request().await;
-    drop(stop);
-    let mut requests = vec![core.read_request().await, core.read_request().await];
-    requests.retain(|(_, ending)| *ending == Ending::EndStream);
-    assert_eq!(requests, [(message(b"one").into(), Ending::EndStream)]);
-}
-
-/// grpcio's asyncio server takes a head and a reset for a whole upload of no messages.
-#[tokio::test]
-async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_its_reset() {
+async fn a_server_that_greets_as_grpc_go_and_tonic_do_is_not_probed() {
     let (listener, address) = listener().await;
-    for data in [message(b""), message(&[7; 1_000_000])] {
-        // The first call leaves a connection, on which the second starts at its first poll.
-        let upstream = plain(address);
-        let (first, mut core) =
-            (tokio::spawn(upstream.clone().oneshot(unary())), Core::accept(&listener).await);
-        core.read_request().await;
-        core.0.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200)).await.unwrap();
-        drop(soon(first).await.unwrap().unwrap());
-
-        assert!(upstream.oneshot(upload(&data, stream::empty())).now_or_never().is_none());
-        assert!(core.read_request().await == (data.into(), Ending::EndStream));
-        assert_eq!(core.read_request().await, (vec![], RESET));
-    }
-}
-
-/// The server has read all of the request, and answers no more `SETTINGS`.
-async fn cancel_a_unary_call() -> Core {
-    let (listener, address) = listener().await;
-    let (call, mut core) = (tokio::spawn(plain(address).oneshot(unary())), Core::accept(&listener).await);
-    core.read_request().await;
-    call.abort();
-    core
+    let _call = tokio::spawn(guarded(address).oneshot(unary()));
+    let mut server = Core::accept_with(&listener, b"\0\x05\0\0\x40\0").await;
+    assert_eq!(server.read_request().await, (message(b"one").into(), Ending::EndStream));
 }
 
 #[tokio::test]
-async fn the_cancellation_of_a_unary_call_that_has_lasted_waits_for_nothing() {
+async fn the_cancellation_of_a_unary_call_waits_for_nothing() {
     let (listener, address) = listener().await;
-    let (call, mut core) = (tokio::spawn(plain(address).oneshot(unary())), Core::accept(&listener).await);
+    let (call, mut core) = (tokio::spawn(guarded(address).oneshot(unary())), Core::accept(&listener).await);
+    core.answer_probe(1, INTERCEPTOR, Code::Ok).await;
     core.read_request().await;
-    assert!(timeout(Duration::from_secs(1), core.next()).await.is_err(), "the call has ended");
     call.abort();
     // The server answers no more `SETTINGS`.
-    let mut rest = Vec::new();
-    let _ = soon(core.0.read_to_end(&mut rest)).await;
-    assert!(core.is_closed());
-}
-
-/// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.
-#[tokio::test]
-async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things() {
-    let mut core = cancel_a_unary_call().await;
-    for _ in 0..10 {
-        let _ = core.0.write_all(&frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1])).await;
-        sleep(Duration::from_millis(50)).await;
-    }
-    assert!(!core.is_closed());
-}
-
-/// If it woke to a closed connection, the core would fail a read that was waiting.
-#[tokio::test]
-async fn a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen() {
-    let core = cancel_a_unary_call().await;
-    tokio::time::pause();
-    sleep(Duration::from_secs(3_600)).await;
-    assert!(!core.is_closed());
+    let _ = soon(core.0.read_to_end(&mut Vec::new())).await;
+    assert_eq!(core.next().await, None);
 }

@@ -58,9 +58,9 @@ pub fn proxy_out(server: SocketAddr) -> Endpoint {
     serve(Server::new(plain(server)))
 }
 
-/// As a client of plain HTTP/2.
+/// As a client of plain HTTP/2, which probes no server.
 pub fn plain(server: SocketAddr) -> Upstream {
-    Upstream::new(&server.to_string()).unwrap()
+    Upstream::new(&server.to_string()).unwrap().server_checks_uploads(true)
 }
 
 pub async fn h2_client(socket: TcpStream, settings: &h2::client::Builder) -> h2::client::SendRequest<Bytes> {

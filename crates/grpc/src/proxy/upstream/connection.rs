@@ -3,16 +3,13 @@
 //! A probe is a `SETTINGS` frame that changes nothing, which a server must acknowledge. gRPC's servers close a
 //! connection that sends `PING`s so often. Each connection is probed for itself, since a server that is draining, or
 //! one of several behind a port, answers on some and not on others.
-//!
-//! When a server is given up its calls fail at once. The connection stays for as long as one of them [waits](super::sending)
-//! for the server to wake.
 
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -24,7 +21,7 @@ use http::Request;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::socket::{Socket, Tap};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
@@ -41,37 +38,18 @@ pub struct Connection {
     sender: SendRequest<Bytes>,
     pub probing: Arc<Probing>,
     pub tap: Arc<Tap>,
-    /// What the server at its other end said when it was [asked](super::interceptor).
-    pub has_interceptor: OnceCell<bool>,
+    /// Set once the server at its other end has been [admitted](super::interceptor).
+    pub reports_cuts: OnceCell<()>,
 }
 
 #[derive(Debug, Default)]
 pub struct Probing {
     is_idle: AtomicBool,
     unanswered_intervals: AtomicU8,
-    sent: AtomicU64,
-    asked_for: Notify,
     giving_up: Notify,
 }
 
 impl Probing {
-    /// Sends a probe now, unless one is still unanswered.
-    pub fn probe(&self) {
-        self.asked_for.notify_one();
-    }
-
-    /// How many probes have been sent.
-    pub fn sent(&self) -> u64 {
-        self.sent.load(Relaxed)
-    }
-
-    /// h2 refuses while the last `SETTINGS` has not been acknowledged.
-    fn send(&self, driver: &mut h2::client::Connection<Socket>) -> bool {
-        let is_sent = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
-        self.sent.fetch_add(is_sent.into(), Relaxed);
-        is_sent
-    }
-
     pub fn is_given_up(&self) -> bool {
         self.unanswered_intervals.load(Relaxed) >= MAX_UNANSWERED_INTERVALS
     }
@@ -122,7 +100,7 @@ impl Connection {
         .await?;
         let probing = Arc::<Probing>::default();
         tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
-        Ok(Self { sender, probing, tap, has_interceptor: OnceCell::new() })
+        Ok(Self { sender, probing, tap, reports_cuts: OnceCell::new() })
     }
 
     pub fn start(&self, request: Request<()>) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
@@ -148,32 +126,20 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
         // An interval lasts while there is more to read, which may have the answer.
         let interval_ends =
             poll_fn(|context| if tap.take_yield() { Poll::Pending } else { interval.as_mut().poll(context) });
-        let is_asked_for = tokio::select! {
+        tokio::select! {
             biased;
             _ = &mut driver => return,
-            () = interval_ends => false,
-            () = probing.asked_for.notified() => true,
-        };
-        let needs_none = !is_asked_for && unanswered == 0 && probing.is_idle.load(Relaxed);
-        if needs_none || probing.send(&mut driver) {
-            unanswered = 0;
-        } else if is_asked_for {
-            continue;
-        } else {
-            unanswered += 1;
+            () = interval_ends => {}
         }
+        let needs_none = unanswered == 0 && probing.is_idle.load(Relaxed);
+        // h2 refuses while the last `SETTINGS` has not been acknowledged.
+        let is_answered = needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
+        unanswered = if is_answered { 0 } else { unanswered + 1 };
         probing.unanswered_intervals.store(unanswered, Relaxed);
         interval.set(sleep(PROBE_INTERVAL));
     }
     probing.giving_up.notify_waiters();
-    // It may wake just before a call begins to listen for it.
-    loop {
-        tokio::select! {
-            biased;
-            _ = &mut driver => return,
-            _ = timeout(PROBE_INTERVAL, probing.asked_for.notified()) => { probing.send(&mut driver); }
-        }
-    }
+    let _ = driver.await;
 }
 
 #[cfg(test)]

@@ -1,10 +1,11 @@
-//! Policy: which requests a server on gRPC's C core is given.
+//! Policy: which servers are given calls.
 //!
-//! grpcio shows a cut upload to its handler as a whole one, and no proxy can prevent that, since a dead one writes nothing.
-//! The cure is the server's interceptor, `lanebreak.grpc` in Python. A C core that does not answer the probe as the
-//! interceptor does is therefore given only unary requests, and those only once they have all arrived.
+//! gRPC's C core, as in grpcio, shows a cut upload to its handler as a whole one. No proxy can prevent that, since the server
+//! may fail a read by itself. The cure is the server's interceptor, `lanebreak.grpc` in Python. A server is therefore given
+//! calls only if it answers the probe as the interceptor does, or is of a library that reports a cut. That holds for every
+//! call, since an upload of one message looks like a unary request.
 //!
-//! Each connection is probed for itself: the server may have restarted, and several processes may share its port.
+//! Each connection is judged for itself: the server may have restarted, and several processes may share its port.
 
 use std::sync::Once;
 use std::time::Duration;
@@ -13,79 +14,63 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use h2::Reason;
 use http::{Request, Uri};
-use tokio::time::sleep;
+use tokio::time::timeout;
 use tonic::{Code, Status};
 use tower::BoxError;
 
 use super::connection::Connection;
-use super::requests::{NotHeld, Requests};
+use crate::proxy::frame::MAX_PAYLOAD_BYTES;
 use crate::status;
 
-/// `GRPC_ALLOW_TRUE_BINARY_METADATA`, which only the C core sends.
+/// grpc-go and tonic state its default. The C core states only the settings that differ from theirs.
+const MAX_FRAME_SIZE: u16 = 5;
+/// `GRPC_ALLOW_TRUE_BINARY_METADATA`, which only the C core sends, though not always.
 const C_CORE_SETTING: u16 = 0xfe03;
 /// The other half of the probe is in `crates/python/lanebreak/grpc.py`.
 const PROBE_METHOD: &str = "/lanebreak.Proxy/CheckInterceptor";
 /// An empty message. Without one, a unary handler that denies all unknown callers would never be started.
 const PROBE_REQUEST: &[u8] = &[0; 5];
 const PROBE_ANSWER: &[u8] = b"\0\0\0\0\x13uploads are checked";
-/// A unary call waits no longer for the probe, which a handler for all methods may never answer.
-const UNARY_PATIENCE: Duration = Duration::from_millis(100);
+/// How grpc-go and grpc-java say that they lack the probe's method.
+const SOUND_REFUSALS: [&str; 2] =
+    ["unknown service lanebreak.Proxy", "Method not found: lanebreak.Proxy/CheckInterceptor"];
+/// An event loop may be blocked for seconds, and a handler for all methods may never answer.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(60);
 
 /// It must fit a status that is [brief](status::misconfigured).
-const ADVICE: &str = "to stream requests, put lanebreak.grpc.Interceptor() or AsyncInterceptor() first in grpcio's \
-                      interceptors. For C++: proxy out --server-checks-uploads";
-
-/// Whether the server can tell a cut request from a whole one, as far as is known.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Admission {
-    Checked,
-    /// The request has all arrived.
-    Unchecked,
-}
+const ADVICE: &str = "put lanebreak.grpc.Interceptor() or AsyncInterceptor() first in grpcio's interceptors. \
+                      For other servers, see proxy out --server-checks-uploads";
 
 /// Decides before anything of the call is sent. The error is a [`Status`] for the client, or else the connection's failure.
-pub async fn admit(
-    connection: &Connection,
-    uri: &Uri,
-    requests: &mut Requests,
-) -> Result<Admission, BoxError> {
-    if connection.has_interceptor.get() == Some(&true) || !connection.tap.has_setting(C_CORE_SETTING) {
-        return Ok(Admission::Checked);
+pub async fn admit(connection: &Connection, uri: &Uri) -> Result<(), BoxError> {
+    connection.reports_cuts.get_or_try_init(|| judge(connection, uri)).await.copied()
+}
+
+async fn judge(connection: &Connection, uri: &Uri) -> Result<(), BoxError> {
+    if connection.tap.setting(MAX_FRAME_SIZE) == Some(MAX_PAYLOAD_BYTES as u32) && !is_c_core(connection) {
+        return Ok(());
     }
-    if let Some(Ok(())) = requests.hold().now_or_never() {
-        return Ok(Admission::Unchecked);
-    }
-    let probing = connection.has_interceptor.get_or_try_init(|| probe(connection, uri));
-    let answer = tokio::select! {
-        biased;
-        answer = connection.probing.or_give_up(probing.map(Ok)) => answer.map_err(|_| "it does not answer")?,
-        Ok(()) = sleep(UNARY_PATIENCE).then(|()| requests.hold()) => return Ok(Admission::Unchecked),
-    };
-    let refusal = match answer {
-        Ok(true) => return Ok(Admission::Checked),
-        Ok(false) => None,
-        Err(NoAnswer::Refused(why)) => Some(why),
-        Err(NoAnswer::Lost(error)) => return Err(error),
-    };
-    let status = match (requests.hold().await, refusal) {
-        (Ok(()), _) => return Ok(Admission::Unchecked),
-        (Err(NotHeld::Broken(status)), _) => status,
-        (Err(NotHeld::NoRoom), _) => {
-            status::not_executed("the proxy holds too many long messages; try again later")
-        }
-        (Err(NotHeld::Streamed), Some(why)) => {
-            status::not_executed(format_args!("the gRPC server is busy: {why}"))
-        }
-        (Err(NotHeld::Streamed), None) => {
+    let answer = connection.probing.or_give_up(timeout(ANSWERS_WITHIN, probe(connection, uri)).map(Ok)).await;
+    let status = match answer.ok().and_then(Result::ok).ok_or("it does not answer")? {
+        Ok(true) => return Ok(()),
+        Ok(false) => {
             // A client that is still writing may report an error of its own instead.
             static WARNING: Once = Once::new();
             WARNING.call_once(|| {
-                tracing::warn!("refusing streamed requests, since the server could take a cut upload for a whole one: {ADVICE}");
+                tracing::warn!(
+                    "refusing calls, since the server could take a cut upload for a whole one: {ADVICE}"
+                );
             });
             status::misconfigured(ADVICE)
         }
+        Err(NoAnswer::Refused(why)) => status::not_executed(format_args!("the gRPC server is busy: {why}")),
+        Err(NoAnswer::Lost(error)) => return Err(error),
     };
     Err(status.into())
+}
+
+fn is_c_core(connection: &Connection) -> bool {
+    connection.tap.setting(C_CORE_SETTING).is_some()
 }
 
 /// The probe is made again for the next call.
@@ -104,7 +89,7 @@ impl From<h2::Error> for NoAnswer {
     }
 }
 
-/// Whether the interceptor answers. A handler for all methods may say anything else, at any length.
+/// Whether the server reports a cut upload. A handler for all methods may say anything else, at any length.
 async fn probe(connection: &Connection, server: &Uri) -> Result<bool, NoAnswer> {
     let uri = http::uri::Builder::from(server.clone()).path_and_query(PROBE_METHOD).build();
     let request = Request::post(uri.expect("only a valid path has changed"))
@@ -127,6 +112,8 @@ async fn probe(connection: &Connection, server: &Uri) -> Result<bool, NoAnswer> 
         {
             Err(NoAnswer::Refused(status.message().into()))
         }
+        // A C core that says the same has passed the probe on to another server.
+        Some(status) if SOUND_REFUSALS.contains(&status.message()) => Ok(!is_c_core(connection)),
         _ => Ok(answer == PROBE_ANSWER),
     }
 }

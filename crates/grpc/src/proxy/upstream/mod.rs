@@ -25,13 +25,10 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
-use self::interceptor::Admission;
 use self::pool::{Lease, Pool};
 use self::requests::Requests;
 use self::sending::Sending;
 use super::data::{self, Received};
-use super::whole_messages;
-use crate::budget::Budget;
 use crate::status::{self, Attempts};
 use crate::{timeout, wire};
 
@@ -45,20 +42,19 @@ const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug)]
 pub struct Upstream {
     pool: Arc<Pool>,
-    long_messages: Budget,
     server_checks_uploads: bool,
 }
 
 impl Upstream {
-    /// The server at `HOST:PORT`. One on gRPC's C core is given streamed requests only if it has the interceptor of
-    /// Python's `lanebreak.grpc`, without which grpcio takes a cut upload for a whole one.
+    /// The server at `HOST:PORT`. It is given calls only if it is grpc-go, grpc-java or tonic, or has the interceptor of
+    /// Python's `lanebreak.grpc`. Another may take a cut upload for a whole one.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
-        Ok(Self { pool, long_messages: whole_messages::budget(), server_checks_uploads: false })
+        Ok(Self { pool, server_checks_uploads: false })
     }
 
-    /// Whether the server's handlers tell a cut upload from a whole one by its messages, such as by a last one that says
-    /// so. It is then given streamed requests without the interceptor.
+    /// Whether each handler that takes a stream of requests, if there is one, tells a cut upload from a whole one, such as by
+    /// a last message that says so. The server is then given calls whatever its library.
     #[must_use]
     pub fn server_checks_uploads(self, server_checks_uploads: bool) -> Self {
         Self { server_checks_uploads, ..self }
@@ -85,20 +81,17 @@ impl Upstream {
 
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
-            let (mut lease, mut requests) =
-                (self.pool.lend().await?, Requests::new(body, &self.long_messages));
-            let admission = if self.server_checks_uploads {
-                Admission::Checked
-            } else {
+            let mut lease = self.pool.lend().await?;
+            if !self.server_checks_uploads {
                 // A call that is refused has not used its connection.
-                let admitted = interceptor::admit(lease.connection(), &head.uri, &mut requests).await;
-                admitted.inspect_err(|why| lease.is_reusable = why.is::<Status>())?
-            };
+                let admitted = interceptor::admit(lease.connection(), &head.uri).await;
+                admitted.inspect_err(|why| lease.is_reusable = why.is::<Status>())?;
+            }
             timeout::shorten_to(deadline, &mut head.headers);
             let (response, stream) = lease.connection().start(Request::from_parts(head, ()))?;
             Ok::<_, BoxError>((
                 response,
-                Sending::start(requests, stream, lease.connection(), admission),
+                Sending::start(Requests::new(body), stream, lease.connection()),
                 lease,
             ))
         };

@@ -1,5 +1,4 @@
-//! The socket under a connection to the server, with what h2 lacks: a look at the server's settings, word of each read,
-//! and a way to fall silent.
+//! The socket under a connection to the server, with what h2 lacks: a look at the server's settings, and a way to fall silent.
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{self, IoSlice};
@@ -11,7 +10,6 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
 
 use crate::proxy::frame::{HEAD_BYTES, Head};
 use crate::proxy::lock;
@@ -24,36 +22,26 @@ const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 const BYTES_PER_PASS: usize = 8 << 10;
 
 /// What the calls on a connection have of its socket.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Tap {
-    reads: watch::Receiver<()>,
     greeting: Mutex<Vec<u8>>,
     has_yielded: AtomicBool,
     is_abandoned: AtomicBool,
 }
 
 impl Tap {
-    /// Returns when the server has next been heard from, or the socket has closed.
-    pub async fn next_read(&self) {
-        let mut reads = self.reads.clone();
-        reads.mark_unchanged();
-        let _ = reads.changed().await;
-    }
-
     /// Whether a pass of reading has been cut short since this was last asked. The reader has then been woken for the next.
     pub fn take_yield(&self) -> bool {
         self.has_yielded.swap(false, Relaxed)
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.reads.has_changed().is_err()
-    }
-
-    pub fn has_setting(&self, setting: u16) -> bool {
+    /// The value that the server gave a setting in its first frame.
+    pub fn setting(&self, setting: u16) -> Option<u32> {
         let greeting = lock(&self.greeting);
         let count = Head::read(&greeting).map_or(0, |head| head.length / SETTING_BYTES);
         let settings = greeting.get(HEAD_BYTES..).unwrap_or_default().chunks(SETTING_BYTES);
-        settings.take(count).any(|each| each.starts_with(&setting.to_be_bytes()))
+        let value = settings.take(count).find_map(|each| each.strip_prefix(&setting.to_be_bytes()))?;
+        value.try_into().ok().map(u32::from_be_bytes)
     }
 
     /// Fails every write from now on.
@@ -65,15 +53,12 @@ impl Tap {
 pub struct Socket {
     tcp: TcpStream,
     pub tap: Arc<Tap>,
-    reads: watch::Sender<()>,
     bytes_in_pass: usize,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
-        let (reads, (greeting, has_yielded, is_abandoned)) = (watch::Sender::new(()), Default::default());
-        let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, has_yielded, is_abandoned });
-        Self { tcp, tap, reads, bytes_in_pass: 0 }
+        Self { tcp, tap: Arc::default(), bytes_in_pass: 0 }
     }
 }
 
@@ -87,7 +72,6 @@ impl AsyncRead for Socket {
         }
         ready!(Pin::new(&mut self.tcp).poll_read(context, out))?;
         self.bytes_in_pass = bytes_in_pass + out.filled().len() - filled_before;
-        self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();
         greeting.extend(out.filled()[filled_before..].iter().take(missing));
