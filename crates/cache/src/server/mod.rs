@@ -67,10 +67,12 @@ impl Server {
             .memory_bytes(moving_bytes)
             .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
             .handle(wire::GET, Handler::inline(serve(Cache::get)))
-            .handle(wire::OFFER, Handler::inline(serve(Cache::offer)).permit_if(may_write))
+            .handle(wire::OFFER, Handler::inline(serve(Cache::offer)).permit_caller_if(may_write))
             .handle(wire::STATS, Handler::inline(serve(|cache, _| Ok(lock(&cache.store).stats().write()))))
-            .handle(wire::CONFER, Handler::inline(serve(Cache::confer)).permit_if(may_confer))
-            .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)).permit_if(may_write))
+            .handle(wire::CONFER, Handler::inline(serve(Cache::confer)).permit_caller_if(may_confer))
+            .handle_others(
+                writers::handler(lane_threads + 1, serve(Cache::write)).permit_caller_if(may_write),
+            )
     }
 
     /// What it holds, and what it has done.
@@ -250,7 +252,7 @@ fn free_later(entries: impl Send + 'static) {
 }
 
 /// An offer and the value that goes to its ticket's method are one permission.
-fn may_write(access: &Access, method: Method, _: &[u8]) -> bool {
+fn may_write(access: &Access, method: Method) -> bool {
     access.allows(if matches!(method, wire::DELETE | wire::CLEAR) { method } else { STORE })
 }
 
@@ -258,6 +260,6 @@ fn may_change(access: &Access) -> bool {
     [STORE, wire::DELETE, wire::CLEAR].into_iter().any(|right| access.allows(right))
 }
 
-fn may_confer(access: &Access, _: Method, _: &[u8]) -> bool {
+fn may_confer(access: &Access, _: Method) -> bool {
     access.allows(wire::LOOK_UP) || may_change(access)
 }
