@@ -11,6 +11,7 @@ from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 from . import _calls, _native, _streams
 from ._buffers import Message
 from ._common import BaseEndpoint, Method, report
+from ._lending import ReturningLent
 from ._log import INTERRUPTS
 from ._native import Request
 from ._reactor import Reactor, finish
@@ -36,7 +37,7 @@ def _awaited(
         with start(self, *arguments, **keywords) as operation:
             return await finish(operation)
 
-    return method
+    return wraps(method)(ReturningLent(method))
 
 
 def _followed(

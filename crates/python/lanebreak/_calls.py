@@ -4,17 +4,18 @@ It returns that as it gets it: a local would let a traceback keep the work going
 `Endpoint` makes a method of it that blocks, and `AsyncEndpoint` a coroutine, with the same signature and text.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Any, TypeAlias, TypedDict
+from typing import Any, TypeAlias, TypedDict, TypeVar
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Peer, Target
-from ._native import Operation, Share, Source
+from ._native import Operation, Share, Source, return_unsent
 from ._transfer import Path, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
 
+T = TypeVar("T")
 Either: TypeAlias = BaseEndpoint[Any]
 Calls: TypeAlias = Iterable[tuple[Target, Method, Message] | tuple[Target, Method, Message, bytes]]
 """A call's fourth part is its own metadata, which takes the place of the step's."""
@@ -37,67 +38,76 @@ def _terms(
     return timeout, fail_fast, metadata
 
 
+def _start(native: Callable[..., T], options: CallOptions, *arguments: object) -> T:
+    try:
+        return native(*arguments, _terms(**options))
+    except Exception:
+        # An argument of the wrong type is refused before any message is looked at.
+        return_unsent(arguments, was_tried=True)
+        raise
+
+
 def call(
     self: Either, peer: Target, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> "Operation[memoryview]":
     """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most."""
-    return self._native.call(peer, method, request, _terms(**options))
+    return _start(self._native.call, options, peer, method, request)
 
 
 def call_into(
     self: Either, peer: Peer, method: Method, request: Message, into: Buffers, **options: Unpack[CallOptions]
 ) -> "Operation[int]":
     """Like `call`, but the response is written straight to the start of `into`. Returns its length."""
-    return self._native.call_into(peer, method, request, into, _terms(**options))
+    return _start(self._native.call_into, options, peer, method, request, into)
 
 
 def step(
     self: Either, calls: Calls, **options: Unpack[CallOptions]
 ) -> "Operation[list[memoryview | CallError]]":
     """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
-    return self._native.step(list(calls), _terms(**options))
+    return _start(self._native.step, options, list(calls))
 
 
 def arrivals(
     self: Either, calls: Calls, **options: Unpack[CallOptions]
 ) -> "Source[tuple[int, memoryview | CallError]]":
     """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
-    return self._native.arrivals(list(calls), _terms(**options))
+    return _start(self._native.arrivals, options, list(calls))
 
 
 def quorum(
     self: Either, calls: Calls, needed: int, **options: Unpack[CallOptions]
 ) -> "Operation[dict[int, memoryview]]":
     """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
-    return self._native.quorum(list(calls), needed, _terms(**options))
+    return _start(self._native.quorum, options, list(calls), needed)
 
 
 def step_into(
     self: Either, calls: Iterable[tuple[Peer, Method, Message, Buffers]], **options: Unpack[CallOptions]
 ) -> "Operation[list[int | CallError]]":
     """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
-    return self._native.step_into(list(calls), _terms(**options))
+    return _start(self._native.step_into, options, list(calls))
 
 
 def send(
     self: Either, peer: Peer, method: Method, message: Message, **options: Unpack[CallOptions]
 ) -> "Operation[None]":
     """Delivers a one-way message. Returns when its handler has started."""
-    return self._native.send(peer, method, message, _terms(**options))
+    return _start(self._native.send, options, peer, method, message)
 
 
 def stream(
     self: Either, peer: Peer, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> "Source[memoryview]":
     """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default."""
-    return self._native.stream(peer, method, request, _terms(**options))
+    return _start(self._native.stream, options, peer, method, request)
 
 
 def long_call(
     self: Either, peer: Peer, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> "Operation[memoryview]":
     """The response of a `long_running` handler, however long it takes. It has no `timeout` by default."""
-    return self._native.long_call(peer, method, request, _terms(**options))
+    return _start(self._native.long_call, options, peer, method, request)
 
 
 def connect(self: Either, peer: Peer, *, timeout: float | None = None) -> "Operation[None]":

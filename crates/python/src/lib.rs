@@ -40,7 +40,7 @@ mod native {
         exit::prepare_for_exit,
         fork::this_process,
         inbox::{Inbox, Taken},
-        loan::release_returned_buffer,
+        loan::{lent_in, release_returned_buffer, return_unsent},
         log::{collect_log, next_log_line},
         operation::Operation,
         pages::{Lent, Pages},

@@ -3,6 +3,7 @@
 //! Neither may hold its own kind, since freeing a long chain of them would overflow the stack.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 
 use lanebreak::MAX_MESSAGE_BYTES;
 use pyo3::exceptions::{PyIndexError, PyTypeError, PyValueError};
@@ -80,6 +81,8 @@ impl Pages {
 pub struct Lent {
     pub message: Py<PyAny>,
     pub on_return: Py<PyAny>,
+    /// Some operation has undertaken to call `on_return`.
+    pub is_taken: AtomicBool,
 }
 
 #[pymethods]
@@ -92,7 +95,7 @@ impl Lent {
         if !on_return.is_callable() {
             return Err(PyTypeError::new_err("on_return is a function that takes no arguments"));
         }
-        Ok(Self { message: message.unbind(), on_return: on_return.unbind() })
+        Ok(Self { message: message.unbind(), on_return: on_return.unbind(), is_taken: false.into() })
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {

@@ -1,6 +1,6 @@
 # Closing an endpoint hung its calls of 256 KiB or more
 
-Found as: an independent review, clients-16, grpc-16 and grpc-17
+Found as: an independent review, clients-16, grpc-16, grpc-17 and bindings-7
 
 ## How it showed
 
@@ -24,6 +24,8 @@ Emptying the registries after the last bulk thread has ended. That needs a count
 `a_close_amid_stripes_gives_back_all_that_was_lent_though_the_endpoint_is_kept` lends a request, a buffer and a server's response, and closes both ends in either leg.
 
     cargo test -p lanebreak --test api a_close_amid_stripes
+
+The last two tests of `crates/python/tests/test_lent.py` close a server amid `Lent` responses, and an endpoint and a cache amid long calls.
 
 ## Cost
 
