@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -25,7 +26,7 @@ from stand_ins import (
     request,
     staged,
 )
-from support import eventually
+from support import becomes_readable, eventually
 
 from lanebreak.vllm import _pools
 from lanebreak.vllm._offer import Engine, Offer
@@ -372,6 +373,32 @@ def test_an_aborted_load_is_not_reported_while_a_copy_to_the_gpu_is_under_way(st
             threading.Event().wait(0.005)
             assert decode.outcome("d") is None
     assert decode.wait("d") == "failed"
+
+
+def test_an_aborted_load_does_not_wait_behind_earlier_ones(start_engine, prefill):
+    with Gate() as gate:
+        decode = start_engine(
+            prefills=False, pool=lambda kv: _pools.StagedPool(SlowDevice(kv, before_copy=gate))
+        )
+        decode.decode(prefill.prefill(), MINE)
+        eventually(gate.reached.is_set)
+        decode.decode(prefill.prefill("later"), list(range(20, 30)), "later")
+        decode.abort("later")
+        assert decode.wait("later") == "failed" and prefill.wait("later") == "released"
+        assert decode.outcome("d") is None
+    assert decode.wait("d") == "loaded"
+    decode.decode(prefill.prefill("last"), MINE, "last")
+    assert decode.wait("last") == "loaded"
+
+
+def test_a_client_cannot_choose_whom_its_decoder_calls(prefill, decode, request):
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        stranger.bind(("127.0.0.1", 0))
+        before, port = decode.kv[0].copy(), stranger.getsockname()[1]
+        decode.decode(prefill.prefill() | {"remote_host": "127.0.0.1", "remote_port": port}, MINE)
+        assert decode.wait("d") == "failed" and numpy.array_equal(decode.kv[0], before)
+        request.applymarker(pytest.mark.xfail(reason="bug-a-vllm-client-chooses-whom-its-decoder-calls"))
+        assert not becomes_readable(stranger, 0)
 
 
 def test_a_copy_from_the_gpu_that_outlives_its_call_keeps_its_buffer_and_its_blocks(start_engine, decode):

@@ -9,8 +9,8 @@ import asyncio
 import json
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from weakref import WeakValueDictionary
@@ -43,6 +43,22 @@ class _Claim:
     load: "asyncio.Future[Load | None]" = field(default_factory=asyncio.Future)
     failure: str | None = None
     """Once there is one, no read begins."""
+    _failed: "asyncio.Future[bool]" = field(default_factory=asyncio.Future)
+
+    def fail(self, why: str) -> None:
+        if not self.failure:
+            self.failure = why
+            self._failed.set_result(True)
+
+    @asynccontextmanager
+    async def place_in(self, window: asyncio.Semaphore) -> AsyncIterator[None]:
+        """A claim that fails reads no more, so it stops waiting, and passes its place on when that comes."""
+        place: asyncio.Future[bool] = asyncio.create_task(window.acquire())
+        try:
+            await asyncio.wait([place, self._failed], return_when=asyncio.FIRST_COMPLETED)
+            yield
+        finally:
+            place.add_done_callback(lambda _: window.release())
 
 
 class Decode:
@@ -79,7 +95,7 @@ class Decode:
 
     def abort(self, request_id: str) -> None:
         if claim := self._claims.get(request_id):
-            claim.failure = "the request was aborted"
+            claim.fail("the request was aborted")
 
     async def _follow(self, request_id: str, claim: _Claim) -> None:
         renewing = asyncio.create_task(self._keep_renewing(claim))
@@ -118,9 +134,10 @@ class Decode:
 
     async def _read_some(self, claim: _Claim, load: Load, reads: Iterator[tuple[range, range]]) -> None:
         # The peer's places are kept until the load ends: a request is of use only when whole, so the oldest goes first.
-        async with self._peer_windows.setdefault(claim.peer, asyncio.Semaphore(READS_TO_A_PEER)):
+        peers_window = self._peer_windows.setdefault(claim.peer, asyncio.Semaphore(READS_TO_A_PEER))
+        async with claim.place_in(peers_window):
             while not claim.failure and (read := next(reads, None)):
-                async with self._window:
+                async with claim.place_in(self._window):
                     await _try(claim, partial(self._read, claim, load, *read))
 
     async def _open(self, claim: _Claim) -> None:
@@ -149,4 +166,4 @@ async def _try(claim: _Claim, attempt: Callable[[], Awaitable[None]]) -> None:
             if tries_left and isinstance(error, _PASSING):
                 await asyncio.sleep(getattr(error, "retry_after", 0))
             else:
-                claim.failure = claim.failure or f"{type(error).__name__}: {error}"
+                claim.fail(f"{type(error).__name__}: {error}")
