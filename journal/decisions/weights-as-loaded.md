@@ -75,7 +75,7 @@ At each look all the weights are as in A, so the connector shares in B too, and 
 The argument does not say that *no* foreign write can be seen. One that stays would show if the weights were hashed again, but only after wrong KV had been shared, unless that were done at every step.
 That would read all the weights once more for each step, and on a CPU the packed ones cannot be read at all.
 
-So it is [a precondition](../../docs/cache.md#which-weights-are-the-same). `test_tensors_that_foreign_code_writes_after_the_loading_keep_their_identity` pins what happens without it.
+So it is [an open bug](../bugs/open/bug-engines-share-kv-though-other-code-altered-a-model.md). `test_tensors_that_foreign_code_writes_after_the_loading_keep_their_identity` pins what happens without it.
 [An independent review](../runs/an-independent-review-of-weights.md) checked this argument.
 
 ## vLLM's releases

@@ -4,6 +4,7 @@
 could not be read equal no others, unless the user vouches for them with a `weights_tag`.
 """
 
+import fnmatch
 import functools
 import hashlib
 import secrets
@@ -132,6 +133,15 @@ def plain(settings: object) -> Any:
         return list(map(plain, settings))
     has_an_address = not isinstance(settings, str) and " at 0x" in repr(settings)
     return type(settings).__name__ if has_an_address else settings
+
+
+def all_but(settings: object, harmless: Sequence[str]) -> dict[str, Any]:
+    """Each setting that matches no `harmless` pattern, so that one which nobody has thought of keeps engines apart."""
+    return {
+        name: value
+        for name, value in vars(settings).items()
+        if not any(fnmatch.fnmatchcase(name, pattern) for pattern in ["_*", *harmless])
+    }
 
 
 @functools.lru_cache

@@ -23,16 +23,15 @@ from ._buffers import Buffer
 from ._cache import Cache
 from ._log import log
 from ._settings import Settings
-from ._weights import LOADED, digest_of, watch
+from ._weights import LOADED, all_but, digest_of, plain, watch
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
 _OPTIONS = {"timeout", "streams", *Settings.__annotations__}
-# The engine's settings that change a model's KV. The pool's own type is `uint8` for every kind of FP8.
-_DECIDING_THE_KV = """context_length json_model_override_args model_config_parser model_impl
-training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
-dtype kv_cache_dtype quantization quantize_and_serve rl_quant_profile
-modelopt_quant""".split()
+# Those of the model's settings that only say where its weights come from, or go to. Every other may change its KV.
+_HARMLESS = """*_path *_dir *_file revision load_format model_loader_extra_config trust_remote_code model_checksum
+*weight_load* weight_cache_* engine_info_bootstrap_port modelexpress_config delete_ckpt_after_loading
+checkpoint_engine_wait_weights_before_ready""".split()
 # With these, experts are kept outside the model's tensors, or come from engines that are already running.
 _HIDING_THE_EXPERTS = ["enable_paged_experts", "kt_weight_path", "ep_join_mode"]
 _OF_THE_ENVIRONMENT = ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"]
@@ -181,8 +180,12 @@ def _prefix(config: HiCacheStorageConfig, tag: str, weights_tag: str | None) -> 
 
 
 def _settings() -> list[object]:
-    model = get_context().config_bag("model")
-    return [getattr(model, name) for name in _DECIDING_THE_KV] + list(map(os.getenv, _OF_THE_ENVIRONMENT))
+    model = all_but(get_context().config_bag("model"), _HARMLESS)
+    return [plain(model), plain(_hooks()), *map(os.getenv, _OF_THE_ENVIRONMENT)]
+
+
+def _hooks() -> object:
+    return get_context().config_bag("observability").forward_hooks or None
 
 
 def _identity(tag: str | None) -> str:
@@ -198,6 +201,8 @@ def _identity(tag: str | None) -> str:
         doubts.append("the plugin 'lanebreak' did not see them loaded (check SGLANG_PLUGINS)")
     if model.weight_cache_mode != "off":
         doubts.append("they come from a daemon")
+    if _hooks():
+        doubts.append("the engine has forward_hooks, whose code may change what a layer computes")
     # SGLang sets the scales of an FP8 KV cache after it has packed the model.
     layers = [layer for each in LOADED.models if (module := each.module()) for layer in module.modules()]
     scales = [getattr(layer, name, None) for layer in layers for name in ["k_scale", "v_scale"]]

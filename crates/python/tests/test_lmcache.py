@@ -106,6 +106,32 @@ def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
     assert engine("worker", path="copy", model={"seed": 5}).worker_adapter.model_name == names[0]
 
 
+def test_every_setting_of_attention_counts_but_those_that_only_tune_a_kernel(engine):
+    def name(**settings):
+        return engine(attention_config=Unset(**settings)).scheduler_adapter.model_name
+
+    for setting in [
+        "indexer_kv_dtype",
+        "backend_per_kind",
+        "use_non_causal",
+        "backend",
+        "of_a_later_release",
+    ]:
+        assert name(**{setting: "another"}) != name(), setting
+    assert name(flash_attn_version=3, mla_prefill_backend="FLASHINFER") == name()
+
+
+def test_cpus_whose_attention_kernels_differ_have_other_names(engine, monkeypatch, tmp_path):
+    def name(flags, machine="x86_64", device="cpu"):
+        (tmp_path / "cpuinfo").write_text(f"flags : {flags}")
+        monkeypatch.setattr("platform.machine", lambda: machine)
+        return engine(device_config=Unset(device_type=device)).scheduler_adapter.model_name
+
+    monkeypatch.setattr("lanebreak.vllm._layout._CPU_INFO", tmp_path / "cpuinfo", raising=False)
+    assert len({name("avx2"), name("avx2 amx_tile"), name("", "aarch64"), name("bf16", "aarch64")}) == 4
+    assert name("avx2") == name("avx2 aes") and name("", device="cuda") == name("amx_tile", device="cuda")
+
+
 def test_engines_share_only_if_every_rank_has_the_same_weights(engine):
     salts = [salt_of(engine(ranks=ranks)) for ranks in [([1], [2]), ([1], [3]), ([3], [2]), ([2], [1])]]
     assert len(set(salts)) == len(salts) and salt_of(engine(ranks=([1], [2]), path="copy")) == salts[0]

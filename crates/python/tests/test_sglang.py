@@ -31,6 +31,7 @@ class Base:
 
 class Context:
     model, other_ranks = None, ()
+    observability = SimpleNamespace(forward_hooks=None)
     exec = SimpleNamespace(
         moe=SimpleNamespace(enable_paged_experts=False, kt_weight_path=None, ep_join_mode=None),
         features=SimpleNamespace(enable_weights_cpu_backup=False),
@@ -144,6 +145,28 @@ def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):
     assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
     assert [name for name in SETTINGS if storage(pool, model={name: "another"}).exists("a")] == []
     assert storage(pool, model={"model_path": "copy", "revision": "another"}, model_name="copy").exists("a")
+
+
+def test_a_setting_of_the_model_counts_unless_it_is_known_to_be_harmless(storage):
+    assert storage(Pool(1)).batch_set_v1(["a"], tokens(0)) == [True]
+    assert storage(Pool(1), model={"download_dir": "/scratch", "weight_loader_disable_mmap": True}).exists(
+        "a"
+    )
+    assert not storage(Pool(1), model={"a_setting_of_a_later_release": 1}).exists("a")
+
+
+def test_engines_with_forward_hooks_share_only_by_a_tag_and_only_with_the_same_hooks(storage, monkeypatch):
+    def engine(hook, tag):
+        monkeypatch.setattr(Context.observability, "forward_hooks", hook and [{"hook_factory": hook}])
+        return storage(Pool(1), {"weights_tag": tag})
+
+    for tag in [None, "tag"]:
+        assert engine("steer", tag).batch_set_v1(["a"], tokens(0)) == [True]
+        assert [engine(hook, tag).exists("a") for hook in ["steer", "other", None]] == [
+            bool(tag),
+            False,
+            False,
+        ]
 
 
 @pytest.mark.parametrize("name", ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"])

@@ -94,6 +94,9 @@ def layout(load, engines):
         ({"media": {"mm_processor_kwargs": {"do_normalize": False}}}, "mm_processor_kwargs"),
         ({"hf_image_processor_config": {"image_mean": 0.25}}, "the image processor"),
         ({"lora": Unset(target_modules=["q_proj"])}, "target_modules"),
+        ({"lora": Unset(lora_dtype="float16")}, "lora_dtype"),
+        ({"lora": Unset(enable_moe_shared_loras=True)}, "enable_moe_shared_loras"),
+        ({"lora": Unset(a_setting_of_a_later_release=1)}, "a_setting_of_a_later_release"),
         ({"weights": (1, 3)}, "the identity of the weights"),
     ],
 )
@@ -221,7 +224,10 @@ def test_an_engine_that_was_given_weights_neither_gives_nor_loads_without_a_tag(
     assert not is_loaded(changed, offer(engine()), None, lambda: changed.core.collective_rpc(method=method))
     assert not is_loaded(changed, offer(engine())) and not is_loaded(engine(), offer(changed))
     tagged.core.collective_rpc(method)
-    assert is_loaded(tagged, offer(engine("tag")))
+    other = engine("tag")
+    assert not is_loaded(tagged, offer(other)) and not is_loaded(other, offer(tagged))
+    other.core.collective_rpc(method)
+    assert is_loaded(tagged, offer(other))
 
 
 def test_an_engine_that_discarded_its_weights_to_sleep_neither_gives_nor_loads(engine):

@@ -346,6 +346,15 @@ def test_a_model_is_not_kept_alive(engines):
     assert module() is None and weights_of(config) == before
 
 
+def test_a_model_that_foreign_code_has_altered_shares_with_no_unaltered_one(engines, request):
+    engines.vllm(config := vllm_config(), model(head=(head := Tensor([1.0]))))
+    before = weights_of(config)
+    assert weights_of(config) == before
+    head.data[0] = 2
+    request.applymarker(pytest.mark.xfail(reason="bug-engines-share-kv-though-other-code-altered-a-model"))
+    assert weights_of(config) != before
+
+
 def test_tensors_that_foreign_code_writes_after_the_loading_keep_their_identity(engines):
     """This is the guide's precondition: nothing in the process can see such a write. The journal has the argument."""
     engines.vllm(config := vllm_config(), model(head=(head := Tensor([1.0]))))

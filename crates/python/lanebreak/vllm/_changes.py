@@ -25,6 +25,8 @@ class Changes:
     def __init__(self, tag: str | None) -> None:
         self.era = ""
         """Empty for as long as the engine has the weights that it started with, and then its own."""
+        self.eras = 0
+        """How many have begun."""
         self._tag = tag
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
@@ -51,7 +53,7 @@ class Changes:
     def begin_era(self, why: str) -> None:
         if not self.era:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
-        self.era = secrets.token_hex(16)
+        self.era, self.eras = secrets.token_hex(16), self.eras + 1
 
     def of_adapter(self, adapter: Any) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""

@@ -112,11 +112,11 @@ class LanebreakConnector(KVConnectorBase_V1):
         return Orders(self._scheduler.secret, self._scheduler.take_orders())
 
     def _weights_for(self, request: Any) -> str:
-        """A tag vouches that the engines are given new weights together."""
+        """A tag vouches that the engines get the same updates, but not at the same moment."""
         adapter = self._changes.of_adapter(request.lora_request)
         if adapter is None:
             return secrets.token_hex(16)
-        return adapter if weights_tag(self._config) else adapter + self._changes.era
+        return adapter + (str(self._changes.eras or "") if weights_tag(self._config) else self._changes.era)
 
     # In each worker.
 

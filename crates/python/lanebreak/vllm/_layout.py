@@ -5,11 +5,13 @@ Pages are copied as bytes, so both ends must mean the same by them. Whatever wou
 
 import hashlib
 import os
-from collections.abc import Mapping
+import platform
+from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any, TypeAlias
 
 from .._plugins import shares_experts
-from .._weights import LOADED, digest_of, plain
+from .._weights import LOADED, all_but, digest_of, plain
 from ..errors import SetupError
 from ._versions import block_groups, has_draft_kv
 
@@ -25,7 +27,12 @@ _OF_THE_MODEL = """model_impl model_class_overrides quantization quantization_co
 disable_sliding_window""".split()
 _OF_MEDIA = ["mm_processor_kwargs", "media_io_kwargs", "video_pruning_rate"]
 _PROCESSOR_FILES = ["preprocessor_config.json", "processor_config.json", "video_preprocessor_config.json"]
-_OF_ADAPTERS = ["target_modules", "enable_tower_connector_lora", "enable_mixed_moe_lora_format"]
+# Every other setting of these two parts is compared. These only size buffers, or choose and tune kernels that read the
+# same pages. Each connector compares the backend in its own way.
+_HARMLESS_OF_ADAPTERS = "max_* fully_sharded_loras default_mm_loras specialize_active_lora".split()
+_HARMLESS_OF_ATTENTION = """backend *_backend flash_attn_* flex_attn_* *_split* *_workspace_* *_expansion_bytes
+use_*_prefill use_trtllm_attention sparse_mla_* *_cp""".split()
+_CPU_INFO = Path("/proc/cpuinfo")
 # A longer fact is compared by its hash.
 _MAX_FACT_CHARACTERS = 100
 
@@ -74,13 +81,29 @@ def model_facts(config: Any) -> Layout:
     # As the model was built from it, so with any `hf_overrides`.
     facts |= {f"the model's {name}": value for name, value in plain(model.hf_config.to_dict()).items()}
     # An engine that takes no media or adapters agrees with one that has their defaults.
-    for part, names in [(model.multimodal_config, _OF_MEDIA), (config.lora_config, _OF_ADAPTERS)]:
-        facts |= {name: value for name in names if part and (value := getattr(part, name))}
-    if model.multimodal_config:
+    if media := model.multimodal_config:
+        facts |= {name: value for name in _OF_MEDIA if (value := getattr(media, name))}
         facts |= _of_the_processor(model)
+    if config.lora_config:
+        facts |= _unusual(config.lora_config, _HARMLESS_OF_ADAPTERS, lora_dtype=model.dtype)
+    facts |= _unusual(config.attention_config, _HARMLESS_OF_ATTENTION)
+    if config.device_config.device_type == "cpu":
+        facts["the kind of CPU"] = _kind_of_cpu()
     if "video_pruning_rate" in facts:
         facts["video_pruning_method"] = model.multimodal_config.video_pruning_method
     return {name: _in_words(fact) for name, fact in facts.items()}
+
+
+def _unusual(part: object, harmless: Sequence[str], **usual: object) -> dict[str, object]:
+    """Those of its settings that may matter, and do not have their defaults."""
+    settings = all_but(part, harmless).items()
+    return {name: it for name, it in settings if it != usual.get(name, getattr(type(part), name, None))}
+
+
+def _kind_of_cpu() -> str:
+    """vLLM chooses a CPU's attention kernel by these, and has that kernel pack the pages."""
+    flags = {flag for flag in _CPU_INFO.read_text().split() if flag.startswith("amx_") or flag == "bf16"}
+    return " ".join([platform.machine(), *sorted(flags)])
 
 
 def _of_the_processor(model: Any) -> dict[str, object]:

@@ -177,7 +177,6 @@ def _facts(config: Any) -> dict[str, object]:
         "the layers of each stage": os.getenv("VLLM_PP_LAYER_PARTITION"),
         "the device": config.device_config.device_type,
         "the attention backend": config.attention_config.backend,
-        "use_non_causal": config.attention_config.use_non_causal,
     }
     for part, names in [(config.cache_config, _OF_THE_CACHE), (config.parallel_config, _OF_PARALLELISM)]:
         facts |= {name: getattr(part, name, None) for name in names}
