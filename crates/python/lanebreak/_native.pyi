@@ -33,9 +33,11 @@ __all__ = [
     "__version__",
     "collect_log",
     "generate_key",
+    "lent_in",
     "next_log_line",
     "prepare_for_exit",
     "release_returned_buffer",
+    "return_unsent",
     "run_command",
     "this_process",
 ]
