@@ -33,8 +33,8 @@ struct Threads(Arc<Mutex<Vec<PathBuf>>>);
 
 impl Threads {
     fn enlist(&self) {
-        // A bulk thread has a worker free unused buffers every 5 s.
-        if !matches!(thread::current().name(), Some("lb-bulk" | "lb-worker")) {
+        // Workers are of neither lane, and come and go.
+        if thread::current().name() != Some("lb-worker") {
             self.0.lock().unwrap().push(fs::canonicalize("/proc/thread-self").unwrap());
         }
     }
@@ -121,7 +121,7 @@ impl Pair {
 }
 
 #[test]
-fn an_idle_express_lane_never_wakes() {
+fn idle_lanes_never_wake() {
     let pair = Pair::new(Reader::Tokio, Polling::Briefly);
     sleep(200 * MS);
     pair.assert_wakings("idle", 0, || sleep(2_000 * MS));
