@@ -60,7 +60,11 @@ impl LastingFile {
         let mut bytes = Vec::new();
         (&file).take(MAX_BYTES as u64).read_to_end(&mut bytes)?;
         let facts = file.metadata()?;
-        let blocks = Blocks::parse(&bytes, Duration::new(facts.ctime() as u64, facts.ctime_nsec() as u32));
+        let blocks = Blocks::parse(
+            &bytes,
+            facts.ino(),
+            Duration::new(facts.ctime() as u64, facts.ctime_nsec() as u32),
+        );
         if blocks.is_none() && !bytes.is_empty() {
             tracing::warn!(
                 target: "lanebreak",
@@ -68,7 +72,11 @@ impl LastingFile {
             );
             file.set_len(0)?;
         }
-        Ok(Self { blocks: blocks.unwrap_or_default().into(), file: Unshared::new(file), path })
+        Ok(Self {
+            blocks: blocks.unwrap_or_else(|| Blocks::new(facts.ino())).into(),
+            file: Unshared::new(file),
+            path,
+        })
     }
 
     /// How many words it has.

@@ -92,3 +92,13 @@ fn the_words_pass_through_successors_that_only_grow_the_file_or_do_nothing() {
         }
     }
 }
+
+#[test]
+fn a_copy_of_the_folder_is_not_believed_though_it_was_made_in_the_instant_of_a_write() {
+    for _ in 0..20 {
+        let (folder, copy) = (folder(), folder());
+        let _file = with_a_word(&folder, "a");
+        fs::copy(folder.path().join("a"), copy.path().join("a")).unwrap();
+        assert_eq!(LastingFile::take(copy.path(), "a").unwrap().words(), 0);
+    }
+}

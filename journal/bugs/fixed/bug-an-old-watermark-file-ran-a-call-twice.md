@@ -42,3 +42,8 @@ All four cases of the first failed without the fix.
 
 One system call for each request that is accepted, under a lock that an endpoint's serving partitions share. A session takes 128 bytes of the file and 64 of the heap, where it took 64 of the file.
 The format is new, so the first successor after an upgrade inherits nothing.
+
+## Review
+
+An independent review showed that the window of one tick was wider than is said above (guards-5). Under load a copy of the folder is always made within a tick of a write, and renaming the folder back leaves the file's time alone.
+Seven calls of twelve ran twice. The digest now covers the file's inode, so only a restore into the same file is left to the time of change. The test is `a_copy_of_the_folder_is_not_believed_though_it_was_made_in_the_instant_of_a_write`.

@@ -27,7 +27,7 @@ struct Block {
 }
 
 /// The owner's copy of the words.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Blocks {
     words: Vec<Words>,
     serial: u64,
@@ -35,15 +35,21 @@ pub struct Blocks {
 }
 
 impl Blocks {
+    /// For an empty file. The digest covers its `inode`, so that no copy has the same.
+    pub fn new(inode: u64) -> Self {
+        Self { words: Vec::new(), serial: 0, digest: inode }
+    }
+
     /// `None` unless these are the bytes that an owner has left, and the last write was that owner's.
-    pub fn parse(file: &[u8], changed_at: Duration) -> Option<Self> {
+    pub fn parse(file: &[u8], inode: u64, changed_at: Duration) -> Option<Self> {
         let blocks: Vec<Block> = file
             .chunks(BLOCK_BYTES)
             .map(|bytes| Block::read_from_bytes(bytes).ok())
             .collect::<Option<_>>()?;
         let last = blocks.iter().max_by_key(|block| block.serial)?;
         let words = Vec::from_iter(blocks.iter().map(|block| block.words));
-        let digest = words.iter().enumerate().fold(0, |all, (index, words)| all ^ digest_of(index, words));
+        let digest =
+            words.iter().enumerate().fold(inode, |all, (index, words)| all ^ digest_of(index, words));
         (digest == last.digest && changed_at <= Duration::from_nanos(last.done_by_ns)).then_some(Self {
             words,
             serial: last.serial,
