@@ -25,3 +25,8 @@ A grace for each connection, with newcomers left in the backlog. A flood from on
 ## Cost
 
 None.
+
+## Review
+
+An independent review filled the backlog of 128 with 300 idle connections (guards-6). The bug was then back, and without SYN cookies no address could connect. The backlog is now `net.core.somaxconn`, which is 4,096 by default.
+More idle connections than that still do the same. The test now has those 300, and failed before.

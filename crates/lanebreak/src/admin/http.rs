@@ -49,6 +49,8 @@ impl Server {
         listener.set_nonblocking(true)?;
         // A probe that has yet to ask is then no connection that others could push out. A sandbox may refuse this.
         let _ = lanebreak_udp::defer_accept(&listener, CONNECTION_TIMEOUT);
+        // Those that have yet to ask wait in the backlog, so it is the longest that the host allows.
+        rustix::net::listen(&listener, i32::MAX)?;
         let (address, socket) =
             (listener.local_addr()?, Arc::new(Unshared::new(listener.try_clone()?.into())));
         let listener = {

@@ -81,6 +81,7 @@ fn only_the_page_is_served_however_its_request_is_cut() {
 fn idle_connections_from_its_own_address_do_not_cut_a_probe_that_is_slow_to_ask() {
     let site = Site::new();
     let (_server, address) = start(&site);
+    let _silent = Vec::from_iter((0..300).map(|_| send(&address, "")));
     let mut probe = send(&address, "");
     let _idle = Vec::from_iter((0..40).map(|_| send(&address, "GET /met")));
     // By then all that will be accepted have been.
