@@ -7,10 +7,11 @@
 //! Only one thread reads it, even when a reload is asked for. So an older text never undoes a newer one.
 
 use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io, thread};
 
 use lanebreak_proto::{Keys, ParseKeyError, Time};
@@ -67,7 +68,7 @@ impl KeyFile {
         }
         let (sender, reloads) = mpsc::channel();
         lanes.key_reloads.get_or_init(|| sender);
-        lanes.key_hold.confirm(lanes.clock.now());
+        lanes.keyring.freshness.confirm(lanes.clock.now());
         let lanes = Arc::downgrade(lanes);
         thread::Builder::new().name("lb-keys".into()).spawn(move || self.run(&lanes, &reloads)).map(drop)
     }
@@ -78,37 +79,40 @@ impl KeyFile {
             .upgrade()
             .map(|lanes| lanes.settings.on_thread_start.clone())
             .inspect(|hook| hook(crate::Role::Worker));
-        // The latest readings of a file that has not settled, and when each began.
-        let (mut changing, mut reload) = (VecDeque::<(Self, Time)>::new(), None);
+        // The latest readings of a file that has not settled.
+        let (mut changing, mut reload) = (VecDeque::<Reading>::new(), None);
         loop {
             match changing.is_empty() {
                 true => reload = reloads.recv_timeout(READ_EVERY).ok(),
                 false => thread::sleep(SETTLE_FOR),
             }
             // Dropping the endpoint ends that wait, and then it must open no file.
-            let Some(began) = open_lanes().map(|lanes| lanes.clock.now()) else { return };
-            let found = Self::read(self.path.clone());
+            let Some(freshness) = open_lanes().map(|lanes| lanes.keyring.freshness.clone()) else { return };
+            let identify = || self.path.metadata().ok().map(|facts| (facts.ino(), facts.created().ok()));
+            let (file, identity) = freshness.during(|| (Self::read(self.path.clone()), identify()));
             let Some(lanes) = open_lanes() else { return };
-            if found == *changing.back().map_or(&self, |(last, _)| last) {
-                changing.clear();
-                if found != self || reload.is_some() {
-                    self = found;
+            if file == *changing.back().map_or(&self, |last| &last.file) {
+                // Though it is as before, keys may have left it meanwhile.
+                if !std::mem::take(&mut changing).is_empty() || reload.is_some() {
+                    self = file;
                     self.apply(&lanes, reload.take());
                 }
-                lanes.key_hold.confirm(began);
+                freshness.confirm(lanes.clock.now());
                 continue;
             }
-            changing.push_back((found, began));
+            changing.push_back(Reading { file, identity, at: lanes.clock.now() });
             if changing.len() == GONE_AFTER_READINGS {
-                drop_keys_gone_from(changing.iter().map(|(file, _)| file), &lanes);
-                changing.pop_front().inspect(|(_, began)| lanes.key_hold.confirm(*began));
+                let is_being_written = changing.iter().all(|reading| reading.identity == identity);
+                drop_keys_gone_from(changing.iter().map(|reading| &reading.file), is_being_written, &lanes);
+                changing.pop_front().inspect(|first| freshness.confirm(first.at));
             }
         }
     }
 
     fn apply(&self, lanes: &Arc<Lanes>, reload: Option<Reload>) {
         let result = self.keys().map(|keys| lanes.set_keys(&keys));
-        match (result.inspect_err(|_| drop_keys_gone_from([self], lanes)), reload) {
+        let may_be_cut = self.text.as_ref().is_ok_and(|text| !text.ends_with(['\n', '\r']));
+        match (result.inspect_err(|_| drop_keys_gone_from([self], may_be_cut, lanes)), reload) {
             (result, Some(report)) => report(result),
             (Ok(()), None) => {
                 tracing::info!(endpoint = %lanes.address, "the key file has changed, and its keys are in use")
@@ -118,9 +122,21 @@ impl KeyFile {
     }
 }
 
-fn drop_keys_gone_from<'a>(readings: impl IntoIterator<Item = &'a KeyFile>, lanes: &Arc<Lanes>) {
+struct Reading {
+    file: KeyFile,
+    /// It changes when the file is replaced, and not when that is written in place.
+    identity: Option<(u64, Option<SystemTime>)>,
+    at: Time,
+}
+
+fn drop_keys_gone_from<'a>(
+    readings: impl IntoIterator<Item = &'a KeyFile>,
+    may_be_cut: bool,
+    lanes: &Arc<Lanes>,
+) {
     let texts: Option<Vec<_>> = readings.into_iter().map(|file| file.text.as_deref().ok()).collect();
-    if let Some(left) = texts.and_then(|texts| lanes.keyring.keys().less_those_gone_from(&texts)) {
+    let left_by = |texts: Vec<_>| lanes.keyring.keys().less_those_gone_from(&texts.join("\n"), may_be_cut);
+    if let Some(left) = texts.and_then(left_by) {
         lanes.set_keys(&left);
         tracing::warn!(
             endpoint = %lanes.address,

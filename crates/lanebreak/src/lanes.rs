@@ -14,7 +14,7 @@ use crate::crew::Crew;
 use crate::express::{self, Command, ExpressLane, Lanes, Port, dialled};
 use crate::health::Health;
 use crate::roles::Keyring;
-use crate::serve::{Accounting, KeyHold, Routes};
+use crate::serve::{Accounting, Routes};
 use crate::settings::Settings;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;
@@ -47,7 +47,7 @@ impl Lanes {
             reports.pass_on(batch)
         })?;
         let lanes = Arc::new(Self {
-            keyring: Keyring::new(keys.clone(), settings.policy.clone()),
+            keyring: Keyring::new(keys.clone(), settings.policy.clone(), clock),
             health: Health::default(),
             #[cfg(feature = "admin")]
             admin: OnceLock::new(),
@@ -63,7 +63,6 @@ impl Lanes {
             accounting,
             slow_steps: SlowSteps::default(),
             key_reloads: OnceLock::new(),
-            key_hold: KeyHold::new(),
             process: Process::current(),
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));

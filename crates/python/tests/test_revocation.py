@@ -168,3 +168,34 @@ def test_a_server_that_wakes_from_a_pause_runs_no_call_of_a_key_that_was_removed
         kept.result()
         assert isinstance(removed.exception(), errors.CallError)
         assert server.communicate()[0] == "writer\n"
+
+
+BUSY_SERVER = """
+import lanebreak, sys, time
+note = lambda request: print(request.role)
+handlers = {"hold": lambda _: time.sleep(1), "call": note, "long_call": lanebreak.long_running(note)}
+with lanebreak.Endpoint("127.0.0.1:0", handlers, handler_threads=1) as server:
+    print(server.address, flush=True)
+    sys.stdin.read()
+"""
+
+
+@pytest.mark.parametrize("way", ["call", "long_call"])
+def test_a_request_that_waited_through_a_pause_does_not_start_if_its_key_was_removed_meanwhile(keys, way):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        subprocess.Popen([sys.executable, "-c", BUSY_SERVER], **pipes) as server,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["reader"]) as reader,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["writer"]) as writer,
+        ThreadPoolExecutor() as pool,
+    ):
+        address = server.stdout.readline().strip()
+        writer.send(address, "hold", b"")
+        call = pool.submit(getattr(reader, way), address, way)
+        time.sleep(0.05)
+        server.send_signal(signal.SIGSTOP)
+        rewrite(keys["writer"])
+        time.sleep(1.2)
+        server.send_signal(signal.SIGCONT)
+        assert isinstance(call.exception(), errors.CallError)
+        assert server.communicate()[0] == ""

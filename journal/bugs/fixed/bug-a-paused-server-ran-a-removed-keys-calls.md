@@ -26,3 +26,16 @@ Refusing such requests would fail calls after every pause. Blocking the thread t
 ## Cost
 
 One atomic load for each request. After a pause of over 0.75 s, calls wait for one reading, or for 100 ms if the file has changed. If reading it hangs, they wait for 450 ms, once.
+
+## Review
+
+An independent review found two faults in that design, which 21f67886 has.
+
+- **guards-3.** A file that took 0.7 s to open stalled all calls for 0.45 s in every second, since a reading was dated from its start. The time that a reading takes now does not count, so only a pause makes keys stale.
+- **guards-4.** A request that already waited for a handler's thread had passed the hold, and started after the pause.
+
+So the hold and its thread are gone. `Access::is_expelled` itself waits for the reading (`roles/freshness.rs`), and every start asks it. That does block the thread that would start the call: for 100 ms if the file changed during the pause, and otherwise for one reading.
+A pause that begins within the microseconds of a reading is taken for a slow file.
+
+    cargo test -p lanebreak --test api a_file_that_hangs
+    scripts/test-python -k waited_through_a_pause

@@ -32,3 +32,14 @@ Five of these seven failed without the fix. The other two show what must not cha
 ## Cost
 
 Two more wakings a second for each endpoint that follows a file. A file that is written in place, line by line, for over 400 ms now loses its later keys until their lines are there. So does one that a full disk cuts in the middle of a line, as one that is cut at a line's end always did.
+
+## Review
+
+An independent review showed that this cost was itself a bug against P122, and found a worse one.
+
+- **guards-1.** A full disk cut the file in the middle of a key, and the later roles were shut out. An error page with a request's number of 64 digits shut out all. The guess that any long run of digits shows a list of keys was wrong.
+  A text must now name one of the keys in use. If its last line is unfinished, it says nothing of the keys after the last that it names.
+- **guards-2.** A loop wrote the same 40 lines in place, one every 40 ms. The later roles were dropped, and **stayed dropped**, since the settled text equalled the old one and was not applied.
+  A settled text is now always applied. A changing file that keeps its inode counts as unfinished.
+
+Three more tests failed before that. So a file's last key that is removed in place stays for as long as the file is then appended to without a pause of 100 ms. That cannot be told from a slow write.

@@ -2,7 +2,7 @@
 
 Kind: Security holes
 
-Users see: Deleting every key from a server's file expels nobody, since that looks like a failed write. The server warns. Replacing the last key, or commenting it out, does expel its holders.
+Users see: Removing a key expels nobody if the server's file then looks like a failed write: it is empty, or unusable and without any key that is in use, or seems cut short before that key. The server warns. Replacing the last key, or commenting it out, does expel its holders.
 
 Found as: an independent review, one case of grpc-7
 
@@ -13,7 +13,7 @@ Two promises ask opposite things of the same bytes. By P113 and P182, a removed 
 
 ## What was tried
 
-[The rule for a bad file](../fixed/bug-a-removed-key-survived-a-bad-or-changing-file.md) mends every case in which the file still has a trace of some key, even in a comment.
+[The rule for a bad file](../fixed/bug-a-removed-key-survived-a-bad-or-changing-file.md) mends every case in which the file still names a key that is in use, even in a comment, and does not look cut short before the removed one.
 No rule can tell the two empty files apart. Expelling on both would let one failed fetch of a secret stop a whole fleet, and `sighup_rotates_keys_under_load_and_a_bad_file_changes_nothing` demands that it does not.
 Expelling after a longer wait would break both promises.
 

@@ -96,7 +96,6 @@ pub(crate) struct Lanes {
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.
     pub key_reloads: OnceLock<std::sync::mpsc::Sender<Reload>>,
-    pub key_hold: crate::serve::KeyHold,
     pub keyring: Keyring,
     /// A child of `fork` must make no pass. It would use its parent's call numbers and nonces again.
     pub process: lanebreak_udp::Process,

@@ -11,11 +11,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use lanebreak_proto::{KeyId, Keys};
 use rustc_hash::FxHashMap;
 
-use super::policy::{Access, Policy};
+use super::freshness::Freshness;
+use super::policy::{Access, Policy, Standing};
+use crate::clock::Clock;
 
 pub(crate) struct Keyring {
     held: Mutex<Held>,
     policy: Policy,
+    pub freshness: Arc<Freshness>,
     /// Counts the changes of the keys themselves.
     edition: AtomicU64,
 }
@@ -30,10 +33,10 @@ struct Held {
 }
 
 impl Keyring {
-    pub fn new(keys: Keys, policy: Policy) -> Self {
+    pub fn new(keys: Keys, policy: Policy, clock: Clock) -> Self {
         let held =
             Held { keys, standings: FxHashMap::default(), roles_by_peer: FxHashMap::default(), serial: 0 };
-        Self { held: held.into(), policy, edition: 1.into() }
+        Self { held: held.into(), policy, freshness: Freshness::new(clock).into(), edition: 1.into() }
     }
 
     pub fn keys(&self) -> Keys {
@@ -96,9 +99,9 @@ impl AccessCache {
         }
         self.by_key.get(&key).cloned().or_else(|| {
             let Held { keys, standings, .. } = &mut *keyring.held();
-            let access = keyring
-                .policy
-                .access_of(keys.role_of(key)?, Arc::downgrade(standings.entry(key).or_default()));
+            let (role, key_held) = (keys.role_of(key)?, Arc::downgrade(standings.entry(key).or_default()));
+            let access =
+                keyring.policy.access_of(role, Standing { key_held, freshness: keyring.freshness.clone() });
             self.by_key.insert(key, access.clone());
             Some(access)
         })

@@ -3,6 +3,7 @@
 //! A role is the name that the server's own keys give to the key of a session. No name travels, so a caller cannot
 //! claim one.
 
+mod freshness;
 mod keyring;
 mod policy;
 

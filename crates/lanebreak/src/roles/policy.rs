@@ -7,6 +7,8 @@ use derive_more::From;
 use lanebreak_proto::{Keys, Method};
 use rustc_hash::FxHashSet;
 
+use super::freshness::Freshness;
+
 /// As a role, every caller whose key is accepted. As a method, every method.
 const ALL: &str = "*";
 
@@ -40,8 +42,7 @@ impl Policy {
         Ok(())
     }
 
-    /// The caller counts as [expelled](Access::is_expelled) once its key's `standing` has been dropped.
-    pub fn access_of(&self, role: Option<&str>, standing: Weak<()>) -> Access {
+    pub fn access_of(&self, role: Option<&str>, standing: Standing) -> Access {
         let rules = self.0.iter().filter(|(named, _)| named == ALL || Some(named.as_str()) == role);
         let names: BTreeSet<_> = rules.flat_map(|(_, names)| names).cloned().collect();
         let only = (!self.0.is_empty() && !names.contains(ALL))
@@ -61,7 +62,14 @@ struct Rights {
     role: Option<Box<str>>,
     /// `None` for all.
     only: Option<Allowed>,
-    standing: Weak<()>,
+    standing: Standing,
+}
+
+/// Whether the server still has a caller's key.
+#[derive(Debug)]
+pub(crate) struct Standing {
+    pub key_held: Weak<()>,
+    pub freshness: Arc<Freshness>,
 }
 
 #[derive(Debug)]
@@ -101,9 +109,12 @@ impl Access {
         self.only().is_none_or(|only| only.names.iter().any(|name| name.starts_with(prefix)))
     }
 
-    /// Whether the server has since lost the key that the caller showed.
+    /// Whether the server has since lost the key that the caller showed. Just after a pause of the process, it blocks until
+    /// the key file has been read again.
     pub fn is_expelled(&self) -> bool {
-        self.0.as_ref().is_some_and(|rights| rights.standing.strong_count() == 0)
+        let Some(Rights { standing, .. }) = self.0.as_deref() else { return false };
+        standing.freshness.wait();
+        standing.key_held.strong_count() == 0
     }
 
     fn only(&self) -> Option<&Allowed> {

@@ -37,13 +37,16 @@ impl Job {
     pub(super) fn start_at(self, now: Time) -> Option<(Request, Responder)> {
         let Self { request, mut responder, one_way, is_urgent } = self;
         responder.charge.set_waiting(false);
+        // First, since this may wait.
+        let is_expelled = !is_urgent && request.access.is_expelled();
+        let now = now.max(request.clock.now());
         if !responder.cancellation.claim() {
             // It has been refused already.
             responder.unanswered = None;
             return None;
         }
         let expired = now >= request.start_by;
-        if expired || responder.is_cancelled() || request.access.is_expelled() {
+        if expired || responder.is_cancelled() || is_expelled {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
         }

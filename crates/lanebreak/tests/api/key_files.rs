@@ -1,5 +1,6 @@
 //! A key that has left its file does nothing, whatever else is wrong with the file.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::{fs, thread};
 
@@ -149,5 +150,63 @@ fn a_file_above_the_working_directory_is_followed_after_that_directory_has_been_
         server.replace(hex(KEPT));
         server.reload();
         assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false]);
+    });
+}
+
+#[test]
+fn a_file_that_a_full_disk_has_cut_or_an_error_page_with_a_long_number_removes_no_key() {
+    let whole = format!("first {}\nlast {}\n", hex(1), hex(KEPT));
+    let server = Server::with(&whole);
+    for text in [&whole[..whole.len() - 50], &format!("<Error>\nRequestId: {}\n</Error>\n", hex(3))] {
+        server.replace(text);
+        server.reload();
+        assert!(server.accepts(1) && server.accepts(KEPT), "{text:?}");
+    }
+}
+
+#[test]
+fn a_file_that_is_slowly_written_again_in_place_keeps_its_last_key() {
+    let server = Server::with(&format!("{}\n{}\n", hex(1), hex(KEPT)));
+    let mut file = fs::File::create(server.path()).unwrap();
+    // The line stays unfinished, or a writer that is held up would leave a whole, shorter file.
+    file.write_all(format!("{}\nrole", hex(1)).as_bytes()).unwrap();
+    let mut go_on = |_| {
+        write!(file, " ").unwrap();
+        thread::sleep(Duration::from_millis(5));
+    };
+    (0..200).for_each(&mut go_on);
+    thread::scope(|scope| {
+        let is_accepted = scope.spawn(|| server.accepts(KEPT));
+        (0..).take_while(|_| !is_accepted.is_finished()).for_each(go_on);
+        assert!(is_accepted.join().unwrap());
+    });
+}
+
+#[test]
+fn a_key_that_left_a_changing_file_is_back_once_the_file_is_as_before() {
+    let whole = format!("{}\n{}\n", hex(REMOVED), hex(KEPT));
+    let server = Server::with(&whole);
+    for number in 0..200 {
+        server.replace(format!("{}\n# edit {number}\n", hex(KEPT)));
+        thread::sleep(Duration::from_millis(5));
+    }
+    server.replace(whole);
+    eventually("it is accepted again", || server.accepts(REMOVED));
+}
+
+#[test]
+fn a_file_that_hangs_holds_up_no_call() {
+    let server = Server::with(&hex(KEPT));
+    let pipe = server.folder.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, server.path()).unwrap();
+    // This returns once the endpoint is reading, and it then waits for bytes.
+    let _writer = fs::File::options().write(true).open(server.path()).unwrap();
+    thread::sleep(Duration::from_millis(1_100));
+    thread::scope(|scope| {
+        let is_accepted = scope.spawn(|| server.accepts(KEPT));
+        let steps = (0..).take_while(|_| !is_accepted.is_finished());
+        let steps = steps.inspect(|_| thread::sleep(Duration::from_millis(5))).count();
+        assert!(is_accepted.join().unwrap() && steps < 70, "a ping took {steps} steps of 5 ms");
     });
 }

@@ -19,8 +19,6 @@ use crate::units::WireAddress;
 
 /// A line with so many of a key's digits in a row is that key's, with a slip in it. One slip leaves at least 31.
 const KNOWN_BY_DIGITS: usize = 24;
-/// A text with no run of so many digits is no list of keys, but what a failed write has left.
-const LIST_BY_DIGITS: usize = 48;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, derive_more::Debug, PartialEq, Eq, From, Into)]
@@ -146,24 +144,25 @@ impl Keys {
         Self { by_peer: Arc::new(by_peer.collect()), serial, ..self.clone() }
     }
 
-    /// These keys, less those whose lines are plainly gone from all of `texts`, which need not be usable. `None` if none is gone.
-    /// If no key of the first key's role is left, calls use one that nobody holds.
+    /// These keys, less those whose lines are plainly gone from `text`, which need not be usable. `None` if none is gone.
+    ///
+    /// A text that names none of them, not even in a comment, is what a failed write has left. One that `may_be_cut` says nothing
+    /// of the keys after the last that it names. If no key of the first key's role is left, calls use one that nobody holds.
     #[doc(hidden)]
-    pub fn less_those_gone_from(&self, texts: &[&str]) -> Option<Self> {
-        fn runs(text: &str) -> impl Iterator<Item = &[u8]> {
-            text.as_bytes().split(|byte| !byte.is_ascii_hexdigit())
-        }
-        texts.iter().all(|text| runs(text).any(|run| run.len() >= LIST_BY_DIGITS)).then_some(())?;
-        let digits = texts.iter().flat_map(|text| lines_without_comments(text)).flat_map(runs);
-        let parts: FxHashSet<_> =
-            digits.flat_map(|run| run.windows(KNOWN_BY_DIGITS)).map(<[u8]>::to_ascii_lowercase).collect();
-        let has_line = |it: &&Arc<Credential>| {
-            it.key.to_hex().as_bytes().windows(KNOWN_BY_DIGITS).any(|it| parts.contains(it))
-        };
-        let left = Vec::from_iter(self.by_id.values().filter(has_line));
+    pub fn less_those_gone_from(&self, text: &str, may_be_cut: bool) -> Option<Self> {
+        const NOT_IN_THE_FILE: usize = usize::MAX;
+        let (is_named, has_line) = (finder_in([text].into_iter()), finder_in(lines_without_comments(text)));
+        let last_named = self.by_id.values().filter(|it| is_named(&it.key)).map(|it| it.position).max()?;
+        let unknown_from = if may_be_cut { last_named + 1 } else { NOT_IN_THE_FILE };
+        let left =
+            Vec::from_iter(self.by_id.values().filter(|it| it.position >= unknown_from || has_line(&it.key)));
         (left.len() < self.by_id.len()).then_some(())?;
-        let first = left.iter().filter(|it| it.role == self.first.role).min_by_key(|it| it.position);
-        let first = first.map_or_else(|| Credential::new(None, Key::generate()).into(), |&it| it.clone());
+        let first = left
+            .iter()
+            .filter(|it| it.role == self.first.role)
+            .min_by_key(|it| (it.id != self.first.id, it.position));
+        let nobodys = || Credential { position: NOT_IN_THE_FILE, ..Credential::new(None, Key::generate()) };
+        let first = first.map_or_else(|| nobodys().into(), |&it| it.clone());
         let by_id = Arc::new(left.into_iter().chain([&first]).map(|it| (it.id, it.clone())).collect());
         Some(Self { first, by_id, ..Self::none() })
     }
@@ -229,6 +228,14 @@ impl FromStr for Keys {
             |all, (line, text)| add(all, text).map_err(|error| ParseKeyError { line: Some(line), ..error });
         (1..).zip(lines_without_comments(text)).try_fold(None, numbered)?.ok_or(ParseKeyError::NO_KEY)
     }
+}
+
+/// Tells whether any of `texts` has a key, perhaps with a slip in it.
+fn finder_in<'a>(texts: impl Iterator<Item = &'a str>) -> impl Fn(&Key) -> bool {
+    let runs = texts.flat_map(|text| text.as_bytes().split(|byte| !byte.is_ascii_hexdigit()));
+    let parts: FxHashSet<_> =
+        runs.flat_map(|run| run.windows(KNOWN_BY_DIGITS)).map(<[u8]>::to_ascii_lowercase).collect();
+    move |key| key.to_hex().as_bytes().windows(KNOWN_BY_DIGITS).any(|part| parts.contains(part))
 }
 
 fn lines_without_comments(text: &str) -> impl Iterator<Item = &str> {

@@ -12,9 +12,9 @@ mod table;
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,18 +58,24 @@ pub struct Exchange {
     pub client: Presence,
 }
 
-/// Tells by the clock whether a stream's client can still be waiting. After a pause of the process, another thread may run
-/// before the timer that drops the handler.
+/// Tells whether a stream's work may still start. After a pause of the process, another thread may run before the timers
+/// that drop the handler.
 #[derive(Clone, Debug)]
 pub struct Presence {
     heard: Arc<Heard>,
     silence: Duration,
+    table: Weak<Table>,
+    client: ClientId,
+    /// It counts until the stream is kept.
+    first_access: Access,
 }
 
 impl Presence {
-    /// Whether it has been silent for so long that it has given the stream up.
+    /// Whether the client's key has been removed, or it has been silent for so long that it has given the stream up.
     pub fn is_lost(&self) -> bool {
-        Instant::now() >= self.heard.when() + self.silence
+        let latest = self.table.upgrade().and_then(|table| table.access_of(self.client));
+        latest.as_ref().unwrap_or(&self.first_access).is_expelled()
+            || Instant::now() >= self.heard.when() + self.silence
     }
 }
 
@@ -218,7 +224,13 @@ impl Server {
             deadline: deadline.0.map(Instant::into_std),
             requests: Receiver::new(requests),
             responses: Sender::of_handler(responses.clone(), last_write),
-            client: Presence { heard: stream.heard.clone(), silence: clients_silence(is_patient) },
+            client: Presence {
+                heard: stream.heard.clone(),
+                silence: clients_silence(is_patient),
+                table: Arc::downgrade(&self.table),
+                client: key.client,
+                first_access: call.access().clone(),
+            },
         });
         let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =

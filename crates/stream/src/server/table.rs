@@ -40,7 +40,7 @@ pub enum Refused {
 }
 
 /// A client keeps this when a router changes its address, and has another once it has restarted.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ClientId {
     caller: CallerId,
     /// A hash of its role, so that a member of another role cannot pass for it.
@@ -121,6 +121,11 @@ impl Table {
         }
     }
 
+    /// That of the client's latest call.
+    pub fn access_of(&self, client: ClientId) -> Option<Access> {
+        self.clients().get(&client).map(|client| client.access.clone())
+    }
+
     pub fn count(&self) -> usize {
         self.clients().values().map(|client| client.streams.len()).sum()
     }
@@ -146,7 +151,9 @@ async fn close_once_expelled(table: Weak<Table>, client: ClientId) {
     loop {
         sleep(CHECK_KEY_EVERY).await;
         let Some(table) = table.upgrade() else { return };
-        if let Some(client) = table.clients().get(&client).filter(|client| client.access.is_expelled()) {
+        if table.access_of(client).is_some_and(|access| access.is_expelled())
+            && let Some(client) = table.clients().get(&client)
+        {
             client.streams.values().for_each(|stream| stream.close());
         }
     }
