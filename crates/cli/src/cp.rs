@@ -4,8 +4,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -16,6 +16,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::log::say;
 use crate::network::ClientArguments;
+use crate::signals::{die_of, die_of_the_second};
 
 const REDRAW_EVERY: Duration = Duration::from_millis(10);
 
@@ -119,10 +120,10 @@ impl Arguments {
 
     /// From now on a signal is only noted. A second ends the process at once.
     fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, String)> {
-        let ((endpoint, address), stopping) = (self.client.reach(peer)?, Arc::<AtomicBool>::default());
-        for signal in [SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)) {
-            signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
-            signal_hook::flag::register(signal, stopping.clone())?;
+        let (endpoint, address) = self.client.reach(peer)?;
+        let signals = Vec::from_iter([SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)));
+        die_of_the_second(&signals)?;
+        for signal in signals {
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
         // By its name, the copy follows a server that comes back at another address.
@@ -162,8 +163,7 @@ fn stop<T>(mut transfer: Transfer<T>, signal: usize) -> ! {
             Err(error) => say(format_args!("lanebreak: {error}")),
         }
     }
-    let _ = signal_hook::low_level::emulate_default_handler(signal as i32);
-    std::process::abort()
+    die_of(signal as i32)
 }
 
 /// Draws a bar, on a terminal, until the transfer ends. Once the server has answered, each outage is given `wait`.

@@ -12,6 +12,7 @@ mod ping;
 mod proxy;
 mod serve;
 mod service;
+mod signals;
 
 use std::ffi::OsString;
 use std::process::ExitCode;

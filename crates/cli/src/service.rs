@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use lanebreak::{Builder, Endpoint};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -119,10 +117,6 @@ fn allow_all_descriptors() {
 /// Keeps the signals until they are asked for. A second SIGTERM or Ctrl-C ends the process at once.
 fn catch_signals() -> io::Result<Signals> {
     let signals = Signals::new([SIGHUP, SIGTERM, SIGINT])?;
-    let stopping = Arc::<AtomicBool>::default();
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
-        signal_hook::flag::register(signal, stopping.clone())?;
-    }
+    crate::signals::die_of_the_second(&[SIGTERM, SIGINT])?;
     Ok(signals)
 }

@@ -416,10 +416,7 @@ impl<'a> Link<'a> {
         has_just_come: bool,
     ) -> Result<Reply, AttemptError> {
         let reply = match result {
-            Ok(answer) => {
-                self.controls.outage.on_served();
-                Reply::Answer(answer)
-            }
+            Ok(answer) => Reply::Answer(answer),
             Err(error) => match &error.failure {
                 // Neither of these need have come from the peer.
                 Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
@@ -453,6 +450,7 @@ impl<'a> Link<'a> {
                 _ => return Err(TransferError::Call(error).into()),
             },
         };
+        self.controls.outage.on_served();
         if has_just_come {
             self.watch.on_answer();
         }

@@ -9,21 +9,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use cap_std::fs::MetadataExt;
-
 use super::holder::Holder;
 use super::manifest::ManifestId;
 use super::members::Members;
 use super::parallel::Stop;
 use super::survey::{Survey, SurveyError, TRIES, Tree};
-use super::wire::{Found, Introductions, List, Listing, Location};
+use super::wire::{Found, Introductions, List, Listing, Surveying};
 use crate::error::ServerError;
 use crate::folder::checked;
 use crate::lease::Keeper;
 use crate::lock;
 use crate::root::Root;
 use crate::source::SETTLING_TIME;
-use crate::store::if_found;
 
 const MAX_FOLDERS: usize = 16;
 /// A folder that nobody has asked about for so long makes way for another, and its survey stops.
@@ -54,7 +51,7 @@ struct Listed {
 }
 
 /// Nothing is offered of a folder that is being removed.
-type Surveyed = Result<(Location, Option<Arc<Offered>>), ServerError>;
+type Surveyed = Result<Option<Arc<Offered>>, ServerError>;
 
 pub struct Offered {
     pub holder: Arc<Holder>,
@@ -85,14 +82,7 @@ impl Offered {
 
 impl Listed {
     fn offered(&self) -> Option<&Arc<Offered>> {
-        self.last
-            .as_ref()?
-            .1
-            .as_ref()
-            .ok()?
-            .1
-            .as_ref()
-            .filter(|offered| !offered.holder.is_spoilt.load(SeqCst))
+        self.last.as_ref()?.1.as_ref().ok()?.as_ref().filter(|offered| !offered.holder.is_spoilt.load(SeqCst))
     }
 
     fn offers(&self, id: ManifestId) -> bool {
@@ -116,7 +106,7 @@ impl Catalog {
         let name = if request.name.is_empty() { ".".as_ref() } else { checked(request.name)? };
         self.root.refresh(name)?;
         let path = self.root.resolve(name)?;
-        if !self.root.folder()?.is_dir(&path) {
+        if !self.root.folder()?.metadata(&path)?.is_dir() {
             return Err(ServerError::Other("it is not a folder; copy it as a file".into()));
         }
         let mut shelf = lock(&self.shelf);
@@ -127,13 +117,16 @@ impl Catalog {
         {
             listed.offered().inspect(|offered| offered.holder.is_spoilt.store(true, SeqCst));
         }
+        let listing = |state| Listing {
+            name: path.to_str().filter(|name| checked(name).is_ok()).map(String::from),
+            state,
+        };
         let until = Instant::now() + HOLD;
         while let Some(left) = until.checked_duration_since(Instant::now()) {
             let number = shelf.surveys_begun + 1;
             let listed = shelf.place_of(&path)?;
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
-                let (location, offered) = result.clone()?;
-                return Ok(Listing::Ready(location, offered.map(|offered| offered.describe())));
+                return Ok(listing(Surveying::Done(result.clone()?.map(|offered| offered.describe()))));
             }
             if !listed.is_being_surveyed {
                 let (catalog, path, earlier) = (self.clone(), path.clone(), listed.offered().cloned());
@@ -145,7 +138,7 @@ impl Catalog {
             }
             shelf = self.surveyed.wait_timeout(shelf, left).unwrap_or_else(PoisonError::into_inner).0;
         }
-        Ok(Listing::Pending(wanted))
+        Ok(listing(Surveying::Pending(wanted)))
     }
 
     fn run(&self, number: u64, path: PathBuf, earlier: Option<Arc<Offered>>) {
@@ -156,7 +149,7 @@ impl Catalog {
         let result = self.survey(&path, earlier, &is_abandoned);
         let mut shelf = lock(&self.shelf);
         // To the next survey the remains could look like a version. So those who wait for that are told too.
-        let is_shrinking = matches!(result, Ok((_, None)));
+        let is_shrinking = matches!(result, Ok(None));
         shelf.surveys_begun += u64::from(is_shrinking);
         let number = if is_shrinking { shelf.surveys_begun } else { number };
         if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
@@ -168,19 +161,20 @@ impl Catalog {
 
     fn survey(&self, path: &Path, earlier: Option<Arc<Offered>>, stop: Stop<'_>) -> Surveyed {
         let root = self.root.folder()?.try_clone()?;
-        let tree = Tree { path: path.into(), leases: self.leases.clone(), ..Tree::of(root) };
-        let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
+        let tree = Tree {
+            path: path.into(),
+            served: Some(self.root.clone()),
+            leases: self.leases.clone(),
+            ..Tree::of(root)
+        };
         for tries in 0..TRIES {
-            // If the folder has gone, the puller's name may lead to another.
-            let inode = if_found(tree.root.metadata(path))?.ok_or(ServerError::Stale)?.ino();
-            let location = Location { name: name.clone(), inode };
             if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
-                return Ok((location, earlier));
+                return Ok(earlier);
             }
             let mut survey = match tree.survey(stop) {
                 Ok(survey) => survey,
                 Err(SurveyError::Changed) => continue,
-                Err(SurveyError::Shrinking) => return Ok((location, None)),
+                Err(SurveyError::Shrinking) => return Ok(None),
                 Err(SurveyError::Unreadable(error)) => return Err(error.into()),
             };
             if tries > 0 {
@@ -188,13 +182,13 @@ impl Catalog {
             }
             if let Some(earlier) = earlier.filter(|it| it.holder.manifest.id == survey.manifest.id) {
                 *lock(&earlier.survey) = survey.into();
-                return Ok((location, Some(earlier)));
+                return Ok(Some(earlier));
             }
             let (holder, members) =
                 (Holder::of_all(survey.manifest.clone(), tree), Members::new(Instant::now()));
             let offered =
                 Offered { holder: holder.into(), survey: Arc::new(survey).into(), members: members.into() };
-            return Ok((location, Some(offered.into())));
+            return Ok(Some(offered.into()));
         }
         Err(ServerError::Other("the folder keeps changing; copy it once it is complete".into()))
     }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use lanebreak::MAX_TIMEOUT;
+use lanebreak::{Failure, MAX_TIMEOUT};
 
 use super::manifest::Part;
 use super::patience::Patience;
@@ -169,18 +169,28 @@ impl Crowd {
         self.unwritten.push(claim);
         self.patience.note(now - claim.began);
         self.received.on_piece(now);
-        self.window.on_piece(now - claim.began);
+        self.window.on_slice(claim.began, now);
         if now > claim.late_at {
             self.on_failure(claim.host, now);
         }
     }
 
-    /// A peer that fails may only have left, so just the source's pieces tell of the link.
-    pub fn on_loss(&mut self, claim: Claim, now: Instant) {
+    pub fn slice_bytes(&self) -> usize {
+        self.window.slice_bytes()
+    }
+
+    /// A slice has come that is not its piece's last. Gives the claim for the rest.
+    pub fn on_slice(&mut self, claim: Claim, now: Instant) -> Claim {
         self.release(claim);
-        if claim.host == self.source {
-            self.window.on_failure(now - claim.began);
-        }
+        self.window.on_slice(claim.began, now);
+        let rest = Claim { began: now, late_at: now + (claim.late_at - claim.began), ..claim };
+        self.coming.push(rest);
+        rest
+    }
+
+    pub fn on_loss(&mut self, claim: Claim, failure: &Failure, now: Instant) {
+        self.release(claim);
+        self.window.on_failure(failure, claim.began, now);
     }
 
     pub fn release(&mut self, claim: Claim) {
@@ -206,8 +216,8 @@ impl Crowd {
         let among_peers = PIECES_AMONG_PEERS + spare + self.received.recent_pieces(now);
         let wanted = if self.others_pulling == 0 { TIMES_MORE_ALONE * among_peers } else { among_peers };
         wanted
-            .min(self.window.pieces())
             .saturating_sub(self.on_time(now).count())
+            .min(self.window.pieces().saturating_sub(self.coming.len()))
             .min(MAX_PIECES - self.coming.len() - self.unwritten.len())
     }
 

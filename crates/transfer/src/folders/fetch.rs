@@ -40,6 +40,8 @@ type Unchecked = (Part, Bytes, oneshot::Sender<io::Result<bool>>);
 enum Event {
     Joined(Result<Bytes, CallError>),
     Offered(SocketAddr, Result<Bytes, CallError>),
+    /// With all of the piece that has come so far.
+    Sliced(Claim, Bytes),
     Arrived(Claim, Result<Bytes, CallError>),
     Checked(Claim, io::Result<bool>),
 }
@@ -139,6 +141,11 @@ impl<'a> Fetch<'a> {
                     (joined_at, is_joining) = (Instant::now(), false);
                 }
                 Some(Event::Offered(host, answer)) => self.on_offer(host, answer),
+                Some(Event::Sliced(claim, start)) => {
+                    self.on_served();
+                    let claim = self.crowd.on_slice(claim, Instant::now());
+                    self.fetch(claim, start);
+                }
                 Some(Event::Arrived(claim, Ok(data))) => {
                     self.crowd.on_arrival(claim, Instant::now());
                     let (verdict, checked) = oneshot::channel();
@@ -147,7 +154,7 @@ impl<'a> Fetch<'a> {
                     self.events.push(checked.map(move |it| Event::Checked(claim, it)).boxed_local());
                 }
                 Some(Event::Arrived(claim, Err(error))) => {
-                    self.crowd.on_loss(claim, Instant::now());
+                    self.crowd.on_loss(claim, &error.failure, Instant::now());
                     self.on_failure(claim.host, &error);
                 }
                 Some(Event::Checked(claim, verdict)) => self.on_verdict(claim, verdict)?,
@@ -231,9 +238,24 @@ impl<'a> Fetch<'a> {
         let Some(claim) = missing.and_then(|part| self.crowd.claim(part, host, Instant::now())) else {
             return self.ask(host, self.wanted(), Some(piece));
         };
-        let request = wire::encode(&(self.draft.holder.manifest.id, claim.part));
-        let call = self.link.endpoint.call(host, self.methods_of(host).fetch, request);
-        self.events.push(call.map(move |data| Event::Arrived(claim, data)).boxed_local());
+        self.fetch(claim, Bytes::new());
+    }
+
+    /// Asks for the slice that follows `start`.
+    fn fetch(&mut self, claim: Claim, start: Bytes) {
+        let (manifest, end) = (&self.draft.holder.manifest, start.len() + self.crowd.slice_bytes());
+        let (request, is_last) = (
+            wire::encode(&(manifest.id, claim.part, start.len()..end)),
+            end >= manifest.bytes_of(claim.part),
+        );
+        let append =
+            move |slice: Bytes| if start.is_empty() { slice } else { [start, slice].concat().into() };
+        let call = self.link.endpoint.call(claim.host, self.methods_of(claim.host).fetch, request);
+        let event = call.map(move |slice| match slice.map(append) {
+            Ok(start) if !is_last && start.len() == end => Event::Sliced(claim, start),
+            data => Event::Arrived(claim, data),
+        });
+        self.events.push(event.boxed_local());
     }
 
     fn on_verdict(&mut self, claim: Claim, verdict: io::Result<bool>) -> Result<(), AttemptError> {

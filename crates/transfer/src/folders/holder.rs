@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
@@ -208,7 +209,13 @@ impl Holder {
         answers.into_iter().for_each(|(responder, piece)| offer(responder, piece));
     }
 
-    fn fetch(self: Arc<Self>, to: SocketAddr, part: Part, buffers: &Buffers) -> Result<Bytes, ServerError> {
+    fn fetch(
+        self: Arc<Self>,
+        to: SocketAddr,
+        part: Part,
+        slice: Range<usize>,
+        buffers: &Buffers,
+    ) -> Result<Bytes, ServerError> {
         if self.missing_of(part).is_some() {
             return Err(ServerError::NotFound);
         }
@@ -216,6 +223,15 @@ impl Holder {
             buffers.filled(self.manifest.bytes_of(part), |into| self.tree.read(&self.manifest, part, into));
         match read.map_err(ServerError::from) {
             Ok(data) if !self.checks_reads.load(SeqCst) || self.manifest.is_part(part, &data) => {
+                let (end, is_last) = (slice.end.min(data.len()), slice.end >= data.len());
+                let data = match slice.start.min(end)..end {
+                    slice if slice.len() == data.len() => data,
+                    // The endpoint counts only the slice's memory.
+                    slice => Bytes::copy_from_slice(&data[slice]),
+                };
+                if !is_last {
+                    return Ok(data);
+                }
                 let leaving = Leaving { data: data.clone(), holder: self, to, piece: part.piece };
                 Ok(if data.len() > SMALL_BYTES { Bytes::from_owner(leaving) } else { data })
             }
@@ -284,9 +300,9 @@ pub fn handlers(
     };
     let (buffers, reads) = (Buffers::default(), Quota::new(MAX_READS.0, MAX_READS.1));
     let fetch = move |request: &Request| {
-        let ((id, part), _) = wire::decode(request.body())?;
+        let ((id, part, slice), _) = wire::decode(request.body())?;
         let _permit = reads.take(request.peer()).ok_or(ServerError::Busy)?;
-        find(id)?.fetch(request.peer(), part, &buffers)
+        find(id)?.fetch(request.peer(), part, slice, &buffers)
     };
     [
         (methods.choose, for_pullers(Handler::deferred(choose))),

@@ -16,6 +16,7 @@ use lanebreak::Request;
 use super::draft::Draft;
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, Part, too_large};
 use super::parallel::Stop;
+use super::slices::Slices;
 use super::wire::{self, Push, Stage};
 use crate::commit::Decision;
 use crate::error::ServerError;
@@ -68,6 +69,7 @@ struct Pushed {
     manifest_bytes: usize,
     heard_at: Mutex<Instant>,
     state: Mutex<State>,
+    slices: Mutex<Slices>,
     worked: Condvar,
     decision: Arc<Decision>,
     /// Its result has been given. It is kept, in case that was lost, until its room is needed.
@@ -104,7 +106,7 @@ impl Intake {
             Push::Manifest { offset, .. } => {
                 pushed.add_to_manifest(offset, data, request.access().allows(PULL))
             }
-            Push::Put(part) => return pushed.put(part, data).map(|()| Bytes::new()),
+            Push::Put { part, offset } => return pushed.put(part, offset, data).map(|()| Bytes::new()),
             Push::Commit => pushed.commit(),
             Push::Status => {}
         }
@@ -146,6 +148,7 @@ impl Intake {
                 manifest_bytes,
                 heard_at: Instant::now().into(),
                 state: State::Manifest(Vec::new()).into(),
+                slices: Mutex::default(),
                 worked: Condvar::new(),
                 decision: Decision::open_until(self.retired.clone()).into(),
                 is_answered: false.into(),
@@ -178,11 +181,16 @@ impl Pushed {
         }
     }
 
-    fn put(&self, part: Part, data: &[u8]) -> Result<(), ServerError> {
+    fn put(&self, part: Part, offset: usize, data: &[u8]) -> Result<(), ServerError> {
         let draft = match &*lock(&self.state) {
             State::Open(draft) => draft.clone(),
             _ => return Err(ServerError::Stale),
         };
+        let Some(data) = lock(&self.slices).add(part, draft.holder.manifest.bytes_of(part), offset, data)?
+        else {
+            return Ok(());
+        };
+        let data = &*data;
         if !draft.holder.manifest.is_part(part, data) {
             return Err(ServerError::Other("a piece does not have its hash".into()));
         }

@@ -24,6 +24,7 @@ mod read_back;
 mod reuse;
 mod service;
 mod share;
+mod slices;
 mod survey;
 mod throughput;
 mod window;

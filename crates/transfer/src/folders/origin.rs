@@ -1,32 +1,37 @@
 //! Which version of which folder a pull is after.
 //!
 //! A pull keeps to the folder where its name first led, though a link be switched. If that folder changes, the pull takes the new
-//! version once that has been left alone for a while. But one that has only lost files is being removed, and its remains are no
-//! version. The pull then goes wherever its name leads now, and fails if that is the same folder.
+//! version once that has been left alone for a while. But one that has only lost files is being removed, or is not mounted, and
+//! its remains are no version. The pull then goes wherever its name leads now, and fails if that is the same folder.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
 use super::survey::are_remains;
-use super::wire::{self, Found, List, Listing, Location};
+use super::wire::{self, Found, List, Listing, Surveying};
 use crate::TransferError;
 use crate::error::AttemptError;
 use crate::link::Link;
 use crate::source::SETTLING_TIME;
 
+/// As in a [`Listing`].
+type Name = Option<String>;
+
 #[derive(Default)]
 pub struct Origin {
+    /// Where the name led, from the first answer on.
+    resolved: Name,
     chosen: Option<Chosen>,
     /// The last folder that was seen to lose files.
-    going: Option<Location>,
+    going: Option<Name>,
     /// A version of which the source itself has sent a wrong block.
     pub doubted: Option<ManifestId>,
 }
 
 #[derive(Clone)]
 pub struct Chosen {
-    location: Location,
+    folder: Name,
     pub manifest: Arc<Manifest>,
     /// If it may still have a writer, when to look at it again.
     pub settles_at: Option<Instant>,
@@ -40,46 +45,49 @@ impl Origin {
 
     /// Asks the source what it has now.
     pub fn look(&mut self, link: &mut Link<'_>) -> Result<Chosen, AttemptError> {
-        let listed = self.list(link);
-        let (location, found) = match link.vouch_for(listed) {
-            Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.chosen.is_some() => {
-                self.chosen = None;
+        let found = match self.list(link) {
+            Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.resolved.take().is_some() => {
                 return Err(AttemptError::Stale);
             }
             listed => listed?,
         };
-        if self.going.take_if(|going| *going == location).is_some() {
+        if self.going.take_if(|going| *going == self.resolved).is_some() {
             return Err(TransferError::Changed.into());
         }
-        let Some(Found { id, manifest_bytes, settles_in }) = found else { return Err(self.leave(location)) };
+        let Some(Found { id, manifest_bytes, settles_in }) = found else { return Err(self.leave()) };
         let mut settles_at = settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
         if let Some(same) = self.chosen.as_mut().filter(|chosen| chosen.manifest.id == id) {
-            same.location = location;
+            same.folder = self.resolved.clone();
             return Ok(same.clone());
         }
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
-        if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.location == location) {
+        if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.folder == self.resolved) {
             if are_remains(&manifest.entries, &earlier.manifest.entries) {
-                return Err(self.leave(location));
+                return Err(self.leave());
             }
             settles_at = Some(Instant::now() + SETTLING_TIME);
         }
-        Ok(self.chosen.insert(Chosen { location, manifest, settles_at }).clone())
+        Ok(self.chosen.insert(Chosen { folder: self.resolved.clone(), manifest, settles_at }).clone())
     }
 
-    fn leave(&mut self, going: Location) -> AttemptError {
-        (self.chosen, self.going) = (None, Some(going));
+    fn leave(&mut self) -> AttemptError {
+        self.going = Some(self.resolved.take());
         AttemptError::Stale
     }
 
-    fn list(&mut self, link: &mut Link<'_>) -> Result<(Location, Option<Found>), AttemptError> {
-        let resolved = self.chosen.as_ref().and_then(|chosen| chosen.location.name.as_deref());
-        let name = resolved.unwrap_or(link.name.trim_end_matches('/'));
-        let mut request = List { name, survey: None, doubted: self.doubted.take() };
+    fn list(&mut self, link: &mut Link<'_>) -> Result<Option<Found>, AttemptError> {
+        let mut survey = None;
         loop {
-            match wire::ask(link, wire::LIST, &wire::encode(&request))? {
-                Listing::Pending(survey) => (request.survey, request.doubted) = (Some(survey), None),
-                Listing::Ready(location, found) => return Ok((location, found)),
+            let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
+            let request = wire::encode(&List { name, survey, doubted: self.doubted.take() });
+            let Listing { name, state } = match wire::ask(link, wire::LIST, &request) {
+                Ok(pending @ Listing { state: Surveying::Pending(_), .. }) if survey.is_some() => pending,
+                listing => link.vouch_for(listing)?,
+            };
+            self.resolved = name;
+            match state {
+                Surveying::Pending(number) => survey = Some(number),
+                Surveying::Done(found) => return Ok(found),
             }
         }
     }

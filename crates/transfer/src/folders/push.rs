@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use cap_std::fs::Dir;
-use lanebreak::{MAX_TIMEOUT, Payload};
+use lanebreak::{CallError, MAX_TIMEOUT, Payload};
 use rustix::fs::{CWD, Mode, OFlags, openat};
 
 use super::headway::Headway;
@@ -158,22 +159,30 @@ fn put(
     let (endpoint, peer, controls, watch) = (&link.endpoint, link.peer, link.controls, &link.watch);
     let (began, done_before, buffers) = (Instant::now(), controls.progress().done_bytes, Buffers::default());
     let (pieces, stop) = (lock(window).pieces(), link.stop_at_disk());
+    let send = |part, data: &Bytes| {
+        // The window may have shrunk while other pieces are still on their way.
+        let slice_bytes = if pieces == 1 { lock(window).slice_bytes() } else { data.len().max(1) };
+        (0..data.len()).step_by(slice_bytes).try_for_each(|offset| {
+            let (slice, began) = (data.slice(offset..data.len().min(offset + slice_bytes)), Instant::now());
+            let request = Payload::from_iter([wire::encode(&(ticket, Push::Put { part, offset })), slice]);
+            let sent = endpoint.call(peer, PUSH, request).wait();
+            sent.inspect_err(|error| lock(window).on_failure(&error.failure, began, Instant::now()))?;
+            watch.on_answer();
+            lock(window).on_slice(began, Instant::now());
+            Ok::<_, CallError>(())
+        })
+    };
     let sent =
         parallel::for_each(parts.len(), pieces, &|| stop() || lock(window).pieces() != pieces, |number| {
             let part = parts[number];
             let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
-            let request = Payload::from_iter([wire::encode(&(ticket, Push::Put(part))), data.clone()]);
-            let sent_at = Instant::now();
-            let Err(error) = endpoint.call(peer, PUSH, request).wait() else {
-                watch.on_answer();
-                lock(window).on_piece(sent_at.elapsed());
+            let Err(error) = send(part, &data) else {
                 controls.progress().done_bytes += data.len() as u64;
                 return Ok(());
             };
             if !manifest.is_part(part, &data) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            lock(window).on_failure(sent_at.elapsed());
             std::thread::sleep(PAUSE);
             if lock(headway).on_failure(&error.failure) {
                 Ok(())

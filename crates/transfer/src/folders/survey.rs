@@ -21,6 +21,7 @@ use crate::file_times::unwritten_for;
 use crate::lease::Keeper;
 use crate::message::Ticket;
 use crate::page_cache::fresh_metadata;
+use crate::root::Root;
 use crate::store::if_found;
 use crate::{Source, lock};
 
@@ -37,6 +38,8 @@ pub struct Tree {
     pub path: PathBuf,
     /// If there are any, links may lead only into these parts of the root.
     pub bounds: Vec<PathBuf>,
+    /// If the root is served, it may be used only while its path leads to it.
+    pub served: Option<Arc<Root>>,
     pub leases: Arc<Keeper>,
 }
 
@@ -75,7 +78,7 @@ struct Walk {
 
 impl Tree {
     pub fn of(folder: Dir) -> Self {
-        Self { root: folder, path: ".".into(), bounds: Vec::new(), leases: Arc::default() }
+        Self { root: folder, path: ".".into(), bounds: Vec::new(), served: None, leases: Arc::default() }
     }
 
     pub fn open(&self, path: &str) -> io::Result<File> {
@@ -91,6 +94,7 @@ impl Tree {
 
     /// The way from the root to `path`, unless that leads out of bounds.
     fn admitted(&self, path: &str) -> io::Result<PathBuf> {
+        self.served.as_deref().map(Root::folder).transpose()?;
         if self.bounds.is_empty() {
             return Ok(self.path.join(path));
         }
@@ -174,8 +178,14 @@ impl Tree {
                     .file_name()
                     .into_string()
                     .map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it")))?;
-                if name.starts_with(DRAFT_PREFIX) {
-                    continue;
+                if let Some(rest) = name.strip_prefix(DRAFT_PREFIX) {
+                    if rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 32 {
+                        continue;
+                    }
+                    return Err(io::Error::other(format!(
+                        "the name {:?} is reserved for drafts; rename it",
+                        folder + &name
+                    )));
                 }
                 let Some((entry, written_at)) = self.look_at(folder.clone() + &name)? else { continue };
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));

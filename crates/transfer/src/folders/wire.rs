@@ -28,7 +28,7 @@ pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 pub struct PieceMethods {
     /// A manifest's id, any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
     pub choose: &'static str,
-    /// A manifest's id and a [`Part`] in, and its bytes out.
+    /// A manifest's id, a [`Part`] and a range of its bytes in, and those bytes out.
     pub fetch: &'static str,
 }
 
@@ -47,19 +47,18 @@ pub struct List<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Listing {
+pub struct Listing {
+    /// The folder's name with no link in it, if a request can give that.
+    pub name: Option<String>,
+    pub state: Surveying,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Surveying {
     /// Ask again, for this survey or a later one.
     Pending(u64),
     /// There is no version if the folder lost files during the survey.
-    Ready(Location, Option<Found>),
-}
-
-/// Tells one served folder from another, and from one that takes its name.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Location {
-    /// The folder's name with no link in it.
-    pub name: Option<String>,
-    pub inode: u64,
+    Done(Option<Found>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,8 +117,11 @@ pub enum Push<'a> {
         offset: usize,
     },
     Status,
-    /// The part's bytes follow. The answer is empty.
-    Put(Part),
+    /// Some of the part's bytes follow, from `offset` on. Only one part at a time may come in slices. The answer is empty.
+    Put {
+        part: Part,
+        offset: usize,
+    },
     /// The answer is "busy" until the commit has ended.
     Commit,
 }

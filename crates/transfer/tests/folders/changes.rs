@@ -199,3 +199,49 @@ fn a_folder_whose_save_pauses_for_a_whole_copy_is_not_delivered_in_part() {
         assert!(result.is_err(), "half a save was delivered");
     });
 }
+
+#[test]
+fn a_link_that_is_switched_while_its_folder_is_hashed_disturbs_no_pull() {
+    let (client, server) = (Host::client(), sender());
+    // The survey waits a second for the new folder to rest, so the pull asks again after this.
+    let switch = || switch_latest(&server);
+    finish(during_the_survey(&server, || client.pull(&server, "latest", "copy"), switch)).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
+}
+
+/// As a mount point is after a reboot.
+#[test]
+fn a_pull_does_not_take_an_empty_folder_that_has_its_folders_name_after_a_restart() {
+    let (client, mut server) = (Host::client(), sender());
+    let mut pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    server.endpoint.close();
+    assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+    fs::rename(server.path("model"), server.path("away"))
+        .and_then(|()| fs::create_dir(server.path("model")))
+        .unwrap();
+    server.restart();
+    pull.resume();
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+}
+
+#[test]
+fn a_served_folder_that_is_renamed_gives_no_further_pieces() {
+    let (client, server, elsewhere) = (Host::client(), sender(), TempDir::new().unwrap());
+    let mut pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    fs::rename(&server.root, elsewhere.path().join("archive")).unwrap();
+    let error = pull.wait().unwrap_err();
+    assert!(error.to_string().contains("renamed") && pull.progress().done_bytes < 24 * MIB as u64, "{error}");
+}
+
+#[test]
+fn a_backup_by_hard_links_fails_no_push_of_a_file() {
+    let (client, archive) = (Host::client(), Host::server(builder()));
+    write(client.path("weights"), MIB);
+    let source = lanebreak_transfer::Source::file(client.path("weights")).unwrap();
+    fs::hard_link(client.path("weights"), client.path("backup")).unwrap();
+    finish(client.endpoint.push(archive.endpoint.address(), "weights", source)).unwrap();
+    assert!(fs::read(archive.path("weights")).unwrap() == fs::read(client.path("weights")).unwrap());
+}

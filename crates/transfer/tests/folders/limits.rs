@@ -56,3 +56,25 @@ fn a_push_from_shared_memory_leaves_its_program_descriptors() {
         finish(client.push(&server, "model", "copy")).unwrap();
     });
 }
+
+#[test]
+fn a_folder_gets_through_a_link_that_carries_no_whole_piece_in_a_calls_time() {
+    let (slow, other) = (Host::server(builder().link_gbps(0.003)), Host::server(builder()));
+    write(slow.path("model/weights"), MIB + 10);
+    succeeds_within_a_minute(slow.push(&other, "model", "pushed/copy"));
+    succeeds_within_a_minute(other.pull(&slow, "model", "pulled"));
+    let sent = contents(&slow.path("model"));
+    assert!(other.has("pushed/copy", &sent) && other.has("pulled", &sent));
+}
+
+#[test]
+fn an_endpoint_whose_memory_holds_no_whole_piece_takes_and_gives_folders() {
+    let (small, other) = (Host::server(builder().memory_bytes(1_000_000)), Host::server(builder()));
+    write(other.path("model/weights"), 3 * MIB);
+    fs::create_dir(other.path("back")).unwrap();
+    succeeds_within_a_minute(other.push(&small, "model", "pushed/copy"));
+    succeeds_within_a_minute(small.pull(&other, "model", "pulled"));
+    succeeds_within_a_minute(other.pull(&small, "pushed/copy", "back/copy"));
+    let sent = contents(&other.path("model"));
+    assert!(small.has("pulled", &sent) && other.has("back/copy", &sent));
+}

@@ -158,3 +158,24 @@ fn a_pull_whose_own_disk_hangs_notices_silence_and_can_be_resumed() {
         assert!(client.has("disk/copy", &contents(&server.path("model"))));
     });
 }
+
+#[test]
+fn a_folders_copy_notices_its_servers_death_as_soon_as_a_files_does() {
+    in_own_network(|| {
+        let (host, dying) = (Host::slow_server(), Host::slow_server());
+        [&host, &dying].into_iter().for_each(|host| write(host.path("model/more"), 72 * MIB));
+        let (mut push, mut pull) = (host.push(&dying, "model", "copy"), host.pull(&dying, "model", "copy"));
+        has_begun(&push);
+        has_begun(&pull);
+        let port = dying.endpoint.address().port();
+        let chain = "add table ip cut; add chain ip cut in { type filter hook input priority 0; }";
+        let rule = format!("{chain}; add rule ip cut in udp dport {port}-{} drop", port + 1);
+        if !Command::new("nft").arg(rule).status().is_ok_and(|status| status.success()) {
+            return skip("it needs nft");
+        }
+        let cut_at = Instant::now();
+        assert!(is_silent(&push.wait()) && is_silent(&pull.wait()));
+        // Two seconds, and some for a busy host.
+        assert!(cut_at.elapsed() < Duration::from_millis(2_900), "{:?}", cut_at.elapsed());
+    });
+}

@@ -55,3 +55,11 @@ fn relative_paths_work_below_a_folder_that_may_not_be_entered() {
         act_as(0);
     });
 }
+
+#[test]
+fn a_file_whose_name_only_begins_like_a_drafts_is_refused_and_not_left_out() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    write(client.path("model/.lanebreak-draft-notes.txt"), 10);
+    let error = finish(client.push(&server, "model", "copy")).unwrap_err();
+    assert!(error.to_string().contains("notes.txt\" is reserved"), "{error}");
+}

@@ -167,3 +167,24 @@ fn a_transfer_by_name_moves_on_from_a_dead_address() {
         assert_eq!(client.pull("two.test:7400", "a").wait().unwrap(), "new");
     });
 }
+
+#[test]
+fn a_role_that_may_only_push_rides_out_a_restart_between_its_commit_and_the_answer() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::opened(), bind(builder()));
+    let keys = lanebreak::Keys::named([("trainer", Key::from([7; 32]))]).unwrap();
+    let with_policy = || builder().keys(keys.clone()).allow("trainer", ["transfer.push"]);
+    let server = with_policy().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+    gate.shut_after_commit();
+    let mut push = client.push(server.address(), "a", "new");
+    let _server = with_policy().serve(folder(&there)).bind(crash(server, &gate)).unwrap();
+    let result = push.wait();
+    assert_eq!(fs::read(there.path().join("a")).unwrap(), b"new");
+    let is_unknown =
+        matches!(&result, Err(TransferError::Call(error)) if matches!(error.failure, Failure::Unknown(_)));
+    assert!(result.is_ok() || is_unknown, "{result:?}");
+    lanebreak_test_support::expect_failure(
+        "bug-a-pusher-that-may-not-pull-cannot-learn-of-its-commit",
+        "Unknown",
+        || result.unwrap(),
+    );
+}

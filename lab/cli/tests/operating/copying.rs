@@ -242,3 +242,41 @@ fn tries_that_take_long_do_not_renew_a_copys_wait() {
     assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
     assert_eq!(copy.wait().code(), Some(1));
 }
+
+#[test]
+fn a_copy_waits_for_a_server_that_dies_after_it_has_only_told_it_to_wait() {
+    let (site, asked) = (Site::new(), Arc::<AtomicUsize>::default());
+    for (method, flag) in [("lanebreak.transfer", ""), ("lanebreak.folder.list", "-r")] {
+        let (counted, before) = (asked.clone(), asked.load(SeqCst));
+        let busy = lanebreak::Handler::inline(move |_| {
+            counted.fetch_add(1, SeqCst);
+            Err(lanebreak::Status::new(429, "busy").into())
+        });
+        let server = site.builder().handle(method, busy).bind(own_address()).unwrap();
+        let mut copy = site.start(&format!("cp {flag} {}/model .", server.address()));
+        eventually("it asks again", || asked.load(SeqCst) >= before + 2);
+        server.close();
+        assert_says(&copy.wait_for("lanebreak: "), "waiting up to 60 s");
+    }
+}
+
+#[test]
+fn as_a_containers_first_process_a_copy_exits_on_sigterm() {
+    lanebreak_test_support::in_own_network(|| {
+        let site = Site::new();
+        let ((_server, peer), _) = (site.serve("127.0.0.1:0", ""), site.write_random("file", LENGTH));
+        let mut command = Command::new("unshare");
+        command.args([
+            "--pid",
+            "sh",
+            "-c",
+            &format!("\"$0\" cp file {peer}/ {SLOW} & echo pid $! >&2; wait $!"),
+            LANEBREAK,
+        ]);
+        let mut shell = Process::start(command.current_dir(site.path(".")).env(KEY_FILE_VARIABLE, "keys"));
+        let pid = rustix::process::Pid::from_raw(shell.wait_for("pid ").parse().unwrap()).unwrap();
+        wait_for_draft(&site, "served");
+        rustix::process::kill_process(pid, Signal::TERM).unwrap();
+        assert_eq!(shell.wait().code(), Some(143));
+    });
+}
