@@ -125,6 +125,10 @@ impl Catalog {
         while let Some(left) = until.checked_duration_since(Instant::now()) {
             let number = shelf.surveys_begun + 1;
             let listed = shelf.place_of(&path)?;
+            // The puller will send this very request again, and must then get a new survey.
+            if listed.last.take_if(|(_, result)| matches!(result, Err(ServerError::Busy))).is_some() {
+                return Err(ServerError::Busy);
+            }
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
                 return Ok(listing(Surveying::Done(result.clone()?.map(|offered| offered.describe()))));
             }

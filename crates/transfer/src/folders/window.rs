@@ -9,7 +9,6 @@ use super::manifest::BLOCK_BYTES;
 
 /// Twice as much would still arrive in good time.
 const QUICK: Duration = MAX_TIMEOUT.checked_div(5).unwrap();
-/// A failure that comes sooner is a refusal, which has cost the link nothing.
 const SLOW: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
 const MIN_SLICE_BYTES: usize = 32 << 10;
 
@@ -62,13 +61,25 @@ impl Window {
             self.most_slice_bytes = BLOCK_BYTES as usize / 4;
             (self.pieces, self.slice_bytes) = (1, self.slice_bytes.min(self.most_slice_bytes));
         }
+        // A lane refuses at once what it could not carry in time.
+        let is_shed = matches!(
+            failure,
+            Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
+        );
+        if is_shed && self.judged_at.is_none_or(|at| now - at > SLOW) {
+            self.shrink(4, now);
+        }
         self.shrink_if_slow(4, began, now);
     }
 
     fn shrink_if_slow(&mut self, times: usize, began: Instant, now: Instant) {
         if now - began > SLOW && self.judged_at.is_none_or(|at| at <= began) {
-            (self.pieces, self.judged_at) = (1, Some(now));
-            self.slice_bytes = MIN_SLICE_BYTES.max(self.slice_bytes / times);
+            self.shrink(times, now);
         }
+    }
+
+    fn shrink(&mut self, times: usize, now: Instant) {
+        (self.pieces, self.judged_at) = (1, Some(now));
+        self.slice_bytes = MIN_SLICE_BYTES.max(self.slice_bytes / times);
     }
 }

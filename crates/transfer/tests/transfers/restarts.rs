@@ -184,7 +184,7 @@ fn a_role_that_may_only_push_rides_out_a_restart_between_its_commit_and_the_answ
     assert!(result.is_ok() || is_unknown, "{result:?}");
     lanebreak_test_support::expect_failure(
         "bug-a-pusher-that-may-not-pull-cannot-learn-of-its-commit",
-        "Unknown",
+        "outcome unknown",
         || result.unwrap(),
     );
 }
