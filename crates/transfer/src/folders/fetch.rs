@@ -142,6 +142,7 @@ impl<'a> Fetch<'a> {
                 }
                 Some(Event::Offered(host, answer)) => self.on_offer(host, answer),
                 Some(Event::Sliced(claim, start)) => {
+                    self.has_gained = true;
                     self.on_served();
                     let claim = self.crowd.on_slice(claim, Instant::now());
                     self.fetch(claim, start);

@@ -11,6 +11,9 @@ use super::manifest::BLOCK_BYTES;
 const QUICK: Duration = MAX_TIMEOUT.checked_div(5).unwrap();
 const SLOW: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
 const MIN_SLICE_BYTES: usize = 32 << 10;
+const SHRINKS_BY: usize = 4;
+/// On a long path no call is quick, however small. So this many that succeed also win back a step.
+const STEADY_CALLS: usize = 8;
 
 pub struct Window {
     pieces: usize,
@@ -20,6 +23,8 @@ pub struct Window {
     most_slice_bytes: usize,
     /// When it last shrank, or a call was quick. A call that had begun by then tells nothing new of the link.
     judged_at: Option<Instant>,
+    /// Calls that have succeeded since it last changed.
+    steady: usize,
 }
 
 impl Window {
@@ -31,6 +36,7 @@ impl Window {
             slice_bytes: whole,
             most_slice_bytes: whole,
             judged_at: None,
+            steady: 0,
         }
     }
 
@@ -44,42 +50,38 @@ impl Window {
     }
 
     pub fn on_slice(&mut self, began: Instant, now: Instant) {
-        if now - began >= QUICK {
-            return self.shrink_if_slow(2, began, now);
+        self.steady += 1;
+        if now - began < QUICK {
+            self.judged_at = Some(now);
+        } else if self.steady < STEADY_CALLS {
+            return;
         }
-        self.pieces =
-            self.most_pieces.min(self.pieces + usize::from(self.slice_bytes == BLOCK_BYTES as usize));
-        (self.slice_bytes, self.judged_at) = (self.most_slice_bytes.min(2 * self.slice_bytes), Some(now));
+        let is_whole = self.slice_bytes == BLOCK_BYTES as usize;
+        self.pieces = self.most_pieces.min(self.pieces + usize::from(is_whole));
+        (self.slice_bytes, self.steady) = (self.most_slice_bytes.min(2 * self.slice_bytes), 0);
     }
 
     pub fn on_failure(&mut self, failure: &Failure, began: Instant, now: Instant) {
-        if matches!(
-            failure,
-            Failure::NotExecuted(Refusal::TooLarge) | Failure::Executed(Fault::ResponseTooLarge)
-        ) {
-            // Every endpoint has room for this.
-            self.most_slice_bytes = BLOCK_BYTES as usize / 4;
-            (self.pieces, self.slice_bytes) = (1, self.slice_bytes.min(self.most_slice_bytes));
+        let is_too_much = match failure {
+            Failure::NotExecuted(Refusal::TooLarge) | Failure::Executed(Fault::ResponseTooLarge) => {
+                // Every endpoint has room for this.
+                self.most_slice_bytes = BLOCK_BYTES as usize / SHRINKS_BY;
+                self.slice_bytes > self.most_slice_bytes
+            }
+            _ if now - began > SLOW => self.judged_at.is_none_or(|at| at <= began),
+            // A lane refuses at once what it could not carry in time.
+            Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused) => {
+                self.judged_at.is_none_or(|at| now - at > SLOW)
+            }
+            _ => false,
+        };
+        if is_too_much {
+            (self.pieces, self.steady, self.judged_at) = (1, 0, Some(now));
+            self.slice_bytes = MIN_SLICE_BYTES.max(self.slice_bytes / SHRINKS_BY);
         }
-        // A lane refuses at once what it could not carry in time.
-        let is_shed = matches!(
-            failure,
-            Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
-        );
-        if is_shed && self.judged_at.is_none_or(|at| now - at > SLOW) {
-            self.shrink(4, now);
-        }
-        self.shrink_if_slow(4, began, now);
-    }
-
-    fn shrink_if_slow(&mut self, times: usize, began: Instant, now: Instant) {
-        if now - began > SLOW && self.judged_at.is_none_or(|at| at <= began) {
-            self.shrink(times, now);
-        }
-    }
-
-    fn shrink(&mut self, times: usize, now: Instant) {
-        (self.pieces, self.judged_at) = (1, Some(now));
-        self.slice_bytes = MIN_SLICE_BYTES.max(self.slice_bytes / times);
     }
 }
+
+#[cfg(test)]
+#[path = "window_tests.rs"]
+mod tests;
