@@ -32,4 +32,5 @@ NFS 4 and SMB answer as if there were a writer whenever they hold no delegation,
   A pull of 512 MiB to memory, three runs of each version in turn, in a development build on ten cores with a shared disk: from an overlay 0.87 to 1.67 s against 0.43 to 1.06 before, from ext4 0.15 to 0.48 against 0.16 to 0.69,
   and from tmpfs, which is now read once, 0.30 to 0.50 against 0.40 to 0.50. btrfs was not measured.
 - A server that exports the same folder by NFS 3 keeps a file open for a few seconds after a client's last write. By reading, a transfer of it in that time is refused.
+  That guess (journal-22) was wrong: the kernel's server closes such a file when a lease is asked for. A scene of `scripts/test-file-systems` shows that on Linux 6.1.
 - The child of a killed sender keeps its lease, and nobody gives that back. The first writer then waits for the kernel's 45 s. That has [since been mended](../bugs/fixed/bug-a-forked-child-kept-a-killed-senders-lease.md).

@@ -16,6 +16,8 @@ A survey dropped the kind of every error. It kept up to 128 leases, whatever was
 
 A shortage passes through a survey as it is, and so becomes "busy". A survey keeps a lease only while 96 descriptors are free. `Link::persist` ends with the shortage if that was its last attempt's fault, for files too.
 
+The first fix kept "busy" as the survey's result. The puller then asked for that same survey again, and hung. The review's script and the test both showed that, and such a result is now given only once.
+
 ## Test
 
 In `crates/transfer/tests/folders/limits.rs`. Each failed without the fix.

@@ -101,3 +101,14 @@ fn a_file_that_is_replaced_too_often_to_settle_is_delivered() {
         assert_eq!(result.unwrap().unwrap(), "whole");
     });
 }
+
+#[test]
+fn a_backup_by_hard_links_fails_no_push_of_another_users_file() {
+    with_another_users_writer(|host, _| {
+        let (archive, source) = (Host::server(builder()), Source::file(host.path("spare-0")).unwrap());
+        fs::hard_link(host.path("spare-0"), host.path("backup")).unwrap();
+        let result = finish(host.endpoint.push(archive.endpoint.address(), "copy", source));
+        assert_eq!(result.is_ok(), archive.path("copy").exists());
+        expect_failure("bug-a-backup-fails-the-push-of-an-unleased-file", "Changed", || _ = result.unwrap());
+    });
+}
