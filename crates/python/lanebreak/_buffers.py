@@ -32,7 +32,7 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
         # As bytes, since NumPy lacks bfloat16 and the 8-bit floats.
         return given.detach().as_strided([given.numel()], [1]).view(torch.uint8).numpy()
     if numpy and isinstance(given, numpy.ndarray) and given.flags.c_contiguous:
-        check_records(given)
+        check_records(given, writable)
         if given.flags.writeable or not writable:
             # The buffer protocol has no word for its type, such as a date.
             return given.reshape(-1).view(numpy.uint8)
@@ -43,7 +43,7 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
     raise ValueError(f"this {name} cannot be used ({refusal}); it must be {needed}")
 
 
-def check_records(given: Any) -> None:
+def check_records(given: Any, writable: bool) -> None:
     """Refuses records whose memory holds pointers, or more than their fields. Their format tells of neither."""
     numpy, ctypes = sys.modules.get("numpy"), sys.modules.get("ctypes")
     arrays = (numpy.ndarray, numpy.void) if numpy else ()
@@ -59,10 +59,7 @@ def check_records(given: Any) -> None:
                 f"an array of {given.dtype} holds pointers, not data: serialize it, or copy its other columns "
                 "with numpy.lib.recfunctions.repack_fields"
             )
-        if _skips_columns(given, numpy):
-            raise ValueError(
-                "some columns of an array are not C-contiguous: copy them with numpy.lib.recfunctions.repack_fields"
-            )
+        _check_gaps(given, writable, numpy)
 
 
 def _has_objects(kind: Any, ctypes: Any) -> bool:
@@ -74,18 +71,26 @@ def _has_objects(kind: Any, ctypes: Any) -> bool:
     return issubclass(kind, ctypes.py_object)
 
 
-def _skips_columns(array: Any, numpy: Any) -> bool:
-    """Whether the gaps between its fields hold the other columns of a wider array, and are not just padding."""
+def _check_gaps(array: Any, writable: bool, numpy: Any) -> None:
+    """The gaps between its fields may be padding, or hold the other columns of a wider array."""
     kind, whole = array.dtype, array
-    fields = [(name, kind[name]) for name in kind.names or ()]
-    if not fields or sum(field.itemsize for _, field in fields) >= kind.itemsize:
-        return False
+    if not kind.names or sum(kind[name].itemsize for name in kind.names) >= kind.itemsize:
+        return
+    # A choice of columns loses the alignment, so this type was declared with its gaps.
+    if kind.alignment > 1:
+        return
     while isinstance(whole.base, numpy.ndarray):
         whole = whole.base
-    if whole.dtype.names:
-        return not _has_part(whole.dtype, kind)
-    # Plain bytes do not say what they were first viewed as, so only a C compiler's padding passes.
-    return bool(kind != numpy.dtype(fields, align=True))
+    if whole.dtype.names and not _has_part(whole.dtype, kind):
+        raise ValueError(
+            "some columns of an array are not C-contiguous: copy them with numpy.lib.recfunctions.repack_fields"
+        )
+    # Plain bytes do not say what they were first viewed as.
+    if writable and not whole.dtype.names:
+        raise ValueError(
+            "these records may not be C-contiguous, since other columns could lie in their gaps: "
+            "fill their .view('u1') instead, or declare their type as aligned"
+        )
 
 
 def _has_part(whole: Any, part: Any) -> bool:

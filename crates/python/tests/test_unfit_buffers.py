@@ -19,6 +19,7 @@ from lanebreak.lmcache import Connector
 TABLE = [("id", "i8"), ("name", "O"), ("score", "f8")]
 NUMBERS = [("a", "i8"), ("hidden", "i8"), ("b", "i8")]
 PADDED = numpy.dtype([("a", "i1"), ("hidden", "i1"), ("b", "i4")], align=True)
+SPACED = {"names": ["a", "b"], "formats": ["i8", "f8"], "itemsize": 24}
 EXPORTERS = {"numpy": lambda it: it, "pyarrow": pyarrow.Tensor.from_numpy, "careless": Careless}
 
 
@@ -66,7 +67,6 @@ UNFIT = exported(
     "careless around objects": lambda: Careless(numpy.zeros(2, TABLE)[["id", "score"]]),
     "columns around numbers": lambda: numpy.zeros(2, NUMBERS)[["a", "b"]],
     "columns that look padded": lambda: numpy.zeros(2, PADDED)[["a", "b"]],
-    "columns of viewed bytes": lambda: numpy.zeros(48, "u1").view(NUMBERS)[["a", "b"]],
     "columns with a date": lambda: numpy.zeros(2, [*NUMBERS, ("when", "M8[s]")])[["a", "when"]],
     "ctypes structure with an object": Holder,
     "ctypes union with an object": Either,
@@ -76,12 +76,19 @@ UNFIT = exported(
 READ_ONLY = exported({"read-only": lambda: numpy.frombuffer(bytes(bytearray(48)), "u1")}) | {
     "read-only pyarrow buffer": lambda: pyarrow.py_buffer(bytes(bytearray(48)))
 }
+# Nothing tells these from whole records with padding.
+AMBIGUOUS = {
+    f"columns of bytes viewed as {kind}": lambda kind=kind: numpy.zeros(48, "u1").view(kind)[["a", "b"]]
+    for kind in [NUMBERS, PADDED, [("a", "i4"), ("hidden", "i4"), ("b", "f8")]]
+} | {"spaced records in bytes": lambda: numpy.zeros(48, "u1").view(numpy.dtype(SPACED))}
 FIT = exported({"matrix": lambda: numpy.zeros((2, 3)), "one row": lambda: numpy.zeros((4, 6))[1::5]}) | {
     "padded records": lambda: numpy.zeros(6, PADDED),
     "some padded records": lambda: numpy.zeros(9, PADDED)[3:],
     "padded records as attributes": lambda: numpy.zeros(6, PADDED).view(numpy.recarray),
     "padded records in bytes": lambda: numpy.zeros(48, "u1").view(PADDED),
     "padded records in a record": lambda: numpy.zeros(1, [("head", "i8"), ("rest", PADDED, 6)])["rest"],
+    "spaced records": lambda: numpy.zeros(2, SPACED),
+    "aligned spaced records in bytes": lambda: numpy.zeros(48, "u1").view(numpy.dtype(SPACED, align=True)),
     "all columns": lambda: numpy.zeros(2, NUMBERS)[["a", "hidden", "b"]],
     "ctypes structures": Plain * 6,
 }
@@ -191,11 +198,11 @@ def test_a_buffer_that_is_not_just_its_data_is_never_sent(ends):
 
 
 def test_a_buffer_that_is_read_only_or_not_just_its_data_is_never_filled(ends):
-    assert list(accepted(ends, FILLERS, UNFIT | READ_ONLY)) == []
+    assert list(accepted(ends, FILLERS, UNFIT | READ_ONLY | AMBIGUOUS)) == []
 
 
 def test_contiguous_buffers_of_the_same_exporters_are_taken_everywhere(ends):
-    for places, buffers in [(SENDERS, FIT | READ_ONLY), (FILLERS, FIT)]:
+    for places, buffers in [(SENDERS, FIT | READ_ONLY | AMBIGUOUS), (FILLERS, FIT)]:
         assert list(accepted(ends, places, buffers)) == [
             (place, kind) for place in places for kind in buffers
         ]

@@ -1,6 +1,6 @@
 # Some columns of a record array passed for a buffer, with the other columns between them
 
-Found as: an independent review, layers-2
+Found as: an independent review, layers-2 and guards-7
 
 ## How it showed
 
@@ -15,12 +15,15 @@ NumPy describes a hidden column as padding, or not at all if it comes last. The 
 For any record, `check_records` in `_buffers.py` asks the exporter's own type, behind any `memoryview`. It refuses objects, and gaps that are another column's.
 
 Refusing every record with a gap would be simpler, but C structures with padding work today. Allowing just a compiler's padding is not enough either: of the aligned fields `i1, i1, i4`, the first and last look like a padded pair.
-So the array that owns the memory decides. Only if that one is plain bytes does the compiler's rule.
+So the array that owns the memory decides.
+
+If that one is plain bytes, the first fix went by the compiler's rule after all. A review showed that it erred both ways: it filled `id, score` of `i4, i4, f8`, and would not send records that were padded to 64 bytes.
+Now a type that was declared aligned passes, since a choice of columns loses its alignment. Any other type with gaps is just what a choice of columns would give, so over plain bytes it is sent, gaps and all, but not filled.
 
 ## Test
 
-`crates/python/tests/test_unfit_buffers.py`, which also has seven kinds of record that must still pass.
+`crates/python/tests/test_unfit_buffers.py`, which also has nine kinds of record that must still pass.
 
 ## Cost
 
-One call of a Python function for each buffer of records. Other buffers pay nothing.
+One call of a Python function for each buffer of records. Other buffers pay nothing. To fill unaligned records with gaps that are a view of bytes, a program must give those bytes.
