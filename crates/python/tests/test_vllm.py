@@ -1,5 +1,6 @@
 """The vLLM connector between stand-in engines, over real endpoints. `scripts/check-vllm` has the real engines."""
 
+import asyncio
 import itertools
 import json
 import signal
@@ -389,6 +390,28 @@ def test_an_aborted_load_does_not_wait_behind_earlier_ones(start_engine, prefill
     assert decode.wait("d") == "loaded"
     decode.decode(prefill.prefill("last"), MINE, "last")
     assert decode.wait("last") == "loaded"
+
+
+class Stalled(Watched):
+    """A pool that never serves a read."""
+
+    def __init__(self, kv):
+        super().__init__(in_place(kv), None)
+        self.blocks_asked_for = set()
+
+    async def lend(self, layers, blocks, *_):
+        self.blocks_asked_for.update(blocks)
+        await asyncio.Future()
+
+
+def test_loads_that_wait_for_a_host_that_serves_nothing_fail_with_the_first(start_engine, decode):
+    prefill = start_engine(prefills=True, pool=Stalled)
+    asked = prefill.workers[0]._source.blocks_asked_for
+    decode.decode(prefill.prefill(), MINE)
+    eventually(lambda: asked)
+    decode.decode(prefill.prefill("later", list(range(50, 60))), list(range(20, 30)), "later")
+    assert decode.wait("d") == decode.wait("later") == "failed"
+    assert asked <= set(OFFERED)
 
 
 def test_a_client_cannot_choose_whom_its_decoder_calls(prefill, decode, request):

@@ -27,6 +27,7 @@ from ._scheduler import Load, log
 READS_TO_A_PEER = READS_IN_FLIGHT // 2
 # Every method may be repeated. A silent peer is suspect after one try, and the others fail at once.
 TRIES = 3
+_UNSERVED = (errors.Expired, errors.Interrupted, errors.TimedOut)
 _PASSING = (
     errors.Overloaded,
     errors.Expired,
@@ -37,8 +38,17 @@ _PASSING = (
 
 
 @dataclass
+class _Host:
+    """What all claims on one peer share."""
+
+    window: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(READS_TO_A_PEER))
+    calls_served: int = 0
+
+
+@dataclass
 class _Claim:
     peer: str
+    host: _Host
     offer: Offer
     load: "asyncio.Future[Load | None]" = field(default_factory=asyncio.Future)
     failure: str | None = None
@@ -77,11 +87,11 @@ class Decode:
         # The samples of one prompt (n > 1) are requests that share an offer. The last releases it.
         self._sharers: Counter[str] = Counter()
         self._window = asyncio.Semaphore(READS_IN_FLIGHT)
-        self._peer_windows: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
+        self._hosts: WeakValueDictionary[str, _Host] = WeakValueDictionary()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def claim(self, request_id: str, peer: str, offer: Offer) -> None:
-        claim = self._claims[request_id] = _Claim(peer, offer)
+        claim = self._claims[request_id] = _Claim(peer, self._hosts.setdefault(peer, _Host()), offer)
         self._sharers[offer.signature] += 1
         task = asyncio.create_task(self._follow(request_id, claim))
         self._tasks.add(task)
@@ -121,7 +131,7 @@ class Decode:
 
     async def _load(self, claim: _Claim, load: Load) -> None:
         began = time.monotonic()
-        await _try(claim, partial(self._open, claim))
+        await self._try(claim, partial(self._open, claim))
         reads = plan_reads(self._pool.page_bytes, len(load.blocks))
         await asyncio.gather(*(self._read_some(claim, load, reads) for _ in range(READS_TO_A_PEER)))
         if claim.failure:
@@ -134,11 +144,10 @@ class Decode:
 
     async def _read_some(self, claim: _Claim, load: Load, reads: Iterator[tuple[range, range]]) -> None:
         # The peer's places are kept until the load ends: a request is of use only when whole, so the oldest goes first.
-        peers_window = self._peer_windows.setdefault(claim.peer, asyncio.Semaphore(READS_TO_A_PEER))
-        async with claim.place_in(peers_window):
+        async with claim.place_in(claim.host.window):
             while not claim.failure and (read := next(reads, None)):
                 async with claim.place_in(self._window):
-                    await _try(claim, partial(self._read, claim, load, *read))
+                    await self._try(claim, partial(self._read, claim, load, *read))
 
     async def _open(self, claim: _Claim) -> None:
         request = json.dumps([claim.offer.to_params(), self._layout]).encode()
@@ -154,16 +163,26 @@ class Decode:
             if length != size(self._pool, layers, len(blocks)):
                 raise Refused("the lease has ended, or the engine has restarted")
 
+    async def _try(self, claim: _Claim, attempt: Callable[[], Awaitable[None]]) -> None:
+        """Raises nothing: whatever goes wrong becomes the claim's failure, so that the other reads are waited for."""
+        for tries_left in reversed(range(TRIES)):
+            if claim.failure:
+                return
+            served_before = claim.host.calls_served
+            try:
+                await attempt()
+                claim.host.calls_served += 1
+                return
+            except Exception as error:
+                if tries_left and isinstance(error, _PASSING):
+                    await asyncio.sleep(getattr(error, "retry_after", 0))
+                    continue
+                claim.fail(why := f"{type(error).__name__}: {error}")
+                if isinstance(error, _UNSERVED) and claim.host.calls_served == served_before:
+                    self._give_up_on(claim.host, why)
 
-async def _try(claim: _Claim, attempt: Callable[[], Awaitable[None]]) -> None:
-    """Raises nothing: whatever goes wrong becomes the claim's failure, so that the other reads are waited for."""
-    for tries_left in reversed(range(TRIES)):
-        if claim.failure:
-            return
-        try:
-            return await attempt()
-        except Exception as error:
-            if tries_left and isinstance(error, _PASSING):
-                await asyncio.sleep(getattr(error, "retry_after", 0))
-            else:
-                claim.fail(f"{type(error).__name__}: {error}")
+    def _give_up_on(self, host: _Host, why: str) -> None:
+        """Each load that waits for its window would take as long again to find that out."""
+        for claim in self._claims.values():
+            if claim.host is host and claim.load.done():
+                claim.fail(f"that host serves nothing ({why})")
