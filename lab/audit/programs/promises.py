@@ -31,7 +31,7 @@ TABLE = [
     ("P69", "cache.saved", "caches"),
     ("P70", "check.buffers cache.whole", "caches"),
     ("P71", "cache.needless", "caches"),
-    ("P72", "cache.ends process.hang", "caches epochs"),
+    ("P72", "cache.ends process.hang", "caches epochs witnesses"),
     ("P73", "cache.restart", "caches"),
     ("P74", "check.placement", "caches"),
     ("P75", "check.eviction", "caches"),
@@ -118,7 +118,7 @@ TABLE = [
     ("P211", "check.loss", "cases"),
     ("P230", "check.wakings", "watching"),
     ("P231", "check.polling", "watching"),
-    ("P270", "cache.whole cache.saved", "epochs"),
+    ("P270", "cache.whole cache.saved", "epochs witnesses"),
 ]
 
 

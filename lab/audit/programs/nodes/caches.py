@@ -154,3 +154,15 @@ def follower(seed, servers, members):
     service = lanebreak.Service(f"file:{members}")
     busy, resting = lanebreak.Cache(service), lanebreak.Cache(service)
     repeat_on_threads(seed, *[partial(use, busy, 1, 0)] * 2, partial(use, resting, 5, 4), newcomer)
+
+
+def visitor(seed, servers, members):
+    """One client after another, with rests in which none is open."""
+
+    def visit(rng):
+        with lanebreak.Cache(lanebreak.Service(f"file:{members}")) as cache:
+            for _ in range(25):
+                batch(cache, directly, servers, rng, moves=True)
+        time.sleep(rng.uniform(0, 2))
+
+    repeat_on_threads(seed, visit)

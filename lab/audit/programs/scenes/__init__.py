@@ -17,7 +17,7 @@ SCENES = {
             storage.movers,
         ),
         *(folders.checkpoints, folders.trees),
-        *(caches.caches, caches.epochs, caches.connector),
+        *(caches.caches, caches.epochs, caches.witnesses, caches.connector),
         *(
             exchanges.proxies,
             exchanges.uploads,

@@ -102,3 +102,35 @@ def epochs(stage):
     pauses = [(changes_during_a_pause, node) for node in (nodes[1], nodes[2], clients[0])]
     stage.inflict(*[(change,)] * 9, *pauses, (stage.kill, nodes[3]), (stage.cut, nodes[2]), calm=(0, 1))
     stage.finish()
+
+
+def witnesses(stage):
+    """Each of two caches leaves a service unawares, and returns just as the other fails. For seconds at a time no client is open."""
+    nodes, addresses = zip(*[cache(stage, f"cache{number}", 64) for number in range(2)], strict=True)
+
+    def publish(*members):
+        Path("members.new").write_text("\n".join(members))
+        os.replace("members.new", "members")
+
+    def leave_and_return(leaves, is_witness_killed):
+        stays = 1 - leaves
+        with stage.fault("pause", nodes[leaves]):
+            nodes[leaves].signal(signal.SIGSTOP)
+            publish(addresses[stays])
+            time.sleep(6)
+            if is_witness_killed:
+                publish(*addresses)
+                stage.kill(nodes[stays])
+            with stage.fault("pause", nodes[stays]):
+                nodes[stays].signal(signal.SIGSTOP)
+                publish(*addresses)
+                nodes[leaves].signal(signal.SIGCONT)
+                time.sleep(4)
+                nodes[stays].signal(signal.SIGCONT)
+
+    publish(*addresses)
+    servers = {address: node.name for address, node in zip(addresses, nodes, strict=True)}
+    stage.python("client", stage.host(), "caches.visitor", servers=servers, members="members")
+    faults = [(leave_and_return, leaves, is_killed) for leaves in (0, 1) for is_killed in (False, True)]
+    stage.inflict(*faults, calm=(4, 5))
+    stage.finish()

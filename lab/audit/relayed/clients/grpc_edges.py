@@ -55,7 +55,9 @@ def stream_under_way(timeout=None):
     with ExitStack() as stack:
         listener = stack.enter_context(socket.create_server((HOST, 17410)))
         listener.settimeout(5)
-        far = stack.enter_context(proxy("out", "--listen", OUT, "--upstream", UPSTREAM, "--server-checks-uploads"))
+        far = stack.enter_context(
+            proxy("out", "--listen", OUT, "--upstream", UPSTREAM, "--server-checks-uploads")
+        )
         near = stack.enter_context(proxy("in", "--listen", IN, "--peer", OUT))
         channel = stack.enter_context(grpc.insecure_channel(IN, [("grpc.enable_http_proxy", 0)]))
         talk, finish = channel.stream_stream("/Audit/Talk"), threading.Event()
