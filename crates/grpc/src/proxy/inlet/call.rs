@@ -23,18 +23,17 @@ pub async fn answer(
     mut reply: SendResponse<Bytes>,
     long_messages: Budget,
 ) -> Option<()> {
-    // Headers commit the call, after which no retry policy repeats it.
-    let head = Response::builder().header("content-type", "application/grpc").body(()).ok()?;
-    let mut stream = reply.send_response(head, false).ok()?;
     let response = tokio::select! {
         biased;
-        _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+        _ = poll_fn(|context| reply.poll_reset(context)) => return None,
         response = response => response.map_or_else(Status::into_http, |response| response.map(Some)),
     };
-    let (head, body) = response.into_parts();
+    let (mut head, body) = response.into_parts();
     let mut body = WholeMessages::new(body, &long_messages);
+    head.headers = end_to_end(head.headers);
+    let mut stream = reply.send_response(Response::from_parts(head, ()), body.is_end_stream()).ok()?;
     if body.is_end_stream() {
-        return stream.send_trailers(end_to_end(head.headers)).ok();
+        return Some(());
     }
     loop {
         let frame = tokio::select! {
