@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use lanebreak::Service;
@@ -33,6 +34,9 @@ pub struct In {
     /// The UDP address to call from. The next port is used too [default: the one that faces the peer, on free ports]
     #[arg(long, value_name = "IP:PORT")]
     bind: Option<SocketAddr>,
+    /// For how long to make a call again while its server is absent, full or draining. Only a call that was not executed is made again
+    #[arg(long, value_name = "SECONDS", default_value_t = Inlet::WAIT.as_secs())]
+    wait: u64,
     #[command(flatten)]
     service: ServiceArguments,
 }
@@ -71,7 +75,8 @@ impl In {
         let advice = || format!("cannot listen on TCP {}; give a free HOST:PORT of this host", self.listen);
         let listener = runtime.block_on(TcpListener::bind(&self.listen)).with_context(advice)?;
         let (address, (stop, stopped)) = (listener.local_addr()?, oneshot::channel::<()>());
-        let inlet = Inlet::new(listener, Channel::new(&endpoint, servers.any()));
+        let inlet =
+            Inlet::new(listener, Channel::new(&endpoint, servers.any())).wait(Duration::from_secs(self.wait));
         let serving = runtime.spawn(inlet.serve_with_shutdown(async { _ = stopped.await }));
         self.service.run_and_finish(&endpoint, address, || {
             drop(stop);

@@ -8,6 +8,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
 use lanebreak::{CallError, Failure, Outcome, Refusal};
@@ -85,6 +86,14 @@ pub fn outcome(trailers: &HeaderMap) -> Option<Outcome> {
         Ok(EXECUTED) => Outcome::Executed,
         _ => Outcome::Unknown,
     })
+}
+
+/// How long to wait before a call is made again, if it was not executed and may yet be.
+pub fn retry_after(status: &Status) -> Option<Duration> {
+    let metadata: &HeaderMap = status.metadata().as_ref();
+    let asked_ms = metadata.get(PUSHBACK_KEY).and_then(|ms| ms.to_str().ok()?.parse().ok());
+    (status.code() == Code::Unavailable && outcome(metadata) == Some(Outcome::NotExecuted))
+        .then(|| Duration::from_millis(asked_ms.unwrap_or(0)))
 }
 
 pub fn no_room_for_metadata() -> Status {

@@ -197,6 +197,9 @@ async def serve(style: str, address: str, interceptors: list[str], option: list[
     if started := server.start():
         await started
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, MAY_READ.set)
+    # The asyncio server's `stop` is a coroutine.
+    stop = {"threads": lambda: server.stop(0), "asyncio": lambda: asyncio.ensure_future(server.stop(0))}
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop[style])
     report("listening")
     await asyncio.Event().wait()
 

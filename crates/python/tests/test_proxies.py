@@ -1,6 +1,7 @@
 """Real grpcio servers behind the real proxies. No handler may take a cut upload for a whole one."""
 
 import asyncio
+import json
 import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager
@@ -27,9 +28,12 @@ class Rig:
 
     def __init__(self, stack: ExitStack, style: str, limits: str, flags: str) -> None:
         self.stack, self.style = stack, style
-        self.upstream, outlet, self.inlet = own_address(), own_address(), own_address()
-        self.far = self.proxy(f"out --listen {outlet} --upstream {self.upstream} {flags}", limits)
-        self.near = self.proxy(f"in --listen {self.inlet} --peer {outlet}", "")
+        self.upstream, self.outlet, self.inlet = own_address(), own_address(), own_address()
+        self.far = self.proxy(f"out --listen {self.outlet} --upstream {self.upstream} {flags}", limits)
+        self.start_inlet()
+
+    def start_inlet(self) -> None:
+        self.near = self.proxy(f"in --listen {self.inlet} --peer {self.outlet}", "")
 
     def proxy(self, line: str, limits: str) -> subprocess.Popen[bytes]:
         limit = ["sh", "-c", f'ulimit {limits} && exec "$@"', "sh"] if limits else []
@@ -415,5 +419,43 @@ def test_the_inlet_follows_a_service_and_leaves_an_outlet_that_drains(tmp_path: 
             assert old.poll() is None
             await unfinished.done_writing()
             assert await unfinished.code() == grpc.StatusCode.OK
+
+    run(test)
+
+
+@pytest.mark.parametrize("style", UPLOAD)
+@pytest.mark.parametrize("options", ["", "max_connection_age_ms=1000 max_connection_age_grace_ms=1000"])
+def test_a_call_that_its_server_ends_with_the_connection_invites_no_retry(options: str, style: str) -> None:
+    async def test(rig: Rig) -> None:
+        call = await rig.begin_upload()
+        if not options:
+            rig.server.process.terminate()
+        assert await call.code() == grpc.StatusCode.UNKNOWN
+        assert (await call.trailing_metadata())["lanebreak-outcome"] == "unknown"
+
+    run(test, options=options, style=style)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-a-retry-policy-repeats-calls-when-proxy-in-dies"
+)
+def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies() -> None:
+    policy = dict(maxAttempts=2, initialBackoff="0.1s", maxBackoff="0.1s", backoffMultiplier=1)
+    method = {"name": [{}], "retryPolicy": policy | {"retryableStatusCodes": ["UNAVAILABLE"]}}
+    options = [("grpc.enable_http_proxy", 0), ("grpc.service_config", json.dumps({"methodConfig": [method]}))]
+
+    async def test(rig: Rig) -> None:
+        async with grpc.aio.insecure_channel(rig.inlet, options) as rig.channel:
+            call = rig.upload(wait_for_ready=True)
+            await call.write(b"m")
+            assert await rig.server.seen() == "message"
+            rig.near.kill()
+            rig.near.wait()
+            assert await rig.server.seen() == "cut"
+            rig.start_inlet()
+            await call.done_writing()
+            if await call.code() == grpc.StatusCode.OK:
+                assert [await rig.server.seen(), await rig.server.seen()] == ["message", "complete"]
+                pytest.fail("the handler ran again")
 
     run(test)

@@ -9,4 +9,5 @@ mod isolation;
 mod memory;
 mod outcomes;
 mod raw;
+mod retries;
 mod support;

@@ -31,9 +31,14 @@ enum Fault {
 }
 
 impl Rig {
-    async fn under_load() -> Self {
+    async fn under_load(inlet_flags: &[&str]) -> Self {
         let (witness, address) = (Witness::default(), own_address());
-        let (upstream, proxies) = (Upstream::start(&witness, address), Proxies::start(address));
+        let upstream = Upstream::start(&witness, address);
+        let proxies = Proxies::start_with(address, |side, command| {
+            if side == Side::In {
+                command.args(inlet_flags);
+            }
+        });
         let load = Load::start(&proxies.client());
         load.flows().await;
         Self { witness, address, upstream, proxies, load }
@@ -42,7 +47,7 @@ impl Rig {
 
 /// What happened, and when the fault began.
 async fn inflict(fault: Fault, side: Side, length: Duration) -> (History, Instant) {
-    let (mut rig, began) = (Rig::under_load().await, Instant::now());
+    let (mut rig, began) = (Rig::under_load(&[]).await, Instant::now());
     match fault {
         Fault::Kill => rig.proxies.process(side).kill(),
         Fault::Pause => rig.proxies.process(side).signal(Signal::STOP),
@@ -104,10 +109,10 @@ async fn a_short_pause_of_either_side_fails_no_call() {
     }
 }
 
-#[tokio::test]
-async fn when_the_server_crashes_begun_calls_end_unknown_and_later_ones_may_be_retried() {
+/// Returns whether any client was told that its call was not executed.
+async fn the_server_crashes(inlet_flags: &[&str]) -> bool {
     let (Rig { witness, address, upstream, proxies: _proxies, load }, began) =
-        (Rig::under_load().await, Instant::now());
+        (Rig::under_load(inlet_flags).await, Instant::now());
     drop(upstream);
     sleep(HICCUP).await;
     let _upstream = Upstream::start(&witness, address);
@@ -115,5 +120,15 @@ async fn when_the_server_crashes_begun_calls_end_unknown_and_later_ones_may_be_r
     history.assert_calls_ended_soon_after(began);
     history.assert_no_retry_could_run_twice();
     let mut verdicts = history.failures().map(|(_, status)| (status.code(), outcome(status)));
-    assert!(verdicts.any(|verdict| verdict == (Code::Unavailable, Some("not-executed"))));
+    verdicts.any(|verdict| verdict == (Code::Unavailable, Some("not-executed")))
+}
+
+#[tokio::test]
+async fn when_the_server_crashes_begun_calls_end_unknown_and_later_ones_may_be_retried() {
+    assert!(the_server_crashes(&["--wait=0"]).await);
+}
+
+#[tokio::test]
+async fn when_the_server_crashes_begun_calls_end_unknown_and_later_ones_wait_for_it() {
+    assert!(!the_server_crashes(&["--wait=20"]).await);
 }

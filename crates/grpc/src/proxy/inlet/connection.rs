@@ -19,13 +19,13 @@ use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tower::ServiceExt;
 
 use super::gate::{Gate, GatedSocket};
+use super::retry::Retrying;
 use super::{Limits, call, screen};
 use crate::proxy::data::{self, Filler};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES, STREAMS_PER_CONNECTION, lock};
-use crate::{Channel, status};
+use crate::status;
 
 /// gRPC's clients give a connection 20 s.
 const PREFACE_WITHIN: Duration = Duration::from_secs(20);
@@ -34,7 +34,12 @@ const DRAINED_AFTER: Duration = Duration::from_secs(1);
 const CLIENT_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-pub async fn serve(mut socket: TcpStream, channel: Channel, limits: Limits, mut stop: watch::Receiver<bool>) {
+pub async fn serve(
+    mut socket: TcpStream,
+    channel: Retrying,
+    limits: Limits,
+    mut stop: watch::Receiver<bool>,
+) {
     let _ = socket.set_nodelay(true);
     let gate = Mutex::new(Gate::new(limits.clone()));
     serve_calls(GatedSocket::new(&mut socket, &gate), channel, limits, &mut stop, &gate).await;
@@ -46,7 +51,7 @@ pub async fn serve(mut socket: TcpStream, channel: Channel, limits: Limits, mut 
 /// When this returns, the calls that are left are dropped, and so cancelled.
 async fn serve_calls(
     socket: GatedSocket<'_>,
-    channel: Channel,
+    channel: Retrying,
     limits: Limits,
     stop: &mut watch::Receiver<bool>,
     gate: &Mutex<Gate>,
@@ -82,7 +87,7 @@ async fn serve_calls(
 struct Calls<'a> {
     h2: h2::server::Connection<GatedSocket<'a>, Bytes>,
     gate: &'a Mutex<Gate>,
-    channel: Channel,
+    channel: Retrying,
     limits: Limits,
     requests: FuturesUnordered<Filler>,
     is_draining: bool,
@@ -116,7 +121,7 @@ impl Calls<'_> {
         let (channel, long_messages) = (self.channel.clone(), self.limits.long_messages.clone());
         tokio::spawn(async move {
             let refusal = admitted.as_ref().err().cloned();
-            let response = async move { refusal.map_or(Ok(channel), Err)?.oneshot(request).await };
+            let response = async move { refusal.map_or(Ok(channel), Err)?.call(request).await };
             call::answer(response, reply, long_messages).await;
             drop(admitted);
         });

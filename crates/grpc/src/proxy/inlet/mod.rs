@@ -12,6 +12,7 @@ mod connection;
 mod gate;
 mod hpack;
 mod ledger;
+mod retry;
 mod screen;
 
 use std::pin::pin;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
+use self::retry::Retrying;
 use super::whole_messages;
 use crate::Channel;
 use crate::budget::Budget;
@@ -36,7 +38,7 @@ const MAX_CALLS: usize = 32_768;
 #[derive(Debug)]
 pub struct Inlet {
     listener: TcpListener,
-    channel: Channel,
+    channel: Retrying,
 }
 
 /// What the calls of all connections share.
@@ -55,9 +57,19 @@ impl Default for Limits {
 }
 
 impl Inlet {
+    /// The default of [`wait`](Self::wait).
+    pub const WAIT: Duration = lanebreak::MAX_TIMEOUT;
+
     /// Clients connect to `listener`, and their calls go through `channel`.
     pub fn new(listener: TcpListener, channel: Channel) -> Self {
-        Self { listener, channel }
+        Self { listener, channel: Retrying::new(channel, Self::WAIT) }
+    }
+
+    /// For how long a call is made again while its server is absent, full or draining, unless its deadline comes first.
+    #[must_use]
+    pub fn wait(mut self, wait: Duration) -> Self {
+        self.channel.wait = wait;
+        self
     }
 
     /// Serves until `signal`. Then it tells its clients to go away, and returns when their calls have ended.

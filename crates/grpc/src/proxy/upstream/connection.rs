@@ -111,7 +111,12 @@ impl Connection {
     pub fn has_room_beside(&self, calls: usize) -> bool {
         calls < self.sender.current_max_send_streams()
             && self.probing.unanswered_intervals.load(Relaxed) == 0
-            && self.sender.clone().ready().now_or_never().is_some_and(|ready| ready.is_ok())
+            && self.is_open()
+    }
+
+    /// Whether the server has neither sent `GOAWAY` nor closed the connection.
+    pub fn is_open(&self) -> bool {
+        self.sender.clone().ready().now_or_never().is_some_and(|ready| ready.is_ok())
     }
 
     /// An idle connection is not probed.

@@ -11,7 +11,7 @@ mod socket;
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -19,10 +19,10 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use h2::Reason;
 use http::uri::{InvalidUri, Scheme};
-use http::{Request, Response, Uri};
+use http::{HeaderMap, Request, Response, Uri};
 use http_body::Frame;
-use tonic::Status;
 use tonic::body::Body;
+use tonic::{Code, Status};
 use tower::BoxError;
 
 use self::pool::{Lease, Pool};
@@ -98,13 +98,15 @@ impl Upstream {
         let (response, sending, lease) = starting.await.map_err(not_reached)?;
         let probing = lease.connection().probing.clone();
         match probing.or_give_up(response).await {
-            Ok(response) => Ok(response.map(|stream| {
-                let (received, filler) = data::receive(stream);
-                if !received.is_complete() {
-                    tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
-                }
-                Body::new(Responses { received, lease, is_long, sending })
-            })),
+            Ok(response) => check_status(response.headers(), &lease).map(|()| {
+                response.map(|stream| {
+                    let (received, filler) = data::receive(stream);
+                    if !received.is_complete() {
+                        tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
+                    }
+                    Body::new(Responses { received, lease, is_long, sending })
+                })
+            }),
             // Only a reset speaks of this stream. The same code in a `GOAWAY` does not.
             Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
                 Err(not_reached(error.into()))
@@ -151,7 +153,12 @@ impl http_body::Body for Responses {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        Pin::new(&mut self.received).poll_frame(context).map_err(|error| broke_off(&self.lease, error))
+        let frame = ready!(Pin::new(&mut self.received).poll_frame(context));
+        Poll::Ready(frame.map(|frame| {
+            let frame = frame.map_err(|error| broke_off(&self.lease, error))?;
+            frame.trailers_ref().map_or(Ok(()), |trailers| check_status(trailers, &self.lease))?;
+            Ok(frame)
+        }))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -167,6 +174,20 @@ impl Drop for Responses {
             self.lease.is_reusable = !self.is_long;
         }
     }
+}
+
+/// A C core that ends a connection, as at its shutdown, says `UNAVAILABLE` of the calls that it is running. Its words vary,
+/// but `GOAWAY` comes first. On an open connection that status is the handler's own.
+fn check_status(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
+    let code = headers.get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
+    if code != Some(Code::Unavailable) || lease.connection().is_open() {
+        return Ok(());
+    }
+    // tonic panics on details that it cannot read.
+    let mut headers = headers.clone();
+    headers.remove(Status::GRPC_STATUS_DETAILS);
+    let said = Status::from_header_map(&headers).expect("they have a code");
+    Err(status::unanswered(format_args!("the gRPC server ended its connection: {}", said.message())))
 }
 
 fn broke_off(lease: &Lease, error: h2::Error) -> Status {
