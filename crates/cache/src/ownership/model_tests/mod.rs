@@ -133,22 +133,26 @@ fn walk(seed: u64, is_anchored: bool) -> Result<usize, String> {
     let mut random = Rng::with_seed(seed);
     let rosters = Vec::from_iter(rosters().into_iter().filter(|it| it[1].is_some() || !is_anchored));
     let (mut world, mut hits) = (World::new(CLIENTS, rosters[random.usize(..rosters.len())]), 0);
+    world.has_fixed_lists = is_anchored && random.bool();
+    // In some walks faults are rare, and in others they are most of what happens.
+    let kinds_of_step = [24, 40, 100][random.usize(..3)];
     for _ in 0..600 {
         let (client, server, key) =
             (random.usize(..CLIENTS), random.usize(..SERVERS), random.usize(..KEY_COUNT));
         let roster = rosters[random.usize(..rosters.len())];
-        match random.u8(..100) {
+        match random.u8(..kinds_of_step) {
             0..4 if is_anchored => world.clients[client].roster = roster,
-            0..2 => world.clients.iter_mut().for_each(|client| client.roster = roster),
+            0..4 => world.clients.iter_mut().for_each(|client| client.roster = roster),
             4..10 if is_anchored && server == 1 => {}
             4 => world.restart(server),
             5..7 => world.clients[client].cut[server] = true,
             7 => world.clients.iter_mut().for_each(|client| client.cut[server] = true),
             8..10 => world.clients.iter_mut().for_each(|client| client.cut[server] = false),
             10..12 => world.clients[client].restart(),
-            12..20 => world.now += Duration::from_millis(random.u64(..2_000) >> random.u8(..8)),
-            20..30 => world.round(client, random.bool()),
-            30..45 => drop(world.write(client, key)),
+            12..15 => world.now += Duration::from_millis(random.u64(..2_000) >> random.u8(..8)),
+            15..18 => world.round(client, random.bool()),
+            18 => drop(world.write_all(client)),
+            19..21 | 90.. => drop(world.write(client, key)),
             _ => drop(world.step(client, random.bool(), |count| random.usize(..count))),
         }
         for (client, key) in (0..CLIENTS).flat_map(|client| (0..KEY_COUNT).map(move |key| (client, key))) {

@@ -90,6 +90,8 @@ impl Client {
 pub struct World {
     pub now: Duration,
     pub clients: Vec<Client>,
+    /// Of addresses, which are exempt from rule 4.
+    pub has_fixed_lists: bool,
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -103,6 +105,7 @@ impl World {
             now: Duration::ZERO,
             clients: (1..=clients).map(client).collect(),
             servers: std::array::from_fn(|run| Server::new(run as u64 + 1, Duration::ZERO)),
+            has_fixed_lists: false,
             runs: SERVERS as u64,
             versions: [0; _],
         }
@@ -120,7 +123,7 @@ impl World {
             None => {
                 let listed = NAMES.into_iter().zip(client.roster).filter_map(|(member, server)| {
                     let addresses = vec![([10, 0, 0, 1], server? as u16).into()];
-                    Some(Listed { member, addresses, is_replaceable: true })
+                    Some(Listed { member, addresses, is_replaceable: !self.has_fixed_lists })
                 });
                 let (round, step) = client.survey.begin(listed.collect(), wants_claim, now);
                 (client.roster, round, step)
