@@ -16,6 +16,8 @@ A piece was always one call of a MiB, and a copy always had two to eight on thei
 
 `folders/window.rs`, for pushes and pulls. After a call has run out of time, pieces go one by one, in slices that shrink to 32 KiB at the least. The receiver puts a piece together before it checks it. Quick calls win the window back, and so do eight in a row that succeed.
 
+The 44 pullers now finish in 21 s.
+
 | Attempt | Result |
 |---|---|
 | Fewer pieces at once, down to one | It mended the slow link: 26 s at 6 Mbit/s. By arithmetic, one piece each is still too much for the crowd, and for the small server |

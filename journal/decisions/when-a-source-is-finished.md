@@ -1,0 +1,51 @@
+# When a source counts as finished, and as unchanged
+
+## The problem
+
+Copies succeeded with [the remains of a folder](../bugs/fixed/bug-a-pull-confirmed-the-remains-of-its-folder.md), with [half of a save](../bugs/fixed/bug-a-folder-was-confirmed-without-its-later-files.md),
+and with [a quarter of another user's file](../bugs/fixed/bug-a-half-written-file-of-another-user-was-confirmed.md). Each was a state that the source really had for a moment, so no hash could show the fault.
+
+## The design
+
+| Question | Owner | Rule |
+|---|---|---|
+| Is a file finished? | `Source` | A lease says so. Without one that shows every writer, five seconds without a write |
+| Is a folder finished? | `Tree::survey` | Its files are, and it has neither gained nor lost an entry for a second |
+| Is it unchanged? | `Tree::is_still`, after the draft's sync | The same names and versions, or else the same hashes |
+| Is a change a new version? | `are_remains` | Not if entries have only gone |
+
+## The options
+
+Only the chosen ones were built. The others lost by argument.
+
+| For a file without a lease | Verdict |
+|---|---|
+| Refuse it | A server that runs as its own user is the usual case |
+| Find its writer in `/proc` | Other users' descriptors are hidden, and other hosts have none there |
+| Sleep as the file is opened | A server opens it within a call of two seconds, and the wait would add to every transfer |
+| Trust a file whose time of change is later than its last write, as after a rename | `chown` on a half-written file looks the same, and a quick rename does not |
+| **Chosen:** the sender says how long the file still has to settle, and the transfer waits for that before its commit | The bytes move meanwhile. A time in the future costs five seconds, and no more |
+
+Five seconds and one second are judgements, and were not measured on trainers. An object that is replaced every second would never settle, so a pull stops waiting after two replacements.
+A file that grows for ever would take each attempt further, so a pull ends after eight versions.
+
+| For a folder that has only lost files | Verdict |
+|---|---|
+| Take it after a quiet time | `rm` of a huge file, a stopped `rm`, or a late mount outlasts any such time, and the result is a wrong success |
+| Take it if it is another inode | Built first. A bare mount point is another inode too |
+| **Chosen:** follow the user's name elsewhere, or fail | A deliberate removal of one file costs a second run |
+
+## What it costs
+
+Seconds for `lanebreak cp -r`, from ext4 to tmpfs over loopback, in release builds on four cores of a very busy machine. Three runs of each in turn.
+"After" has all that was mended in transfers at that time, including the reading back of drafts.
+
+| Copy | 44806875 | After |
+|---|---|---|
+| Pull one file of 1 GiB | 1.37, 1.30, 2.96 | 1.59, 1.52, 3.19 |
+| Push it | 1.40, 1.35, 3.62 | 1.59, 1.67, 3.33 |
+| Pull 10,000 files of 1 KiB | 0.63, 0.63, 1.34 | 1.16, 1.13, 2.02 |
+| Push them | 0.62, 0.62, 1.29 | 1.03, 1.09, 2.14 |
+| 24 hosts pull 32 MiB | 1.91, 1.99, 2.75 | 2.09, 2.25, 3.74 |
+
+These sources were at rest. Under QEMU, a push and then a pull of a file that had just been written to NFS took 10.8 s.
