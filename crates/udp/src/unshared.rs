@@ -1,9 +1,10 @@
 //! A descriptor that no child of `fork` shares. Such a child would keep a socket's port or a file's lock, and count as a writer.
 //!
-//! The child closes its copies as it starts. It has none of the threads that would use them.
+//! The child closes its copies as it starts, and `fork` waits for that. It has none of the threads that would use them.
 
 use std::cell::Cell;
 use std::fs::File;
+use std::io::{PipeReader, PipeWriter};
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -11,6 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
 use crate::Process;
@@ -18,7 +20,11 @@ use crate::Process;
 /// The descriptor of each [`Unshared`] that this process has made.
 static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 
-type Held = ManuallyDrop<MutexGuard<'static, Vec<RawFd>>>;
+/// A child that takes longer to start has been stopped, as by a debugger.
+const CHILD_STARTS_WITHIN_MS: u16 = 1_000;
+
+/// The lock, and a pipe whose writing end the child keeps until it has let go.
+type Held = ManuallyDrop<(MutexGuard<'static, Vec<RawFd>>, Option<(PipeReader, PipeWriter)>)>;
 
 // It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
 thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
@@ -78,13 +84,19 @@ impl<F: AsRawFd> Drop for Unshared<F> {
 
 fn mind_forks() {
     extern "C" fn before() {
-        FORKING.set(Some(ManuallyDrop::new(descriptors())));
+        let descriptors = descriptors();
+        let pipe = descriptors.first().and_then(|_| std::io::pipe().ok());
+        FORKING.set(Some(ManuallyDrop::new((descriptors, pipe))));
     }
     extern "C" fn in_the_parent() {
-        drop(FORKING.take().map(ManuallyDrop::into_inner));
+        if let Some((descriptors, Some((reader, writer)))) = FORKING.take().map(ManuallyDrop::into_inner) {
+            drop((writer, descriptors));
+            _ = poll(&mut [PollFd::new(reader.as_fd(), PollFlags::POLLIN)], CHILD_STARTS_WITHIN_MS);
+        }
     }
     extern "C" fn in_the_child() {
-        let Some(mut descriptors) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+        let Some((mut descriptors, pipe)) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+        let _writer = pipe.map(|(_, writer)| writer);
         for descriptor in descriptors.drain(..) {
             // Its number stays taken, since its owner will close that.
             let Ok(stand_in) = EventFd::from_flags(EfdFlags::EFD_CLOEXEC) else { continue };
@@ -99,3 +111,7 @@ fn mind_forks() {
         unsafe { libc::pthread_atfork(Some(before), Some(in_the_parent), Some(in_the_child)) };
     }
 }
+
+#[cfg(test)]
+#[path = "unshared_tests.rs"]
+mod tests;

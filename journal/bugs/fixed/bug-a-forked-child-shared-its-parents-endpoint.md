@@ -26,3 +26,9 @@ Both tests failed without the fix.
 ## Cost
 
 A few atomic loads for each call. A `fork` makes three system calls for each of those descriptors.
+
+## Review
+
+On busy cores, an independent review could not bind 8 times in 300 just after a fork and a close (guards-10). The child had not yet had a core. `fork` now waits until the child has let go, for at most a second.
+
+    cargo test -p lanebreak-udp a_port_is_free_just_after_a_fork
