@@ -83,9 +83,10 @@ def test_closing_a_client_cancels_its_long_call_that_waits_for_a_thread(client, 
         ThreadPoolExecutor() as pool,
     ):
         client.send(server.address, "hold", b"")
-        with lanebreak.Endpoint("127.0.0.1:0") as leaving:
-            call = opened(leaving, pool, server.address)
-        assert isinstance(call.exception(), errors.OutcomeUnknown)
+        for _ in range(12):
+            with lanebreak.Endpoint("127.0.0.1:0") as leaving:
+                call = opened(leaving, pool, server.address)
+            assert isinstance(call.exception(), errors.OutcomeUnknown)
         for _ in range(50):  # A host that stands still holds up these steps as it does the server.
             time.sleep(0.01)
         release.set()

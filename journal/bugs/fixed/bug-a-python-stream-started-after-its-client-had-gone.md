@@ -25,3 +25,8 @@ A long call that waited for a thread ran after Ctrl-C had closed its client, and
 ## Cost
 
 `close` waits for one more thread, if the endpoint has opened a stream.
+
+## Review
+
+An independent review still saw a third of the waiting streams start after `close` (guards-8). The first test had passed by chance. The `Close` now left, but the endpoint's close cancelled it like any call, and a server that read both together never started it.
+An urgent call now runs though it has been cancelled. The test closes twelve clients, and failed before that.

@@ -46,7 +46,8 @@ impl Job {
             return None;
         }
         let expired = now >= request.start_by;
-        if expired || responder.is_cancelled() || is_expelled {
+        // An urgent call may be the last word of an endpoint that is closing, which cancels all of its calls.
+        if expired || responder.is_cancelled() && !is_urgent || is_expelled {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
         }
