@@ -15,18 +15,18 @@ const CUT: &str =
     "add table inet cut; add chain inet cut in { type filter hook input priority 0; policy drop; }";
 
 /// Readings of [`stolen_ms`], with the times before and after each.
-static STOLEN: Mutex<Vec<(Instant, u64, Instant)>> = Mutex::new(Vec::new());
+static STOLEN: Mutex<Vec<(Instant, Vec<u64>, Instant)>> = Mutex::new(Vec::new());
 
 fn nft(rules: &str) -> bool {
     Command::new("nft").arg(rules).status().is_ok_and(|status| status.success())
 }
 
-/// For how long a hypervisor has withheld these cores, as the kernel counts it: in whole hundredths of a second.
-fn stolen_ms(cores: &[usize]) -> u64 {
+/// For how long a hypervisor has withheld each of these cores, as the kernel counts it: in whole hundredths of a second.
+fn stolen_ms(cores: &[usize]) -> Vec<u64> {
     let stat = std::fs::read_to_string("/proc/stat").unwrap();
     let of =
         |core| stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} "))?.split(' ').nth(7));
-    cores.iter().map(|core| 10 * of(core).unwrap().parse::<u64>().unwrap()).sum()
+    cores.iter().map(|core| 10 * of(core).unwrap().parse::<u64>().unwrap()).collect()
 }
 
 /// Keeps this thread, and those that it starts, to two cores that have two busy loops each.
@@ -51,12 +51,14 @@ fn crowd_two_cores() {
     }
 }
 
-/// A call of a stopped process ends when the process wakes, so the time for which its cores were withheld does not count.
-/// A plain timer does not show that time: it waits for a core once, and a busy runtime's task several times.
+/// A call of a stopped process ends when the process wakes, so time in which either core was withheld does not count, for a
+/// call or for the plain timer. That timer waits for a core once, and a busy runtime's task several times.
 fn lateness_ms((due, ended): (Instant, Instant)) -> u64 {
     let readings = STOLEN.lock().unwrap();
-    let mut within = readings.iter().filter(|&&(before, _, after)| due <= before && after <= ended);
-    let stolen = within.next().zip(within.next_back()).map_or(0, |(first, last)| last.1 - first.1);
+    let within =
+        Vec::from_iter(readings.iter().filter(|(before, _, after)| due <= *before && *after <= ended));
+    let most = |pair: &[&(_, Vec<u64>, _)]| pair[0].1.iter().zip(&pair[1].1).map(|(was, is)| is - was).max();
+    let stolen = within.windows(2).filter_map(most).sum();
     ((ended - due).as_millis() as u64).saturating_sub(stolen)
 }
 
@@ -87,7 +89,7 @@ fn call_through_two_partitions() {
     crowd_two_cores();
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
     let caller = builder().bind("127.0.0.1:0").unwrap();
-    let (mut due, mut timer_ms) = (Instant::now(), 0);
+    let (mut due, mut sleeps) = (Instant::now(), Vec::new());
     let (overran, overruns) = std::sync::mpsc::channel();
     for timeout_ms in TIMEOUTS_MS.into_iter().cycle().take_while(|_| !faults.is_finished()) {
         let (caller, overran) = (caller.with_timeout(Duration::from_millis(timeout_ms)), overran.clone());
@@ -102,10 +104,11 @@ fn call_through_two_partitions() {
         due += Duration::from_millis(2);
         let began = Instant::now();
         thread::sleep(due.saturating_duration_since(began));
-        timer_ms = timer_ms.max((began.elapsed().as_millis() as u64).saturating_sub(2));
+        sleeps.push((began + Duration::from_millis(2), Instant::now()));
     }
     faults.join().unwrap();
     let call_ms = overruns.try_iter().map(lateness_ms).max().expect("the cuts fail calls");
+    let timer_ms = sleeps.into_iter().map(lateness_ms).max().unwrap();
     assert!(
         call_ms <= SLACK_MS + timer_ms,
         "a call ended {call_ms} ms late, and a plain timer {timer_ms} ms"

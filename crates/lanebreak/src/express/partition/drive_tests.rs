@@ -429,3 +429,26 @@ fn a_reader_whose_time_is_up_leaves_the_rest_of_a_backlog_in_the_socket() {
     let progress = server.read();
     assert!(progress.batches <= PACKETS / 4 && !progress.is_finished, "it read {}", progress.batches);
 }
+
+#[test]
+fn a_readers_lease_does_not_grow_with_use() {
+    let (runtime, client, server) = (runtime(), endpoint(), endpoint());
+    runtime
+        .block_on(async { server.handle("async", Handler::tokio(async |request| Ok(request.into_body()))) });
+    let (began, mut ended) = (Instant::now(), [Instant::now(); 2]);
+    // A gap between two reads lies within two calls.
+    let mut call = || {
+        client.call(server.address(), "async", "").wait().unwrap();
+        let before = ended[0];
+        ended = [ended[1], Instant::now()];
+        ended[1] - before
+    };
+    let longest = (0..5_000).map(|_| call()).max().unwrap();
+    let partitions = Vec::from_iter(server.lanes().servers());
+    assert!(partitions.iter().all(|it| it.shared().gaps.longest() <= 2 * longest));
+    // A lag that is any longer would lengthen the lease.
+    while partitions.iter().any(|it| it.shared().lag.mean() > Duration::from_micros(250)) {
+        assert!(began.elapsed() < 2 * HUNG_AFTER, "the lag stays long");
+        call();
+    }
+}
