@@ -2,9 +2,16 @@
 //! not copy its draft, and a leased source need not be read twice. A wrong yes could deliver a mix, and a wrong no only
 //! costs that work. So the answer is no for every file system that is not named here.
 
+use std::fs::File;
+use std::io;
 use std::os::fd::AsFd;
+use std::path::Path;
 
-use rustix::fs::{AtFlags, StatxFlags, fcntl_get_seals, fstat, fstatfs, major, statx};
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, fcntl_get_seals, fstat, fstatfs, major, openat2, statx,
+};
+use rustix::io::Errno;
 
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
 
@@ -30,8 +37,14 @@ pub(crate) fn has_only_local_locks(file: impl AsFd) -> bool {
     is_local(&file) || is_of_one_kernel() == Some(true)
 }
 
-/// 9P can pass for tmpfs here, so this may decide only what costs time.
-pub(crate) fn is_a_local_folder(folder: impl AsFd) -> bool {
-    is_on_a_local_disk(&folder)
-        || fstatfs(&folder).is_ok_and(|system| system.f_type as u32 == libc::TMPFS_MAGIC as u32)
+/// Opens what is below `folder` to read, unless that is on another mount, which may hang. Not every kernel can tell.
+pub(crate) fn open_on_this_mount(folder: &Dir, path: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    match openat2(folder, path.as_ref(), flags, Mode::empty(), ResolveFlags::BENEATH | ResolveFlags::NO_XDEV)
+    {
+        Err(Errno::NOSYS | Errno::PERM) => Ok(folder
+            .open_with(path, OpenOptions::new().read(true).custom_flags(flags.bits().cast_signed()))?
+            .into_std()),
+        opened => Ok(opened?.into()),
+    }
 }

@@ -92,7 +92,8 @@ impl Drafts<'_> {
             self.refresh(&path)?;
             let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
             if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
-                return Ok(Some((path, version_of(&file.into_std().metadata()?))));
+                let file = file.into_std();
+                return Ok(Some((path, version_of(&file, &file.metadata()?))));
             }
             tried.push(name.clone());
         }
@@ -108,15 +109,15 @@ impl Drafts<'_> {
         let named = || {
             self.place
                 .replaceable_occupant(self.folder)?
-                .map(|file| again_if_gone(file.metadata()))
+                .map(|file| again_if_gone(file.metadata()).map(|facts| version_of(&file, &facts)))
                 .transpose()
         };
-        if let Some(facts) = named()? {
-            return Ok(Some(version_of(&facts)));
+        if let Some(version) = named()? {
+            return Ok(Some(version));
         }
         // The file may have been put back, and its second name removed, between the two looks.
         let kept = self.spare()?.map(|(_, version)| version);
-        Ok(named()?.map(|facts| version_of(&facts)).or(kept))
+        Ok(named()?.or(kept))
     }
 }
 

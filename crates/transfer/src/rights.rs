@@ -1,19 +1,27 @@
 //! Who may use a file. A replacement gets the rights of what it replaces, or fewer where it cannot have the same.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 
 use cap_std::fs::Dir;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, XattrFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 
 use crate::descriptors::is_shortage;
+use crate::name_cache::refresh_path;
+use crate::page_cache::{fresh_metadata, was_made};
+use crate::place::Place;
 
 const POSIX_ACL: &str = "system.posix_acl_access";
 const ACL_ATTRIBUTES: [&str; 2] = [POSIX_ACL, "system.nfs4_acl"];
 const LARGEST_ATTRIBUTE_BYTES: usize = 64 << 10;
+/// To `fchown`, this number means no change.
+const UNCHANGED: u32 = u32::MAX;
 
 pub(crate) struct Rights {
     owner: u32,
@@ -26,49 +34,99 @@ pub(crate) struct Rights {
 
 impl Rights {
     /// The rights of the regular file that `name` leads to, by a link too.
-    pub fn of(folder: &Dir, name: &OsStr) -> io::Result<Option<Self>> {
-        let private = |owner, group, mode: u32| Self { owner, group, mode: mode & 0o700, acl: None };
-        let facts = match rustix::fs::statat(folder, name, AtFlags::empty()) {
-            Ok(facts) if FileType::from_raw_mode(facts.st_mode).is_file() => facts,
-            Ok(_) | Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
-            // To `fchown`, this number means no change.
-            Err(_) => return Ok(Some(private(u32::MAX, u32::MAX, 0o600))),
-        };
+    pub fn of(folder: &Dir, place: &Place) -> io::Result<Option<Self>> {
+        let facts =
+            match place.follow(folder, OFlags::PATH | OFlags::CLOEXEC).and_then(|file| file.metadata()) {
+                Ok(facts) if facts.is_file() => facts,
+                Err(error) if is_shortage(&error) => return Err(error),
+                Err(error)
+                    if !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) =>
+                {
+                    return Ok(Some(Self::private(UNCHANGED, UNCHANGED, 0o600)));
+                }
+                _ => return Ok(None),
+            };
         let read = || {
             let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-            let file = File::from(rustix::fs::openat(folder, name, flags, Mode::empty())?);
-            let facts = crate::page_cache::fresh_metadata(&file)?;
-            let acl =
-                ACL_ATTRIBUTES.into_iter().find_map(|name| attribute(&file, name).transpose()).transpose()?;
-            Ok(Self { owner: facts.uid(), group: facts.gid(), mode: facts.mode() & 0o777, acl })
+            let file = place.follow(folder, flags)?;
+            let facts = fresh_metadata(&file)?;
+            let acl = acl_of(&file)?;
+            let rights = Self { owner: facts.uid(), group: facts.gid(), mode: facts.mode() & 0o777, acl };
+            if folder.symlink_metadata(&place.name)?.is_symlink() {
+                rights.through_link(folder, &place.name)
+            } else {
+                Ok(rights)
+            }
         };
         match read() {
             Err(error) if is_shortage(&error) => Err(error),
             // An ACL that cannot be read may shut anybody out.
-            rights => Ok(Some(rights.unwrap_or_else(|_| private(facts.st_uid, facts.st_gid, facts.st_mode)))),
+            rights => {
+                Ok(Some(rights.unwrap_or_else(|_| Self::private(facts.uid(), facts.gid(), facts.mode()))))
+            }
+        }
+    }
+
+    fn private(owner: u32, group: u32, mode: u32) -> Self {
+        Self { owner, group, mode: mode & 0o700, acl: None }
+    }
+
+    /// A replacement lies where the link was, so its own rights must shut out whom the folders on the link's way did.
+    fn through_link(self, folder: &Dir, link: &OsStr) -> io::Result<Self> {
+        let identity =
+            |path: &Path| rustix::fs::statat(folder, path, AtFlags::empty()).map(|it| (it.st_dev, it.st_ino));
+        let (mut above, mut path) = (HashSet::new(), PathBuf::from("."));
+        while identity(&path).is_ok_and(|folder| above.insert(folder)) {
+            path.push("..");
+        }
+        let rights = RefCell::new(self);
+        refresh_path(link.as_ref(), |path| {
+            let open = |flags| {
+                rustix::fs::openat(folder, path, flags | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+            };
+            if !identity(path).is_ok_and(|folder| above.contains(&folder)) {
+                rights.borrow_mut().keep_behind(open(OFlags::RDONLY).map(File::from).ok());
+            }
+            Ok(open(OFlags::PATH)?.into())
+        })?;
+        Ok(rights.into_inner())
+    }
+
+    /// Leaves rights only to those who surely may enter `folder`.
+    fn keep_behind(&mut self, folder: Option<File>) {
+        let facts = folder.filter(|it| matches!(acl_of(it), Ok(None))).and_then(|it| it.metadata().ok());
+        match facts {
+            Some(facts) if facts.mode() & 0o111 == 0o111 => {}
+            Some(facts) if facts.uid() == self.owner => {
+                let keeps_group =
+                    facts.gid() == self.group && facts.mode() & 0o010 != 0 && self.acl.is_none();
+                (self.mode, self.acl) = (self.mode & if keeps_group { 0o770 } else { 0o700 }, None);
+            }
+            _ => *self = Self::private(UNCHANGED, UNCHANGED, self.mode),
         }
     }
 
     /// At no step may anybody read `file` who could read neither it nor the old one. Some file systems refuse every
-    /// step, so only the outcome is judged.
+    /// step, so after a refusal only the outcome is judged.
     pub fn give_to(&self, file: &File) -> io::Result<()> {
-        let set_mode = |mode| _ = file.set_permissions(Permissions::from_mode(mode));
-        set_mode(self.mode & 0o700);
-        let has_group = file.metadata()?.gid() == self.group || fchown(file, None, Some(self.group)).is_ok();
+        let set_mode = |mode| was_made(file.set_permissions(Permissions::from_mode(mode)));
+        set_mode(self.mode & 0o700)?;
+        let has_group =
+            file.metadata()?.gid() == self.group || was_made(fchown(file, None, Some(self.group)))?;
         let mode = if has_group { self.mode } else { for_another_group(self.mode) };
         match &self.acl {
             Some((name, acl)) if has_group => {
-                _ = rustix::fs::fsetxattr(file, *name, acl, XattrFlags::empty())
+                was_made(rustix::fs::fsetxattr(file, *name, acl, XattrFlags::empty()).map_err(Into::into))?;
             }
             Some(_) => {}
             None => {
                 // The folder's default ACL may have given it one.
                 if rustix::fs::fremovexattr(file, POSIX_ACL).is_ok() || posix_acl(file)?.is_none() {
-                    set_mode(mode);
+                    set_mode(mode)?;
                 }
             }
         }
-        let _ = fchown(file, Some(self.owner), None);
+        was_made(fchown(file, Some(self.owner), None))?;
         if file.metadata()?.mode() & 0o044 & !mode == 0 {
             return Ok(());
         }
@@ -86,6 +144,10 @@ pub(crate) fn for_another_group(mode: u32) -> u32 {
 
 pub(crate) fn posix_acl(file: &File) -> io::Result<Option<Vec<u8>>> {
     Ok(attribute(file, POSIX_ACL)?.map(|(_, acl)| acl))
+}
+
+fn acl_of(file: &File) -> io::Result<Option<(&'static str, Vec<u8>)>> {
+    ACL_ATTRIBUTES.into_iter().find_map(|name| attribute(file, name).transpose()).transpose()
 }
 
 fn attribute(file: &File, name: &'static str) -> io::Result<Option<(&'static str, Vec<u8>)>> {

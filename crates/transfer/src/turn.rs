@@ -34,6 +34,7 @@ use crate::locked::Locked;
 use crate::on_disk::{Stamp, sync};
 use crate::place::{is_same_folder, version_of};
 use crate::rights::Rights;
+use crate::room::check_length;
 use crate::store::{again_if_gone, if_found};
 
 pub(crate) const TURN: &str = "turn";
@@ -121,14 +122,11 @@ impl Commit<'_> {
             self.look()?;
             self.drafts.remove_others(self.id)?;
             self.create(INTENT)?;
-            Rights::of(folder, &place.name)?
-                .as_ref()
-                .or(self.rights)
-                .map_or(Ok(()), |it| it.give_to(draft))?;
+            Rights::of(folder, place)?.as_ref().or(self.rights).map_or(Ok(()), |it| it.give_to(draft))?;
             self.drafts.list("")
         })?;
         earlier.retain(|name| !name.starts_with(self.id));
-        let (version, spare) = (version_of(&draft.metadata()?), self.drafts.path(&self.own(NEW)));
+        let (version, spare) = (version_of(draft, &draft.metadata()?), self.drafts.path(&self.own(NEW)));
         // The turn is opened now, so that the last steps need no descriptor.
         let turn = patiently(|| {
             self.drafts.refresh(&in_turn)?;
@@ -223,8 +221,10 @@ impl Commit<'_> {
     /// The copy has the object's rights. It gets its name only once it is whole.
     fn copy(&self, from: &Path, to: &str) -> io::Result<()> {
         let (Drafts { folder, place }, part) = (self.drafts, self.drafts.path(&self.own(PART)));
-        let (mut file, mut copy) = (self.drafts.open_plain(from, false)?, self.create(PART)?);
-        Rights::of(folder, &place.name)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
+        let mut file = self.drafts.open_plain(from, false)?;
+        check_length(file.metadata()?.len())?;
+        let mut copy = self.create(PART)?;
+        Rights::of(folder, place)?.map_or(Ok(()), |rights| rights.give_to(&copy))?;
         let copied = io::copy(&mut file, &mut copy).and_then(|_| sync(&copy));
         drop(copy);
         copied.and_then(|()| folder.rename(&part, folder, to)).inspect_err(|_| self.remove(&self.own(PART)))

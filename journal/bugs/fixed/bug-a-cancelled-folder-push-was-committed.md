@@ -13,7 +13,7 @@ A folder's push registered no withdrawal, and its server's decision was out of a
 ## Fix
 
 Files and folders ask for their commits through one type, `LastCommit`, and one handler withdraws both. A close or a drain now stops a folder's commit too.
-The server keeps a push's result until it needs the room, so that a withdrawal which comes too late learns of it.
+The server keeps a push's result until it needs the room, so that a withdrawal which comes too late learns of it, as does a pusher whose answer was lost.
 
 ## Test
 

@@ -20,6 +20,7 @@ use crate::folder::checked;
 use crate::lease::Keeper;
 use crate::lock;
 use crate::root::Root;
+use crate::scaffold::Scaffold;
 use crate::source::SETTLING_TIME;
 
 const MAX_FOLDERS: usize = 16;
@@ -108,6 +109,8 @@ impl Catalog {
         let path = self.root.resolve(name)?;
         if !self.root.folder()?.metadata(&path)?.is_dir() {
             return Err(ServerError::Other("it is not a folder; copy it as a file".into()));
+        } else if Scaffold::at(self.root.folder()?, &path).is_some() {
+            return Err(ServerError::NotFound);
         }
         let mut shelf = lock(&self.shelf);
         let next = shelf.surveys_begun + 1;

@@ -29,6 +29,8 @@ use crate::commit::{Decision, start_again};
 use crate::descriptors::{is_shortage, patiently};
 use crate::on_disk::{not_as_written, sync};
 use crate::place::{Place, is_same_folder};
+use crate::room::check_length;
+use crate::scaffold::Scaffold;
 use crate::store::{again_if_gone, if_found};
 use crate::{TransferError, Version, lock};
 
@@ -48,11 +50,12 @@ impl Draft {
     /// Makes a draft with all that an earlier attempt left and, if `may_reuse`, that the drafts and folders beside it have.
     pub fn open(place: Place, manifest: Arc<Manifest>, may_reuse: bool, stop: Stop<'_>) -> io::Result<Self> {
         let parent = place.fresh_folder()?;
-        if place.occupant(&parent)?.is_some() {
+        if is_taken(&place, &parent)? {
             return Self::in_place(place, parent, manifest, may_reuse, stop);
         }
+        check_length(manifest.entries.iter().filter_map(|entry| entry.bytes).max().unwrap_or(0))?;
         Self::make(place.clone(), parent.try_clone()?, manifest, may_reuse, stop)
-            .map_err(|error| if is_taken(&place, &parent) { start_again() } else { error })
+            .map_err(|error| if is_taken(&place, &parent).unwrap_or(false) { start_again() } else { error })
     }
 
     fn new(
@@ -202,6 +205,8 @@ impl Draft {
         }
         if let Some(hidden) = &self.hidden {
             let rename = || {
+                Scaffold::at(&self.parent, self.place.name.as_ref())
+                    .map_or(Ok(()), |it| it.remove(&self.parent))?;
                 if self.place.occupant(&self.parent)?.is_some() {
                     return Err(io::ErrorKind::AlreadyExists.into());
                 }
@@ -211,6 +216,7 @@ impl Draft {
             };
             decision.publish(|| rename().map_err(|error| self.explain(error)))?;
             hidden.discard_all(&self.parent, &self.place);
+            self.place.on_commit();
         }
         let synced =
             sync(&folder_to_sync).and_then(|()| patiently(|| self.place.sync_folders_above(&folder_to_sync)));
@@ -260,16 +266,18 @@ impl Draft {
     /// If something has taken the name meanwhile, a new attempt finds out whether that is this version.
     fn explain(&self, error: io::Error) -> io::Error {
         match &self.hidden {
-            _ if is_taken(&self.place, &self.parent) || self.is_spoilt.load(SeqCst) => start_again(),
+            _ if is_taken(&self.place, &self.parent).unwrap_or(false) || self.is_spoilt.load(SeqCst) => {
+                start_again()
+            }
             None => start_again(),
             Some(hidden) if error.kind() == io::ErrorKind::NotFound => hidden.gone(&self.parent, &self.place),
-            Some(hidden) => hidden.older.again_if_room_is_made(&self.parent, error),
+            Some(hidden) => hidden.older.again_if_room_is_made(&self.parent, &self.place, error),
         }
     }
 }
 
-fn is_taken(place: &Place, parent: &Dir) -> bool {
-    place.occupant(parent).is_ok_and(|occupant| occupant.is_some())
+fn is_taken(place: &Place, parent: &Dir) -> io::Result<bool> {
+    Ok(place.occupant(parent)?.is_some() && Scaffold::at(parent, place.name.as_ref()).is_none())
 }
 
 #[cfg(test)]

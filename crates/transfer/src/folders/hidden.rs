@@ -10,10 +10,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::path::Path;
 use std::sync::OnceLock;
 
 use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
 use lanebreak::fork::Unshared;
+use rustix::fs::OFlags;
 
 use super::manifest::{MAX_ENTRIES, Manifest};
 use super::parallel::{self, Stop};
@@ -21,7 +23,7 @@ use super::survey::Tree;
 use crate::commit::start_again;
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{Drafts, is_full};
-use crate::locality::is_a_local_folder;
+use crate::locality::{has_only_local_locks, open_on_this_mount};
 use crate::locked::Locked;
 use crate::message::Ticket;
 use crate::on_disk::is_ours_alone;
@@ -48,8 +50,9 @@ pub struct Older {
 }
 
 impl Older {
-    pub fn again_if_room_is_made(&self, parent: &Dir, error: io::Error) -> io::Error {
-        let make_room = || self.names.iter().filter(|name| discard(parent, name)).count() > 0;
+    pub fn again_if_room_is_made(&self, parent: &Dir, place: &Place, error: io::Error) -> io::Error {
+        let make_room =
+            || self.names.iter().filter(|name| discard(parent, name)).count() > 0 || place.make_room();
         if is_full(&error) && *self.has_made_room.get_or_init(make_room) { start_again() } else { error }
     }
 }
@@ -76,7 +79,7 @@ impl Hidden {
         if !matches!(is_new, Ok(true)) {
             discard(parent, &own);
         }
-        let is_new = is_new.map_err(|error| hidden.older.again_if_room_is_made(parent, error))?;
+        let is_new = is_new.map_err(|error| hidden.older.again_if_room_is_made(parent, place, error))?;
         hidden.older.names.remove(&hidden.name);
         Ok((hidden, is_new))
     }
@@ -153,10 +156,7 @@ impl Hidden {
 
     pub fn discard_idle_older(&self, parent: &Dir) {
         for name in self.older.names.iter().filter(|name| self.owns(parent, name)) {
-            let folder = parent.open(name).map(cap_std::fs::File::into_std);
-            if folder.is_ok_and(|folder| is_a_local_folder(&folder) && Locked::new(folder).is_ok()) {
-                discard(parent, name);
-            }
+            discard_if_idle(parent, name);
         }
     }
 
@@ -226,13 +226,20 @@ fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -
     hidden.rename("new", &hidden, "folder")
 }
 
+/// Returns whether its lock showed that nobody uses it, and it has gone.
+pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
+    let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);
+    folder.is_ok_and(|folder| has_only_local_locks(&folder) && Locked::new(folder).is_ok())
+        && discard(parent, hidden)
+}
+
 /// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
-fn discard(parent: &Dir, hidden: &str) -> bool {
+pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
+    let (hidden, discarded) = (hidden.as_ref(), hidden.as_ref().join("discarded"));
     for name in ["new", "folder"] {
-        let _ = parent.rename(format!("{hidden}/{name}"), parent, format!("{hidden}/discarded"));
+        let _ = parent.rename(hidden.join(name), parent, &discarded);
     }
     let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-    let discarded = format!("{hidden}/discarded");
     // It stops at a file that a twin has just removed.
     let has_more = |_: &usize| {
         parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()

@@ -30,6 +30,7 @@ mod throughput;
 mod window;
 mod wire;
 
+pub(crate) use self::hidden::{discard, discard_if_idle};
 pub(crate) use self::intake::Intake;
 pub(crate) use self::pull::Pull;
 pub(crate) use self::push::FolderPush;

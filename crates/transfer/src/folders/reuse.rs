@@ -1,19 +1,23 @@
 //! Finds the blocks that need not be fetched: those in a draft that was left over, and in earlier versions of the folder.
 //! A name or a length is only a reason to look. Each block is taken by its hash.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use cap_std::fs::{Dir, MetadataExt};
+use rustix::fs::OFlags;
 
 use super::holder::Holder;
 use super::manifest::{Block, Manifest, Part};
 use super::parallel::{self, Stop};
 use super::survey::Tree;
 use crate::buffers::Buffers;
+use crate::descriptors::patiently;
 use crate::drafts::DRAFT_PREFIX;
+use crate::locality::open_on_this_mount;
 use crate::on_disk::next_data;
 
 /// Of the newest so many folders beside a new one, the likeliest few are searched.
@@ -24,9 +28,14 @@ const SAMPLED_FILES: usize = 64;
 
 /// The folders in `parent` that have the most bytes under the manifest's names, and of those the newest.
 pub fn earlier_versions(parent: &Dir, manifest: &Manifest) -> Vec<Tree> {
+    let open =
+        |name: &OsStr| open_on_this_mount(parent, name, OFlags::DIRECTORY).ok().map(Dir::from_std_file);
     let dated = |entry: cap_std::fs::DirEntry| {
         let is_draft = entry.file_name().as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes());
-        let facts = (!is_draft && entry.file_type().ok()?.is_dir()).then(|| entry.metadata())?.ok()?;
+        let facts = (!is_draft && entry.file_type().ok()?.is_dir())
+            .then(|| open(&entry.file_name()))??
+            .dir_metadata()
+            .ok()?;
         Some(((facts.ctime(), facts.ctime_nsec()), entry.file_name()))
     };
     let mut folders = Vec::from_iter(parent.entries().into_iter().flatten().flatten().filter_map(dated));
@@ -34,16 +43,17 @@ pub fn earlier_versions(parent: &Dir, manifest: &Manifest) -> Vec<Tree> {
     let files = Vec::from_iter(manifest.entries.iter().filter(|entry| entry.bytes > Some(0)));
     let likeness = |folder: &Dir| {
         let sample = files.iter().step_by(files.len().div_ceil(SAMPLED_FILES).max(1));
-        let lengths = sample.filter_map(|file| Some((file.bytes?, folder.metadata(&file.path).ok()?.len())));
+        let length_of =
+            |path| Some(open_on_this_mount(folder, path, OFlags::empty()).ok()?.metadata().ok()?.len());
+        let lengths = sample.filter_map(|file| Some((file.bytes?, length_of(&file.path)?)));
         // A file of another length is less likely to have the same blocks.
         lengths.map(|(new, old)| if new == old { 2 * new } else { new.min(old) }).sum::<u64>()
     };
     let newest = folders.iter().rev().take(NEIGHBOURS);
-    let mut alike =
-        Vec::from_iter(newest.filter_map(|(_, name)| Some((likeness(&parent.open_dir(name).ok()?), name))));
+    let mut alike = Vec::from_iter(newest.filter_map(|(_, name)| Some((likeness(&open(name)?), name))));
     alike.sort_by_key(|&(likeness, _)| std::cmp::Reverse(likeness));
     let best = alike.into_iter().take(EARLIER_VERSIONS).filter(|&(likeness, _)| likeness > 0);
-    best.filter_map(|(_, name)| parent.open_dir(name).ok().map(Tree::of)).collect()
+    best.filter_map(|(_, name)| open(name).map(Tree::of)).collect()
 }
 
 /// Has `holder` note each block that its own files have.
@@ -72,7 +82,7 @@ pub fn copy_from(
 }
 
 fn read_if_right(tree: &Tree, manifest: &Manifest, block: usize, buffers: &Buffers) -> Option<Bytes> {
-    let file = tree.open(manifest.path_of(block)).ok()?;
+    let file = patiently(|| open_on_this_mount(&tree.root, manifest.path_of(block), OFlags::empty())).ok()?;
     read_if_written(&file, manifest.blocks[block], buffers).filter(|data| manifest.matches(block, data))
 }
 

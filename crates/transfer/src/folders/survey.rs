@@ -16,12 +16,13 @@ use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large};
 use super::parallel::{self, Stop};
 use crate::descriptors::{has_many_to_spare, is_shortage, patiently};
-use crate::drafts::DRAFT_PREFIX;
+use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
 use crate::file_times::unwritten_for;
 use crate::lease::Keeper;
 use crate::message::Ticket;
 use crate::page_cache::fresh_metadata;
 use crate::root::Root;
+use crate::scaffold::{MARK, Scaffold};
 use crate::store::if_found;
 use crate::{Source, lock};
 
@@ -178,8 +179,12 @@ impl Tree {
                     .file_name()
                     .into_string()
                     .map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it")))?;
-                if let Some(rest) = name.strip_prefix(DRAFT_PREFIX) {
-                    if rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 32 {
+                if name == MARK && Scaffold::at(&self.root, &self.admitted(&folder)?).is_some() {
+                    let path = folder.strip_suffix('/').ok_or(io::ErrorKind::NotFound)?;
+                    found.retain(|(entry, _): &(Entry, _)| entry.path != path);
+                }
+                if name.starts_with(DRAFT_PREFIX) {
+                    if is_a_drafts_name(&name) {
                         continue;
                     }
                     return Err(io::Error::other(format!(

@@ -12,6 +12,7 @@ mod hosts;
 mod load;
 mod maps;
 mod moving;
+mod operators;
 mod patience;
 mod remote_file;
 mod restarts;

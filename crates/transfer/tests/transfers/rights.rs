@@ -119,3 +119,56 @@ fn a_replacement_keeps_its_owner_and_group_or_else_loses_the_rights_of_the_group
         assert_eq!(rights(), (NOBODY, 0, 0o644));
     });
 }
+
+#[test]
+fn what_replaces_a_link_is_no_more_readable_than_the_folders_on_its_way_allowed() {
+    for (guard, expected) in [(0o700, 0o600), (0o750, 0o640), (0o755, 0o644)] {
+        for is_push in [true, false] {
+            let there = TempDir::new().unwrap();
+            let [link, private] = ["link", "private"].map(|name| there.path().join(name));
+            file_with_mode(&there, 0o644);
+            fs::create_dir(&private)
+                .and_then(|()| fs::set_permissions(&private, Permissions::from_mode(guard)))
+                .unwrap();
+            symlink("../a", private.join("next")).and_then(|()| symlink("private/next", &link)).unwrap();
+            let (server, client) = (serve(folder(&there)), bind(builder()));
+            let peer = server.address();
+            if is_push { client.push(peer, "link", "new") } else { client.pull_to_file(peer, "a", &link) }
+                .wait()
+                .unwrap();
+            assert_eq!(mode_of(&link), expected, "behind {guard:o}");
+        }
+    }
+}
+
+#[test]
+fn a_push_takes_no_rights_from_a_file_outside_the_served_folder() {
+    let (there, outside) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    for (name, target) in [("a", file_with_mode(&outside, 0o757)), ("b", outside.path().join("absent"))] {
+        fs::set_permissions(&outside, Permissions::from_mode(0o755)).unwrap();
+        symlink(target, there.path().join(name)).unwrap();
+        written(&folder(&there), name, b"new").commit().unwrap();
+        assert_eq!(mode_of(&there.path().join(name)), 0o600);
+    }
+}
+
+#[test]
+fn a_replacement_whose_disk_fails_to_store_its_rights_is_not_committed() {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    for call in [libc::SYS_fchown, libc::SYS_fchmod] {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, 0o644);
+        let draft = written(&folder(&there), "a", b"new");
+        let commit = move || {
+            let (fails, machine) =
+                (SeccompAction::Errno(libc::EDQUOT as u32), std::env::consts::ARCH.try_into().unwrap());
+            let filter =
+                SeccompFilter::new([(call, vec![])].into(), SeccompAction::Allow, fails, machine).unwrap();
+            seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+            draft.commit()
+        };
+        std::thread::spawn(commit).join().unwrap().unwrap_err();
+        assert_eq!(fs::read(path).unwrap(), b"old");
+    }
+}

@@ -1,0 +1,75 @@
+//! Room for a draft. On a full disk the drafts that nobody is working on make way, whatever objects they are for.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use cap_std::fs::Dir;
+use rustix::fs::OFlags;
+use rustix::process::{Resource, getrlimit};
+
+use crate::draft_id::writer_of;
+use crate::drafts::{ABANDONED_AFTER, DRAFT_PREFIX, is_a_drafts_name};
+use crate::folders::discard_if_idle;
+use crate::locality::{has_only_local_locks, open_on_this_mount};
+use crate::locked::Locked;
+
+/// The search for drafts ends after so many names, since a request waits for it.
+const MAX_NAMES: usize = 100_000;
+
+/// A write beyond the process's limit would kill it, by `SIGXFSZ`.
+pub(crate) fn check_length(bytes: u64) -> io::Result<()> {
+    let Some(limit) = getrlimit(Resource::Fsize).current.filter(|&limit| bytes > limit) else {
+        return Ok(());
+    };
+    let reason =
+        format!("a file has {bytes} bytes, and the receiver may write only {limit}; raise its `ulimit -f`");
+    Err(io::Error::new(io::ErrorKind::FileTooLarge, reason))
+}
+
+/// Removes the idle drafts in `top`, and if `is_deep` in the folders of its mount below that. Returns whether there were any.
+pub(crate) fn remove_idle_drafts(top: &Dir, is_deep: bool) -> bool {
+    let (mut folders, mut names, mut has_removed) =
+        (VecDeque::from([PathBuf::from(".")]), 0..MAX_NAMES, false);
+    while let Some(path) = folders.pop_front().filter(|_| !names.is_empty()) {
+        let Ok(folder) = open_on_this_mount(top, &path, OFlags::DIRECTORY).map(Dir::from_std_file) else {
+            continue;
+        };
+        for (entry, _) in folder.entries().into_iter().flatten().flatten().zip(&mut names) {
+            let name = entry.file_name();
+            match name.to_str().filter(|name| is_a_drafts_name(name)) {
+                Some(hidden) if hidden[DRAFT_PREFIX.len()..].contains('-') => {
+                    has_removed |= discard_if_idle(&folder, hidden)
+                }
+                Some(hidden) => has_removed |= remove_idle_files(&folder, hidden.as_ref()),
+                None if is_deep && entry.file_type().is_ok_and(|it| it.is_dir()) => {
+                    folders.push_back(path.join(name))
+                }
+                None => {}
+            }
+        }
+    }
+    has_removed
+}
+
+/// It leaves all that belongs to a commit.
+fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
+    let remove = |id: &String| -> io::Result<bool> {
+        let (own, draft) = (hidden.join(id), hidden.join(id).join(id));
+        let file = Locked::shared(open_on_this_mount(folder, &draft, OFlags::NOFOLLOW)?)?;
+        let is_abandoned = file.metadata()?.modified()?.elapsed().is_ok_and(|age| age > ABANDONED_AFTER);
+        let is_idle = has_only_local_locks(&*file) || is_abandoned;
+        drop(file);
+        if is_idle {
+            folder.remove_file(draft)?;
+            let _ = folder.remove_dir(own).and_then(|()| folder.remove_dir(hidden));
+        }
+        Ok(is_idle)
+    };
+    let names = folder
+        .read_dir(hidden)
+        .into_iter()
+        .flatten()
+        .filter_map(|it| it.ok()?.file_name().into_string().ok());
+    names.filter(|id| writer_of(id, id).is_some() && remove(id).unwrap_or(false)).count() > 0
+}

@@ -1,0 +1,196 @@
+//! What operators do to a receiver: archives, backups, links, limits, small disks and dead mounts.
+
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+
+use lanebreak_test_support::{expect_failure, in_own_network, in_own_process};
+
+use crate::disk::Disk;
+use crate::remote_file::RemoteFile;
+use crate::turns::{contents, with_an_old_file};
+use crate::*;
+
+const SMALL: &str = "truncate -s 16M pool/image && mkfs.ext4 -q -I 256 pool/image";
+
+/// As from an archive whose times are fixed.
+fn unpack(path: &Path, text: &str) {
+    fs::write(path, text).and_then(|()| File::open(path)?.set_modified(std::time::UNIX_EPOCH)).unwrap();
+}
+
+#[test]
+fn a_push_does_not_replace_a_new_file_that_has_the_old_ones_inode_length_and_time() {
+    in_own_network(|| {
+        let Some(disk) = Disk::new(SMALL) else { return };
+        let path = disk.path().join("a");
+        unpack(&path, "one");
+        let draft = written(&Folder::open(disk.path()).unwrap(), "a", b"pushed");
+        // Longer than a tick of the kernel's clock.
+        std::thread::sleep(Duration::from_millis(50));
+        fs::remove_file(&path).unwrap();
+        unpack(&path, "two");
+        assert!(draft.commit().is_err() && contents(&disk.path()) == "two");
+    });
+}
+
+#[test]
+fn a_push_does_not_replace_a_file_that_was_overwritten_with_its_length_and_time_kept() {
+    let there = TempDir::new().unwrap();
+    unpack(&there.path().join("a"), "one");
+    let draft = written(&folder(&there), "a", b"pushed");
+    unpack(&there.path().join("a"), "two");
+    let is_committed = draft.commit().is_ok();
+    assert_eq!(contents(there.path()), if is_committed { "pushed" } else { "two" });
+    expect_failure("bug-a-rewrite-with-the-same-time-escapes-the-fence", "is lost", || {
+        assert!(!is_committed, "it is lost")
+    });
+}
+
+#[test]
+fn idle_drafts_of_other_names_make_way_on_a_full_disk_and_open_ones_do_not() {
+    in_own_network(|| {
+        for (is_a_folder_left, is_a_folder_pushed) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let Some(disk) = Disk::new(SMALL) else { return };
+            let (store, here) = (Folder::open(disk.path()).unwrap(), TempDir::new().unwrap());
+            let (server, client, open) =
+                (serve(store.clone()), bind(builder()), written(&store, "open", b"kept"));
+            let push_folder = |name, bytes| {
+                fs::write(here.path().join("a"), object(bytes, bytes as u64)).unwrap();
+                client.push_folder(server.address(), name, here.path()).wait()
+            };
+            if is_a_folder_left {
+                push_folder("step-1/big", 20 * MB).unwrap_err();
+            } else {
+                store
+                    .draft("step-1/big", 20 * MB as u64)
+                    .unwrap()
+                    .write_at(0, &object(20 * MB, 1))
+                    .unwrap_err();
+            }
+            if is_a_folder_pushed {
+                push_folder("step-2/small", 4 * MB).unwrap();
+            } else {
+                client.push(server.address(), "step-2/small", object(4 * MB, 2)).wait().unwrap();
+            }
+            open.commit().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_replacement_has_its_rights_on_a_disk_without_a_journal() {
+    in_own_network(|| {
+        let Some(disk) = Disk::new(&format!("{SMALL} -b 1024 -O ^has_journal")) else { return };
+        // The others keep the new inode out of its folder's block.
+        assert!(disk.run("cd disk && touch a $(seq 40) && chown 2002:2003 a && chmod 664 a && sync -f ."));
+        written(&Folder::open(disk.path()).unwrap(), "a", b"new").commit().unwrap();
+        assert!(disk.run("debugfs -c -R 'stat a' pool/image > facts"));
+        let facts = fs::read_to_string(disk.0.path().join("facts")).unwrap();
+        assert!(facts.contains("Mode:  0664") && facts.contains("User:  2002"), "{facts}");
+    });
+}
+
+#[test]
+fn a_file_beyond_the_limit_on_lengths_is_refused_and_kills_nobody() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    in_own_process(|| {
+        let (here, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        fs::write(here.path().join("a"), object(2 * MB, 1)).unwrap();
+        let (server, client) = (serve(folder(&there)), bind(builder()));
+        setrlimit(Resource::Fsize, Rlimit { current: Some(MB as u64), ..getrlimit(Resource::Fsize) })
+            .unwrap();
+        for mut push in [
+            client.push(server.address(), "a", object(MB + 1, 1)),
+            client.push_folder(server.address(), "b", here.path()),
+        ] {
+            assert!(push.wait().unwrap_err().to_string().contains("ulimit -f"));
+        }
+        client.push(server.address(), "a", object(MB, 1)).wait().unwrap();
+    });
+}
+
+#[test]
+fn a_folder_that_was_made_only_for_a_draft_is_neither_pulled_nor_in_the_way() {
+    let (here, there, pulled) = (with_an_old_file(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    drop(written(&folder(&there), "runs/step/model/a", b"never committed"));
+    written(&folder(&there), "runs/emptied/a", b"").commit().unwrap();
+    fs::remove_file(there.path().join("runs/emptied/a")).unwrap();
+    let (server, client) = (serve(folder(&there)), bind(builder()));
+    let pull = |name| client.pull_folder(server.address(), name, pulled.path().join("copy")).wait().map(drop);
+    assert!(matches!(pull("runs/step"), Err(TransferError::NotFound { .. })));
+    pull("runs").unwrap();
+    assert!(pulled.path().join("copy/emptied").exists() && !pulled.path().join("copy/step").exists());
+    client.push_folder(server.address(), "runs/emptied", here.path()).wait().unwrap_err();
+    client.push_folder(server.address(), "runs/step", here.path()).wait().unwrap();
+    assert_eq!(contents(&there.path().join("runs/step")), "old");
+}
+
+#[test]
+fn a_copy_looks_into_no_mount_beside_it() {
+    in_own_network(|| {
+        let (there, other, (tell, told)) =
+            (with_an_old_file(), with_an_old_file(), std::sync::mpsc::channel());
+        let Some(mounted) =
+            RemoteFile::mount_refusing(File::open(&other).unwrap(), move |_| tell.send(()).ok().and(None))
+        else {
+            return;
+        };
+        told.try_iter().for_each(drop);
+        let (server, client) = (serve(folder(&there)), bind(builder()));
+        client.pull_folder(server.address(), "", mounted.path().with_file_name("copy")).wait().unwrap();
+        assert_eq!(told.try_iter().count(), 0, "a mount that does not answer would have hung it");
+    });
+}
+
+#[test]
+fn a_draft_that_a_backup_has_linked_is_resumed_unless_another_user_could_have_planted_it() {
+    use std::os::unix::fs::PermissionsExt;
+
+    for (mode, held) in [(0o755, 4), (0o777, 0)] {
+        let there = TempDir::new().unwrap();
+        fs::set_permissions(&there, PermissionsExt::from_mode(mode)).unwrap();
+        drop(written(&folder(&there), "a", b"half"));
+        fs::hard_link(&drafts_in(there.path())[0], there.path().join("backup")).unwrap();
+        let mut draft = folder(&there).draft("a", 5).unwrap();
+        assert_eq!(draft.held(), held);
+        draft.write_at(0, b"whole").and_then(|()| draft.commit()).unwrap();
+        assert_eq!(fs::read(there.path().join("backup")).unwrap(), b"half");
+    }
+}
+
+#[test]
+fn of_two_pushes_that_reach_one_file_by_two_names_the_later_wins() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
+    fs::create_dir(there.path().join("step"))
+        .and_then(|()| symlink("step", there.path().join("latest")))
+        .unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    let server = serve(gate.before(Telling(folder(&there), tell)));
+    let mut earlier = client.push(server.address(), "step/a", "earlier");
+    gate.wait_until_reached();
+    let mut later = client.push(server.address(), "latest/a", "later");
+    assert_eq!(told.iter().take(2).count(), 2);
+    gate.open();
+    let (earlier, later) = (earlier.wait(), later.wait());
+    assert!(later.is_ok() || earlier.is_ok() && matches!(later, Err(TransferError::Superseded)));
+    assert_eq!(contents(&there.path().join("step")), if later.is_ok() { "later" } else { "earlier" });
+    expect_failure("bug-through-a-link-the-earlier-push-wins", "has failed", || {
+        assert!(later.is_ok(), "the later has failed")
+    });
+}
+
+/// Says when it is asked for a draft.
+struct Telling(Folder, std::sync::mpsc::Sender<()>);
+
+impl Store for Telling {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        self.0.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
+        let _ = self.1.send(());
+        self.0.draft(name, length)
+    }
+}
