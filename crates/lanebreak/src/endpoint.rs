@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
+use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, RoleId, Time};
 use tracing::Span;
 
 use crate::express::{Command, Lanes, Partition, dialled};
+use crate::found::Found;
 use crate::layers::Extensions;
 use crate::memory::Lent;
-use crate::names::{Found, Names};
+use crate::names::Names;
 use crate::roles::RoleGuard;
 use crate::serve::Routes;
 use crate::service::Attempt;
@@ -35,6 +36,8 @@ pub struct Endpoint {
     fails_fast: bool,
     pub(crate) is_urgent: bool,
     pub(crate) is_for_streams: bool,
+    /// In place of the role of each call's address.
+    pub(crate) role: Option<RoleId>,
     metadata: Option<Bytes>,
 }
 
@@ -70,6 +73,7 @@ impl Endpoint {
             fails_fast: false,
             is_urgent: false,
             is_for_streams: false,
+            role: None,
             metadata: None,
         })
     }
@@ -161,7 +165,7 @@ impl Endpoint {
             let (slot, (target, method, request, metadata)) = (latch.of_call(index), call.into_parts());
             let ((peer, backup), mut call) =
                 (target.peers(), self.call_at(issued, method, request, metadata));
-            slot.timeline.on_issue(&call);
+            self.issue(&slot, &call);
             if let (Peer::Service(choice), None) = (peer, backup) {
                 let span = spans::call(peer, &call);
                 together.extend(Attempt::begin(choice, &partition, call, Ending::new(slot)));
@@ -175,8 +179,8 @@ impl Endpoint {
             };
             let span = spans::call(peer, &call);
             name.inspect(|name| slot.report_to(name));
-            call.backup = second.map(|second| second.give_to(&slot, true, lanes.clock));
-            let address = found.give_to(&slot, false, lanes.clock);
+            call.backup = second.map(|second| second.give_to(&slot, true, lanes));
+            let address = found.give_to(&slot, false, lanes);
             if let Some((peer, ending)) = lanes.address_call(address, Ending::new(slot)) {
                 call.peer = peer;
                 together.push((call, ending));
@@ -254,7 +258,8 @@ impl Endpoint {
     }
 
     /// Calls `peers` with the key that is named `role`, instead of the first, for as long as the guard is kept. That covers
-    /// streams and transfers too. An endpoint shows one key to an address, so of two guards for a peer the newer counts.
+    /// streams and transfers too. Of two guards for a peer the newer counts. A call through a service that
+    /// [has a role](crate::Service::call_as) keeps to that.
     ///
     /// If the role later loses its last key, the calls end "not executed". They never fall back on another key.
     pub fn call_as(
@@ -267,7 +272,7 @@ impl Endpoint {
         if lanes.keyring.keys().fingerprints().iter().all(|&(held, _)| held != Some(role)) {
             return Err(BindError::NoSuchRole(role.into()));
         }
-        Ok(lanes.call_as(role, peers))
+        Ok(RoleGuard::new(lanes, role, peers))
     }
 
     /// Where the [admin port](Builder::admin) listens, if there is one.
@@ -361,13 +366,20 @@ impl Endpoint {
         }
     }
 
+    fn issue(&self, slot: &Slot, call: &NewCall) {
+        slot.timeline.on_issue(call);
+        if let Some(role) = self.role {
+            [false, true].into_iter().for_each(|is_backup| slot.set_role(is_backup, role));
+        }
+    }
+
     /// Starts a call that may be hedged.
     fn submit_to(&self, partition: Partition, target: &impl Target, slot: Slot, call: NewCall) -> Call {
         let (peer, backup) = target.peers();
         let Some(backup) = backup else {
             return self.submit(partition, peer, slot, Some(call), |response, _| response);
         };
-        slot.timeline.on_issue(&call);
+        self.issue(&slot, &call);
         let span = spans::call(peer, &call);
         let name =
             hedged::submit(&self.inner.names, &partition, [peer, backup], call, Ending::new(slot.clone()));
@@ -385,8 +397,8 @@ impl Endpoint {
     ) -> Call<T> {
         let span = call.as_ref().map_or_else(Span::none, |call| spans::call(peer, call));
         match &call {
-            Some(call) => slot.timeline.on_issue(call),
-            None => slot.timeline.on_issue(&self.new_call(Method::PING, Bytes::new().into())),
+            Some(call) => self.issue(&slot, call),
+            None => self.issue(&slot, &self.new_call(Method::PING, Bytes::new().into())),
         }
         let ending = Ending::new(slot.clone());
         let name = match peer {

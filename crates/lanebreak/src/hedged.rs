@@ -6,7 +6,8 @@ use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{Failure, NewCall};
 
 use crate::express::{Partition, dialled};
-use crate::names::{Found, Name, Names};
+use crate::found::Found;
+use crate::names::{Name, Names};
 use crate::slot::Ending;
 use crate::{Peer, ToPeer};
 
@@ -100,7 +101,7 @@ impl Waiting {
             (_, Some(peer)) | (Ok(peer), None) => (peer, None),
             (Err(failure), None) => return ending.end(Err(failure)),
         };
-        let backup = backup.map(|backup| backup.give_to(&slot, true, lanes.clock));
-        partition.call(peer.give_to(&slot, false, lanes.clock), Some(NewCall { backup, ..call }), ending);
+        let backup = backup.map(|backup| backup.give_to(&slot, true, lanes));
+        partition.call(peer.give_to(&slot, false, lanes), Some(NewCall { backup, ..call }), ending);
     }
 }

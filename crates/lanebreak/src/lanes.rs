@@ -11,7 +11,7 @@ use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
-use crate::express::{self, Command, ExpressLane, Lanes, Port, dialled};
+use crate::express::{self, Command, ExpressLane, Lanes, Port};
 use crate::health::Health;
 use crate::roles::Keyring;
 use crate::serve::{Accounting, Routes};
@@ -49,6 +49,7 @@ impl Lanes {
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone(), clock),
             health: Health::default(),
+            process: Process::current(),
             #[cfg(feature = "admin")]
             admin: OnceLock::new(),
             address,
@@ -92,26 +93,8 @@ impl Lanes {
     }
 
     pub fn set_keys(self: &Arc<Self>, keys: &Keys) {
-        self.hand_out(&self.keyring.replace(keys.clone()));
-    }
-
-    /// Gives every partition what the keyring has returned for a change.
-    pub fn hand_out(self: &Arc<Self>, keys: &Keys) {
+        let keys = self.keyring.replace(keys.clone());
         self.partitions().for_each(|each| each.submit(Command::SetKeys(Box::new(keys.clone()))));
-    }
-
-    pub fn call_as(
-        self: &Arc<Self>,
-        role: &str,
-        peers: impl IntoIterator<Item = SocketAddr>,
-    ) -> crate::RoleGuard {
-        let (role, weak) = (Arc::from(role), Arc::downgrade(self));
-        self.hand_out(&self.keyring.bind(&role, &Vec::from_iter(peers.into_iter().map(dialled))));
-        crate::RoleGuard::new(move || {
-            if let Some(lanes) = weak.upgrade() {
-                lanes.hand_out(&lanes.keyring.unbind(&role));
-            }
-        })
     }
 
     /// Returns once every call has ended, and the ports and descriptors are free. A thread that the lanes' threads wait for,

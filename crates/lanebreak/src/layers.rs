@@ -7,6 +7,7 @@
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
+//! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
 //! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
@@ -21,9 +22,10 @@ use std::time::Instant;
 
 pub use lanebreak_proto::{CallerId, HedgePolicy, Tally as BulkCounters};
 
+use crate::express::dialled;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
-use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Request};
+use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
 pub const MAX_URGENT_BYTES: usize = 1 << 10;
@@ -67,11 +69,24 @@ impl Endpoint {
         endpoint
     }
 
+    /// The same endpoint, with calls that keep the [role](Self::call_as) in which it calls `peer` now, if there is one. That
+    /// holds for any address, and outlasts the guard or the membership that gave the role. A name has no role of its own.
+    #[must_use]
+    pub fn in_role_of(&self, peer: impl ToPeer) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.role = match peer.to_peer() {
+            Peer::Address(address) => self.role.or_else(|| self.lanes().role_of(dialled(address))),
+            Peer::Name(_) => self.role,
+            Peer::Service(choice) => choice.role_of(self.lanes()).or(self.role),
+        };
+        endpoint
+    }
+
     /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,
     /// and for as long as it is asked again and again. `None` if too many peers are asked about.
     pub fn bulk_counters(&self, peer: SocketAddr) -> Option<BulkCounters> {
         let lanes = self.lanes();
-        lanes.bulk.ledger().tally(lanes.clock.now(), crate::express::dialled(peer))
+        lanes.bulk.ledger().tally(lanes.clock.now(), dialled(peer))
     }
 }
 

@@ -63,6 +63,7 @@ pub mod diagnosis;
 mod endpoint;
 mod error;
 mod express;
+mod found;
 mod health;
 mod hedged;
 #[doc(hidden)]

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossbeam_utils::atomic::AtomicCell;
-use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, Time};
+use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, RoleId, Time};
 use smallvec::SmallVec;
 
 use crate::CallError;
@@ -67,8 +67,15 @@ pub(crate) struct Cell {
     handle: AtomicCell<Handle>,
     /// When the peer's address was looked up, and the backup's.
     looked_up_at: [AtomicCell<LookupTime>; 2],
+    /// In which role the peer is called, and the backup.
+    roles: [AtomicCell<OwnRole>; 2],
     pub timeline: Timeline,
 }
+
+/// `None` leaves the role to the address.
+#[derive(Clone, Copy, Default)]
+#[repr(align(8))]
+struct OwnRole(Option<RoleId>);
 
 /// [`Time::NEVER`] for an address that was given as such, which any server may have.
 #[derive(Clone, Copy)]
@@ -225,6 +232,10 @@ impl Cell {
                 std::mem::swap(&mut contents.checkers[leg], &mut checker);
             }
         }
+    }
+
+    pub fn set_role(&self, is_backup: bool, role: RoleId) {
+        self.roles[usize::from(is_backup)].store(OwnRole(Some(role)));
     }
 
     pub fn take_checker(&self, is_backup: bool) -> Option<Checker> {
@@ -396,6 +407,10 @@ impl Ending {
 
     pub fn looked_up_at(&self, is_backup: bool) -> Time {
         self.slot.looked_up_at[usize::from(is_backup)].load().0
+    }
+
+    pub fn role(&self, is_backup: bool) -> Option<RoleId> {
+        self.slot.roles[usize::from(is_backup)].load().0
     }
 
     pub fn slot(&self) -> &Slot {

@@ -33,6 +33,7 @@ class BaseEndpoint(Generic[H]):
         self._native = _native.Endpoint(address, methods, checked(settings), fail_fast)
         self._transfers = self._native.transfers()
         self._roles: dict[str, _native.RoleGuard] = {}
+        self._services: set[_native.Service] = set()
         self._handlers = dict(enumerate(handlers.items()))
         self._numbers = itertools.count(len(handlers))
         self._is_serving, self._serving_lock = False, threading.Lock()
@@ -72,6 +73,8 @@ class BaseEndpoint(Generic[H]):
         """Calls each IP:PORT of `peers` with the key named `role`, not the first. It replaces the role's last list."""
         if isinstance(peers, _native.Service):
             self._native.call_service_as(role, peers)
+            # Its members would lose their role if it were collected.
+            self._services.add(peers)
         else:
             self._roles[role] = self._native.call_as(role, peers)
 

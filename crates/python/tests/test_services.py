@@ -115,3 +115,13 @@ def test_a_service_is_called_as_a_role():
         client.call_as("router", service)
         service.set_members([server.address])
         assert client.call(service.any(), "who") == b"router"
+
+
+def test_a_service_that_only_the_endpoint_keeps_does_not_lose_its_role():
+    keys = "\n".join(f"{role} {lanebreak.generate_key()}" for role in ["admin", "reader"])
+    with (
+        lanebreak.Endpoint("127.0.0.1:0", {"who": lambda it: it.role.encode()}, key=keys) as server,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys) as client,
+    ):
+        client.call_as("reader", Service([server.address]))
+        assert {bytes(client.call(server.address, "who")) for _ in range(100)} == {b"reader"}

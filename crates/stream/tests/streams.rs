@@ -16,6 +16,8 @@ mod memory;
 mod overloads;
 #[path = "streams/restarts.rs"]
 mod restarts;
+#[path = "streams/roles.rs"]
+mod roles;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

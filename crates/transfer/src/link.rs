@@ -120,7 +120,8 @@ impl<'a> Link<'a> {
         let last = route.last();
         let is_inherited = last.is_some();
         let Location { peer, addresses } = last.map_or_else(|| route.locate(endpoint, controls, None), Ok)?;
-        let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
+        let (endpoint, waker) =
+            (route.caller(endpoint, peer).with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
             watch: Watch::new(&endpoint, peer).reporting_to(&controls.outage.was_heard),
             endpoint,

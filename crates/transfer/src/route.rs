@@ -44,6 +44,12 @@ impl<P: ToPeer> From<P> for Route {
 }
 
 impl Route {
+    /// `endpoint`, in the role in which it calls the peer that was found at this address.
+    pub fn caller(&self, endpoint: &Endpoint, peer: SocketAddr) -> Endpoint {
+        let by_service = lock(&self.0).choice.as_ref().map(|choice| endpoint.in_role_of(choice));
+        by_service.as_ref().unwrap_or(endpoint).in_role_of(peer)
+    }
+
     /// Where the peer was last found.
     pub fn last(&self) -> Option<Location> {
         lock(&self.0).last.clone()

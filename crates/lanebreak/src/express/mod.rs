@@ -44,7 +44,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, Payload, Reserve, Time, ToExpress, driver};
-use lanebreak_udp::{Alarm, Inert};
+use lanebreak_udp::{Alarm, Inert, Process};
 
 pub(crate) use self::address::dialled;
 pub(crate) use self::background::start;
@@ -100,6 +100,8 @@ pub(crate) struct Lanes {
     /// A child of `fork` must make no pass. It would use its parent's call numbers and nonces again.
     pub process: lanebreak_udp::Process,
     pub health: Health,
+    /// The one that has the threads.
+    pub process: Process,
     #[cfg(feature = "admin")]
     pub admin: OnceLock<crate::admin::http::Server>,
 }
@@ -162,6 +164,7 @@ impl ExpressLane {
             express.share_identity(&identity);
             watermarks.iter().filter(|_| index >= each).for_each(|it| express.keep_watermarks(it));
             express.ask_before_sending(Ending::may_leave);
+            express.ask_for_roles(Ending::role);
             express.hold_for_lookups(Ending::looked_up_at);
             let state = State::new(
                 express,

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Failure, Held, Incarnation, Refusal};
 
-use crate::clock::Clock;
 use crate::error::out_of_reach;
 use crate::express::{Command, Partition, dialled};
+use crate::found::Found;
 use crate::slot::Slot;
 
 /// A name whose address works is looked up again after this long.
@@ -21,27 +21,6 @@ const MIN_REFRESH_AFTER: Duration = Duration::from_millis(200);
 
 /// Answers a check, now or later.
 pub(crate) type Checker = Box<dyn FnOnce(Check) + Send>;
-
-/// The address for a call.
-pub(crate) struct Found {
-    pub address: SocketAddr,
-    /// If it was looked up: when that began, and who looks it up again.
-    pub lookup: Option<(Instant, Checker)>,
-}
-
-impl Found {
-    /// Leaves the lookup with the call in `slot`, or with its backup's leg.
-    pub fn give_to(self, slot: &Slot, is_backup: bool, clock: Clock) -> SocketAddr {
-        slot.set_lookup(is_backup, self.lookup.map(|(began_at, checker)| (clock.time(began_at), checker)));
-        dialled(self.address)
-    }
-}
-
-impl From<SocketAddr> for Found {
-    fn from(address: SocketAddr) -> Self {
-        Self { address, lookup: None }
-    }
-}
 
 /// A held call's question: does its name still lead there?
 pub(crate) struct Check {
@@ -79,7 +58,7 @@ impl Check {
         } else {
             self.slot.set_peer(Some(address));
         }
-        Ok(found.give_to(&self.slot, self.is_backup, lanes.clock))
+        Ok(found.give_to(&self.slot, self.is_backup, lanes))
     }
 
     fn opened_at(&self) -> Instant {

@@ -19,7 +19,7 @@ use std::sync::{Arc, PoisonError, RwLock, mpsc};
 
 use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Time};
 
-pub(crate) use self::check::{Check, Checker, Found, Occupant};
+pub(crate) use self::check::{Check, Checker, Occupant};
 use self::lookups::Lookups;
 pub(crate) use self::lookups::MAX_LOOKUPS;
 pub(crate) use self::name::Name;
@@ -28,6 +28,7 @@ pub(crate) use self::resolver::{NoAddress, Resolver};
 use crate::CallError;
 use crate::error::unresolved;
 use crate::express::{Lanes, Partition};
+use crate::found::Found;
 use crate::slot::{Ending, Slot};
 
 /// A host's name with its last dot (RFC 1035), a colon and a port.
@@ -56,9 +57,7 @@ impl Names {
     ) -> Option<Arc<Name>> {
         let partition = partition.clone();
         self.find(text, ending.slot().deadline(), ending.slot().clone(), move |found| match found {
-            Ok(found) => {
-                partition.call(found.give_to(ending.slot(), false, partition.lanes().clock), call, ending)
-            }
+            Ok(found) => partition.call(found.give_to(ending.slot(), false, partition.lanes()), call, ending),
             Err(failure) => ending.end(Err(failure)),
         })
     }

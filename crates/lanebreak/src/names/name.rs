@@ -10,9 +10,10 @@ use lanebreak_proto::{Failure, Outcome, Refusal, Time};
 
 use super::lookups::Lookups;
 use super::reachable::{self, Miss, too_slow};
-use super::{Check, Found, Occupant, Resolver};
+use super::{Check, Occupant, Resolver};
 use crate::clock::Clock;
 use crate::express::{Lanes, dialled};
+use crate::found::Found;
 use crate::slot::{Failover, Slot};
 
 /// After a failure or a restart, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
@@ -95,7 +96,7 @@ impl Name {
 
     fn found(self: &Arc<Self>, (address, began_at): (SocketAddr, Instant)) -> Found {
         let name = self.clone();
-        Found { address, lookup: Some((began_at, Box::new(|check| name.check(check)))) }
+        Found { lookup: Some((began_at, Box::new(|check| name.check(check)))), ..address.into() }
     }
 
     /// For a call that has waited for the name's first answer. A server that answers the hello which follows is the one meant.
@@ -108,7 +109,7 @@ impl Name {
             }
             false => name.check(check),
         };
-        Found { address: answer.0, lookup: Some((answer.1, Box::new(checker))) }
+        Found { lookup: Some((answer.1, Box::new(checker))), ..answer.0.into() }
     }
 
     /// Answers a held call, once the name has been looked up with its server in place.

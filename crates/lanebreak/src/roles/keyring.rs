@@ -1,16 +1,15 @@
 //! The keys that an endpoint holds now, and the peers to which it shows another than its first.
 //!
-//! Each change has a serial number. The partitions get their copies outside the lock, and keep the highest.
+//! Each change has a serial number. The partitions may get their copies out of order, and keep the highest.
 
-use std::fmt;
-use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanebreak_proto::{KeyId, Keys};
 use rustc_hash::FxHashMap;
 
+use super::claims::{Claimant, Claims};
 use super::freshness::Freshness;
 use super::policy::{Access, Policy, Standing};
 use crate::clock::Clock;
@@ -21,65 +20,74 @@ pub(crate) struct Keyring {
     pub freshness: Arc<Freshness>,
     /// Counts the changes of the keys themselves.
     edition: AtomicU64,
+    /// Whether any guard has ever been made.
+    has_claims: AtomicBool,
 }
 
 struct Held {
     keys: Keys,
     /// One for each of the keys that a caller has shown. Its callers' [`Access`] sees it go.
     standings: FxHashMap<KeyId, Arc<()>>,
-    /// One role for each guard that names the peer. The last counts.
-    roles_by_peer: FxHashMap<SocketAddr, Vec<Arc<str>>>,
+    claims: Claims,
     serial: u64,
 }
 
 impl Keyring {
     pub fn new(keys: Keys, policy: Policy, clock: Clock) -> Self {
-        let held =
-            Held { keys, standings: FxHashMap::default(), roles_by_peer: FxHashMap::default(), serial: 0 };
-        Self { held: held.into(), policy, freshness: Freshness::new(clock).into(), edition: 1.into() }
+        let held = Held { keys, standings: FxHashMap::default(), claims: Claims::default(), serial: 0 };
+        Self {
+            held: held.into(),
+            policy,
+            freshness: Freshness::new(clock).into(),
+            edition: 1.into(),
+            has_claims: false.into(),
+        }
     }
 
     pub fn keys(&self) -> Keys {
         self.held().keys.clone()
     }
 
-    /// This and the next two return what the partitions must be given.
+    /// Returns what the partitions must be given.
     pub fn replace(&self, keys: Keys) -> Keys {
-        self.change(|held| {
-            held.standings.retain(|&key, _| keys.role_of(key).is_some());
-            held.keys = keys;
-            self.edition.fetch_add(1, Release);
-        })
+        let mut held = self.held();
+        held.standings.retain(|&key, _| keys.role_of(key).is_some());
+        held.keys = keys;
+        self.edition.fetch_add(1, Release);
+        held.next_version()
     }
 
-    pub fn bind(&self, role: &Arc<str>, peers: &[SocketAddr]) -> Keys {
-        self.change(|held| {
-            for &peer in peers {
-                held.roles_by_peer.entry(peer).or_default().push(role.clone());
-            }
-        })
+    pub(super) fn new_claimant(&self, role: &str) -> Claimant {
+        self.has_claims.store(true, Release);
+        self.held().claims.new_claimant(role)
     }
 
-    /// Undoes the [`bind`](Self::bind) that was given this very `Arc`.
-    pub fn unbind(&self, role: &Arc<str>) -> Keys {
-        self.change(|held| {
-            held.roles_by_peer.retain(|_, roles| {
-                roles.retain(|bound| !Arc::ptr_eq(bound, role));
-                !roles.is_empty()
-            })
-        })
+    pub(super) fn has_claims(&self) -> bool {
+        self.has_claims.load(Acquire)
     }
 
-    fn change(&self, change: impl FnOnce(&mut Held)) -> Keys {
-        let held = &mut *self.held();
-        change(held);
-        held.serial += 1;
-        let roles = held.roles_by_peer.iter().filter_map(|(&peer, roles)| Some((peer, &**roles.last()?)));
-        held.keys.for_peers(held.serial, roles)
+    pub(super) fn read_claims<R>(&self, read: impl FnOnce(&Claims) -> R) -> R {
+        read(&self.held().claims)
+    }
+
+    /// `change` says whether it has changed anything. Then `queue` runs under the lock, so whoever sees the change may make a
+    /// call that relies on it.
+    pub(super) fn change_claims(&self, change: impl FnOnce(&mut Claims) -> bool, queue: impl FnOnce(&Keys)) {
+        let mut held = self.held();
+        if change(&mut held.claims) {
+            queue(&held.next_version());
+        }
     }
 
     fn held(&self) -> MutexGuard<'_, Held> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Held {
+    fn next_version(&mut self) -> Keys {
+        self.serial += 1;
+        self.keys.for_roles(self.serial, &self.claims.roles, self.claims.roles_by_peer())
     }
 }
 
@@ -105,27 +113,5 @@ impl AccessCache {
             self.by_key.insert(key, access.clone());
             Some(access)
         })
-    }
-}
-
-/// While this is kept, its endpoint [calls some peers as a role](crate::Endpoint::call_as).
-#[must_use = "the peers are called with the first key again once this is dropped"]
-pub struct RoleGuard(Box<dyn Fn() + Send + Sync>);
-
-impl RoleGuard {
-    pub(crate) fn new(unbind: impl Fn() + Send + Sync + 'static) -> Self {
-        Self(Box::new(unbind))
-    }
-}
-
-impl Drop for RoleGuard {
-    fn drop(&mut self) {
-        (self.0)();
-    }
-}
-
-impl fmt::Debug for RoleGuard {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("RoleGuard").finish_non_exhaustive()
     }
 }

@@ -3,11 +3,13 @@
 //! A role is the name that the server's own keys give to the key of a session. No name travels, so a caller cannot
 //! claim one.
 
+mod claims;
 mod freshness;
+mod guard;
 mod keyring;
 mod policy;
 
-pub use self::keyring::RoleGuard;
+pub use self::guard::RoleGuard;
 pub(crate) use self::keyring::{AccessCache, Keyring};
 pub(crate) use self::policy::Policy;
 pub use self::policy::{Access, Permission};

@@ -69,6 +69,9 @@ impl Attempt {
         if ending.slot().is_cancelled() {
             return self.fail(ending, Failure::NotExecuted(Refusal::Cancelled));
         }
+        if let Err(failure) = self.choice.service.check_process(Some(self.partition.lanes())) {
+            return self.fail(ending, failure);
+        }
         let members = self.choice.service.read();
         let obstacle =
             match self.choice.choose(&members, Some(self.partition.lanes()), self.overloaded.as_ref()) {
@@ -96,10 +99,10 @@ impl Attempt {
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
         let (Destination { member, peer, backup, load, is_last_resort }, lanes) =
             (destination, self.partition.lanes());
-        let peer = peer.give_to(ending.slot(), false, lanes.clock);
+        let peer = peer.give_to(ending.slot(), false, lanes);
         let Some((peer, ending)) = lanes.address_call(peer, ending) else { return Progress::Ended };
         let backup = backup.filter(|backup| lanes.can_reach(backup.address));
-        let backup = backup.map(|backup| backup.give_to(ending.slot(), true, lanes.clock));
+        let backup = backup.map(|backup| backup.give_to(ending.slot(), true, lanes));
         let into = self.buffer.as_ref().and_then(returning_buffer::lend);
         if into.is_some() != self.buffer.is_some() {
             return self.fail(ending, Failure::NotExecuted(Refusal::Unreachable));

@@ -7,7 +7,9 @@ use lanebreak_proto::Failure;
 
 use super::{Members, Service};
 use crate::error::unresolved;
-use crate::names::{Check, Checker, Found};
+use crate::express::Lanes;
+use crate::found::{Found, RoleFrom};
+use crate::names::{Check, Checker};
 
 /// A check, and the member whose call it is.
 pub(super) struct MembersCheck {
@@ -18,7 +20,13 @@ pub(super) struct MembersCheck {
 
 impl Service {
     /// An `address` of the member with this `index`, as a call is given it.
-    pub(super) fn found(&self, members: &Members, index: usize, address: SocketAddr) -> Found {
+    pub(super) fn found(
+        &self,
+        members: &Members,
+        index: usize,
+        address: SocketAddr,
+        caller: Option<&Lanes>,
+    ) -> Found {
         let lookup = members.all[index].lookup.as_ref().or(members.lookup.as_ref()).map(|lookup| {
             let (service, names) = (self.clone(), members.names.clone());
             let checker = move |check| {
@@ -28,7 +36,8 @@ impl Service {
             };
             (lookup.as_of, Box::new(checker) as Checker)
         });
-        Found { address, lookup }
+        let role = caller.and_then(|caller| members.role_of(caller));
+        Found { address, lookup, role: role.map_or(RoleFrom::ServiceWithoutRole, RoleFrom::Service) }
     }
 }
 
@@ -62,11 +71,12 @@ impl MembersCheck {
                 (member.addresses, member.avoided_for) = (Err(denial), None);
             }
         }
+        let caller = Some(&**self.check.partition.lanes());
         let address = match &member.addresses {
             Ok(_) if member.is_at(peer) => peer,
-            Ok(addresses) => addresses.for_caller(Some(self.check.partition.lanes())),
+            Ok(addresses) => addresses.for_caller(caller),
             Err(miss) => return Some(Err(Failure::NotExecuted(miss.refusal(name)))),
         };
-        Some(Ok(service.found(members, index, address)))
+        Some(Ok(service.found(members, index, address, caller)))
     }
 }

@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanebreak_proto::{Failure, Refusal};
+use lanebreak_proto::{Failure, Refusal, RoleId};
 
 use super::keeper::Probe;
+use super::members::Addresses;
 use super::placement::KeySlot;
 use super::{Members, Service};
 use crate::express::Lanes;
-use crate::names::Found;
+use crate::found::Found;
 use crate::{CallError, Endpoint, Peer, Target, ToPeer};
 
 /// A way to choose a member of a [`Service`]. It goes wherever a peer does, and chooses anew for each call.
@@ -85,7 +86,22 @@ impl Choice {
         self.find(None).map(|found| found.address)
     }
 
+    /// Every address of the member that a call would go to, even if that is avoided. The one in use is first.
+    #[doc(hidden)]
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let members = self.service.read();
+        let known =
+            self.first(&members, |_| true).into_iter().flat_map(|index| &members.all[index].addresses);
+        known.flat_map(Addresses::both).collect()
+    }
+
+    pub(crate) fn role_of(&self, caller: &Lanes) -> Option<RoleId> {
+        self.service.check_process(Some(caller)).ok()?;
+        self.service.read().role_of(caller)
+    }
+
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
+        self.service.check_process(caller).map_err(|failure| CallError::new(None, failure))?;
         let members = self.service.read();
         match self.choose(&members, caller, None) {
             Ok(destination) => Ok(destination.peer),
@@ -142,11 +158,11 @@ impl Choice {
                 Err(Obstacle::Away(index))
             }
             (Ok(addresses), _) => {
-                let peer = self.service.found(members, index, addresses.for_caller(caller));
+                let peer = self.service.found(members, index, addresses.for_caller(caller), caller);
                 let second = || self.first(members, |other| other != index && address(other).is_some());
                 let backup = self.has_backup.then(second).flatten();
-                let backup =
-                    backup.and_then(|index| Some(self.service.found(members, index, address(index)?)));
+                let backup = backup
+                    .and_then(|index| Some(self.service.found(members, index, address(index)?, caller)));
                 let load = matches!(self.rule, Rule::Any | Rule::Named(_)).then(|| member.load.clone());
                 Ok(Destination { member: index, peer, backup, load, is_last_resort: first.is_none() })
             }

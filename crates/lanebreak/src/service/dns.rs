@@ -78,6 +78,8 @@ impl Follower {
             list::checked(addresses.iter().map(SocketAddr::to_string)).map_err(|error| error.to_string())
         }));
         let found = found.map_err(Miss::from);
+        let roles = service.roles();
+        roles.admit(found.iter().flatten().copied());
         service.write().end_lookup(found.as_ref().err());
         found.ok()
     }

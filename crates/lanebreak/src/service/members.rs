@@ -4,11 +4,11 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lanebreak_proto::Refusal;
+use lanebreak_proto::{Refusal, RoleId};
 
 use super::lookup::Lookup;
 use super::{Placement, ServiceError};
@@ -29,6 +29,8 @@ pub(super) struct Members {
     pub complaint: Option<String>,
     /// That of the name whose addresses the members are, if they come from DNS.
     pub lookup: Option<Lookup>,
+    /// The endpoints that call them in a role.
+    pub roles: Vec<(Weak<Lanes>, RoleId)>,
 }
 
 pub(super) struct Member {
@@ -72,6 +74,10 @@ impl Members {
 
     pub fn index_of(&self, name: &str) -> Option<usize> {
         self.names.binary_search_by(|known| known.as_str().cmp(name)).ok()
+    }
+
+    pub fn role_of(&self, caller: &Lanes) -> Option<RoleId> {
+        self.roles.iter().find(|(lanes, _)| std::ptr::eq(lanes.as_ptr(), caller)).map(|&(_, role)| role)
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {

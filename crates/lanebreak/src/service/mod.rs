@@ -31,7 +31,8 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use lanebreak_proto::MAX_TIMEOUT;
+use lanebreak_proto::{Failure, MAX_TIMEOUT};
+use lanebreak_udp::Process;
 
 pub(crate) use self::attempt::Attempt;
 use self::choice::Rule;
@@ -41,13 +42,14 @@ use self::keeper::Keeper;
 use self::members::Members;
 use self::placement::Placement;
 use self::roles::Roles;
-use crate::express::dialled;
+use crate::error::unresolved;
+use crate::express::{Lanes, dialled};
 use crate::{BindError, Endpoint};
 
 /// A set of servers, its *members*, that are called as one.
 ///
 /// [`by_key`](Self::by_key), [`any`](Self::any) and [`member`](Self::member) each give a [`Choice`], which goes wherever a
-/// peer does. Clones are cheap and share everything.
+/// peer does. Clones are cheap and share everything. A child of `fork` must make its own.
 ///
 /// ```
 /// use lanebreak::{Endpoint, Handler, Key, Service};
@@ -72,6 +74,8 @@ struct Shared {
     changing: Mutex<()>,
     /// Held from before a member gets an address until it has that.
     roles: Mutex<Roles>,
+    /// The one that has the threads.
+    process: Process,
     keeper: Keeper,
     /// The thread that follows the source, if waking it makes it ask sooner.
     follower: OnceLock<Thread>,
@@ -123,7 +127,8 @@ impl Service {
     pub fn by_key(&self, key: impl AsRef<[u8]>) -> Choice {
         let slot = placement::slot_of(key.as_ref());
         // A step makes all of its choices before it uses the first, so their cache misses overlap.
-        self.read().placement.prefetch(slot);
+        // In a child of `fork` the members may be locked for good, so this does not wait for them.
+        let _ = self.0.members.try_read().map(|members| members.placement.prefetch(slot));
         Choice::new(self, Rule::Owner(slot))
     }
 
@@ -143,7 +148,9 @@ impl Service {
     pub fn call_as(&self, endpoint: &Endpoint, role: &str) -> Result<(), BindError> {
         let mut roles = self.roles();
         let addresses = self.read().addresses();
-        roles.add(endpoint, role, addresses)
+        let callers = roles.add(endpoint.call_as(role, addresses)?);
+        self.write().roles = callers;
+        Ok(())
     }
 
     /// The members' names, sorted.
@@ -160,7 +167,15 @@ impl Service {
 
     fn start(source: Option<String>) -> Result<Self, ServiceError> {
         let (members, changing, roles, keeper, follower) = Default::default();
-        let service = Self(Arc::new(Shared { source, members, changing, roles, keeper, follower }));
+        let service = Self(Arc::new(Shared {
+            source,
+            process: Process::current(),
+            members,
+            changing,
+            roles,
+            keeper,
+            follower,
+        }));
         Keeper::start(&service).map_err(ServiceError::Threads)?;
         Ok(service)
     }
@@ -197,7 +212,7 @@ impl Service {
             return;
         }
         let (count, placement) = (names.len(), Placement::new(&names));
-        let mut roles = self.roles();
+        let roles = self.roles();
         roles.admit(names.iter().flat_map(|name| name.parse().map(dialled)));
         self.write().replace(names, placement);
         drop((roles, changing));
@@ -220,6 +235,14 @@ impl Service {
             let members = self.members().len();
             tracing::warn!(service = %self, members, "keeping the last known members: {why}");
         }
+    }
+
+    /// A child of `fork` has none of the threads, so it would call members that have left or moved.
+    fn check_process(&self, caller: Option<&Lanes>) -> Result<(), Failure> {
+        let is_ours = caller.map_or_else(Process::current, |lanes| lanes.process) == self.0.process;
+        is_ours
+            .then_some(())
+            .ok_or_else(|| unresolved("the service", "it was made before a fork; make one in this process"))
     }
 
     fn wake_follower(&self) {

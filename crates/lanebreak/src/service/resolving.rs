@@ -69,7 +69,7 @@ impl Job {
 
     fn settle(self, service: &Service, found: Result<Vec<SocketAddr>, NoAddress>) {
         let found = found.map_err(Into::into).and_then(Addresses::of_one_host);
-        let mut roles = service.roles();
+        let roles = service.roles();
         roles.admit(found.iter().flat_map(Addresses::both));
         let mut members = service.write();
         if let Some(index) = members.index_of(&self.name)

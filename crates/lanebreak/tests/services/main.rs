@@ -3,10 +3,12 @@
 mod calls;
 mod dns;
 mod files;
+mod forks;
 mod keys;
 mod lookups;
 mod name_server;
 mod reused_addresses;
+mod roles;
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::{constant_time, hmac};
 use derive_more::{From, Into};
@@ -79,6 +79,10 @@ impl fmt::Display for KeyId {
     }
 }
 
+/// A role in which an endpoint calls, by its place among those that [`Keys::for_roles`] was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RoleId(pub u32);
+
 /// The keys that an endpoint holds. It calls with the first, and accepts callers with any.
 ///
 /// A key may have a name, which is the role of whoever calls with it. As text, each line has a key, or a role and a key.
@@ -86,8 +90,9 @@ impl fmt::Display for KeyId {
 pub struct Keys {
     first: Arc<Credential>,
     by_id: Arc<FxHashMap<KeyId, Arc<Credential>>>,
-    /// The key for each peer that is not called with the first key.
-    by_peer: Arc<FxHashMap<SocketAddr, Arc<Credential>>>,
+    by_role: Arc<[Option<Arc<Credential>>]>,
+    /// The role for each peer's calls, unless a call has its own.
+    roles_by_peer: Arc<FxHashMap<SocketAddr, RoleId>>,
     /// Rises with each change, so that a partition which gets two versions out of order keeps the newer.
     pub(crate) serial: u64,
 }
@@ -129,19 +134,20 @@ impl Keys {
         Some(self.find(id)?.role.as_deref())
     }
 
-    /// The same keys, which call each of `peers` with its role's first key. A role that has lost its last key calls with
-    /// one that nobody holds.
+    /// The same keys, which can call in these `roles`, and call each of `peers` in its own.
     #[doc(hidden)]
-    pub fn for_peers<'a>(&self, serial: u64, peers: impl Iterator<Item = (SocketAddr, &'a str)>) -> Self {
-        let mut by_role = FxHashMap::default();
-        let first_of = |&role: &&str| {
+    pub fn for_roles(
+        &self,
+        serial: u64,
+        roles: &[String],
+        peers: impl Iterator<Item = (SocketAddr, RoleId)>,
+    ) -> Self {
+        let first_of = |role: &String| {
             let keys = self.by_id.values().filter(|it| it.role.as_deref() == Some(role));
-            let first = keys.min_by_key(|it| it.position).cloned();
-            first.unwrap_or_else(|| Credential::new(None, Key::generate()).into())
+            keys.min_by_key(|it| it.position).cloned()
         };
-        let by_peer =
-            peers.map(|(peer, role)| (peer, by_role.entry(role).or_insert_with_key(first_of).clone()));
-        Self { by_peer: Arc::new(by_peer.collect()), serial, ..self.clone() }
+        let (by_role, roles_by_peer) = (roles.iter().map(first_of).collect(), Arc::new(peers.collect()));
+        Self { by_role, roles_by_peer, serial, ..self.clone() }
     }
 
     /// These keys, less those whose lines are plainly gone from `text`, which need not be usable. `None` if none is gone.
@@ -171,8 +177,15 @@ impl Keys {
         &self.first
     }
 
-    pub(crate) fn to_call(&self, peer: SocketAddr) -> &Credential {
-        self.by_peer.get(&peer).map_or(self.first(), |credential| credential)
+    pub(crate) fn role_for(&self, peer: SocketAddr) -> Option<RoleId> {
+        self.roles_by_peer.get(&peer).copied()
+    }
+
+    /// A role's first key. One that has lost its last key calls with a key that nobody holds.
+    pub(crate) fn to_call(&self, role: Option<RoleId>) -> &Credential {
+        static NOBODYS: LazyLock<Credential> = LazyLock::new(|| Credential::new(None, Key::generate()));
+        let Some(RoleId(place)) = role else { return self.first() };
+        self.by_role.get(place as usize).and_then(Option::as_deref).unwrap_or_else(|| &NOBODYS)
     }
 
     pub(crate) fn find(&self, id: KeyId) -> Option<&Credential> {
@@ -182,7 +195,7 @@ impl Keys {
     fn only(credential: Credential) -> Self {
         let first = Arc::new(credential);
         let by_id = Arc::new([(first.id, first.clone())].into_iter().collect());
-        Self { first, by_id, by_peer: Arc::default(), serial: 0 }
+        Self { first, by_id, by_role: Arc::default(), roles_by_peer: Arc::default(), serial: 0 }
     }
 
     fn add(earlier: Option<Self>, role: Option<&str>, key: Key) -> Result<Self, ParseKeyError> {

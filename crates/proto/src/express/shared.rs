@@ -12,7 +12,7 @@ use super::reserve::Loans;
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
-use crate::crypto::Keys;
+use crate::crypto::{Keys, RoleId};
 use crate::handoff::{Order, ToBulk};
 use crate::payload::Payload;
 use crate::units::Time;
@@ -30,6 +30,8 @@ pub(super) struct Shared<T> {
     pub may_leave: fn(&T) -> bool,
     /// See [`Express::hold_for_lookups`](super::Express::hold_for_lookups).
     pub looked_up_at: fn(&T, bool) -> Time,
+    /// See [`Express::ask_for_roles`](super::Express::ask_for_roles).
+    pub role_of: fn(&T, bool) -> Option<RoleId>,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,
 }
@@ -47,6 +49,7 @@ impl<T> Shared<T> {
             counters: Counters::default(),
             socket_wait: Duration::ZERO,
             may_leave: |_| true,
+            role_of: |_, _| None,
             looked_up_at: |_, _| Time::NEVER,
         }
     }

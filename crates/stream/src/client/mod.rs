@@ -204,17 +204,19 @@ impl Opened {
         *is_patient &= timeout.is_none_or(|timeout| timeout > SILENCE);
         let open = if *is_patient { Ask::OpenPatiently } else { Ask::Open };
         let request = open(*timeout, first).encode(self.id);
+        *endpoint = endpoint.in_role_of(&*peer);
         let call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
         *endpoint = endpoint.with_metadata("");
         call
     }
 
-    /// Also ties the stream to the address that its first call went to.
+    /// Also ties the stream to the address that its first call went to, and to its role there.
     async fn first_answer(&mut self, mut call: Call) -> Result<Chunk, CallError> {
         let answer = (&mut call).await;
         self.sent_at = call.left_at().map_or(self.sent_at, |at| self.sent_at.max(at.into()));
         if let Some(address) = call.peer() {
             self.client.peer = Target::Address(address);
+            self.client.endpoint = self.client.endpoint.in_role_of(address);
             if self.client.is_patient && answer.as_ref().is_err_and(|error| was_too_slow(&error.failure)) {
                 // The next call finds out whether the server has the stream.
                 return Ok(Chunk::default());

@@ -87,11 +87,16 @@ impl Partition {
         if self.lanes.process.is_an_ancestor() {
             return;
         }
-        self.shared().state.push(command);
-        self.call_for_help();
+        self.queue(command);
         if self.lanes.is_closed() {
             self.flush();
         }
+    }
+
+    /// The same, for a command that may be lost at a close. It never makes a pass, so its thread may hold any lock.
+    pub fn queue(&self, command: Command) {
+        self.shared().state.push(command);
+        self.call_for_help();
     }
 
     /// On the runtime that reads this partition, may [cork](cork) a command. Otherwise gives it back.

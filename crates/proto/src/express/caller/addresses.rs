@@ -88,7 +88,7 @@ impl<T> Caller<T> {
     /// Keeps to a `path` that has just been validated, and asks for the answers that have gone elsewhere meanwhile.
     fn resume(&mut self, now: Time, id: SessionId, path: Path, shared: &mut Shared<T>) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        if let Some(peer) = self.peers.find(session.channel.peer) {
+        if let Some(peer) = self.peers.find(session.callee()) {
             let steering = &mut self.peers[peer].steering;
             shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
             session.channel.path = steering.current();

@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 
 use super::congestion::Gate;
+use super::peers::Callee;
 use super::{CallHandle, Caller, Owner, Stage};
 use crate::express::{Event, Held, Shared};
 use crate::failure::{Failure, Refusal};
@@ -44,12 +45,11 @@ impl<T> Caller<T> {
         address: Result<SocketAddr, Refusal>,
         shared: &mut Shared<T>,
     ) {
-        if !self.calls.get(handle).is_some_and(|call| matches!(call.stage, Stage::Unsent(_))) {
-            return;
-        }
+        let is_unsent = |_: &_| matches!(self.calls[handle].stage, Stage::Unsent(_));
+        let Some(token) = self.token(handle).filter(is_unsent) else { return };
         match address {
             Ok(address) => {
-                self.readdress(handle, address);
+                self.readdress(handle, shared.callee(address, token));
                 if !self.fail_fast(now, handle, shared) {
                     self.admit(now, now, handle, false, shared);
                 }
@@ -59,8 +59,8 @@ impl<T> Caller<T> {
         self.dispatch(now, shared);
     }
 
-    fn readdress(&mut self, handle: CallHandle, address: SocketAddr) {
-        let (old, new) = (self.calls[handle].peer, self.peers.find_or_add(address, self.paths.first()));
+    fn readdress(&mut self, handle: CallHandle, callee: Callee) {
+        let (old, new) = (self.calls[handle].peer, self.peers.find_or_add(callee, self.paths.first()));
         if old == new {
             return;
         }

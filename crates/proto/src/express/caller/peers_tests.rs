@@ -5,7 +5,9 @@ const MS: Duration = Duration::from_millis(1);
 /// Two peers that never answer, with a token each 10 ms. Returns how many retries each gets in a second.
 fn retries(deadlines: [Time; 2], is_lossy: bool) -> [u32; 2] {
     let (mut peers, mut now, mut counts) = (Peers::default(), Time(0) + 5_000 * MS, [0; 2]);
-    let keys = [1, 2].map(|port| peers.find_or_add(([10, 0, 0, 1], port).into(), Path::FIRST));
+    let keys = [1, 2].map(|port| {
+        peers.find_or_add(Callee { address: ([10, 0, 0, 1], port).into(), role: None }, Path::FIRST)
+    });
     for (key, deadline) in keys.into_iter().zip(deadlines) {
         (0..200).for_each(|_| peers.push_overdue(now, key, deadline, Overdue::Hello));
         (0..SILENT_AFTER).for_each(|_| peers.end_turn(now, key, true, is_lossy));

@@ -224,7 +224,7 @@ impl<T> Caller<T> {
             self.doubts.on_finding(now);
         }
         session.send_probes(shared);
-        if has_shrunk && let Some(peer) = self.peers.find(session.channel.peer) {
+        if has_shrunk && let Some(peer) = self.peers.find(session.callee()) {
             self.congestion.on_narrow_path(peer);
         }
         if has_shrunk || is_unmarked {

@@ -1,0 +1,104 @@
+//! The role in which each address is called, by a call that has no role of its own.
+//!
+//! Each guard *claims* some addresses. What must stay true: a claim keeps its rank while its guard's others change, and one for a
+//! member that has left outranks no other.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use lanebreak_proto::RoleId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// A member that has left keeps its role for so long, for calls by its address that follow one through its service.
+const LINGER: Duration = Duration::from_secs(60);
+
+/// Names a guard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Claimant {
+    number: u64,
+    pub role: RoleId,
+}
+
+struct Claim {
+    by: Claimant,
+    /// Set once its member has left.
+    lapses_at: Option<Instant>,
+}
+
+/// Each method that changes the claims returns whether there was anything to change.
+#[derive(Default)]
+pub(super) struct Claims {
+    /// A [`RoleId`] is an index into this.
+    pub roles: Vec<String>,
+    /// Oldest first.
+    by_peer: FxHashMap<SocketAddr, Vec<Claim>>,
+    claimants: u64,
+}
+
+impl Claims {
+    pub fn new_claimant(&mut self, role: &str) -> Claimant {
+        let index = self.roles.iter().position(|known| known == role).unwrap_or_else(|| {
+            self.roles.push(role.into());
+            self.roles.len() - 1
+        });
+        self.claimants += 1;
+        Claimant { number: self.claimants, role: RoleId(index as u32) }
+    }
+
+    pub fn claim(&mut self, by: Claimant, peers: &[SocketAddr]) -> bool {
+        let mut has_changed = false;
+        for &peer in peers {
+            let claims = self.by_peer.entry(peer).or_default();
+            if !claims.iter().any(|claim| claim.by == by && claim.lapses_at.is_none()) {
+                claims.retain(|claim| claim.by != by);
+                claims.push(Claim { by, lapses_at: None });
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    /// Lets a claimant's claims lapse, but for those of its `members`.
+    pub fn retire(&mut self, by: Claimant, members: &FxHashSet<SocketAddr>, now: Instant) -> bool {
+        let others = self.by_peer.iter_mut().filter(|(peer, _)| !members.contains(peer));
+        let mut has_changed = false;
+        for claim in others.flat_map(|(_, claims)| claims).filter(|it| it.by == by && it.lapses_at.is_none())
+        {
+            (claim.lapses_at, has_changed) = (Some(now + LINGER), true);
+        }
+        self.remove(|claim| claim.lapses_at.is_some_and(|at| now >= at)) || has_changed
+    }
+
+    pub fn withdraw(&mut self, by: Claimant) -> bool {
+        self.remove(|claim| claim.by == by)
+    }
+
+    /// Ends the claims for the members that have left `peer`.
+    pub fn forget_departed(&mut self, peer: SocketAddr) -> bool {
+        let claims = self.by_peer.get_mut(&peer);
+        claims.is_some_and(|claims| claims.extract_if(.., |claim| claim.lapses_at.is_some()).count() > 0)
+    }
+
+    pub fn next_lapse(&self) -> Option<Instant> {
+        self.by_peer.values().flatten().filter_map(|claim| claim.lapses_at).min()
+    }
+
+    pub fn role_of(&self, peer: SocketAddr) -> Option<RoleId> {
+        Some(self.by_peer.get(&peer)?.iter().max_by_key(|claim| claim.lapses_at.is_none())?.by.role)
+    }
+
+    pub fn roles_by_peer(&self) -> impl Iterator<Item = (SocketAddr, RoleId)> {
+        self.by_peer.keys().filter_map(|&peer| Some((peer, self.role_of(peer)?)))
+    }
+
+    fn remove(&mut self, is_over: impl Fn(&mut Claim) -> bool) -> bool {
+        let removed: usize =
+            self.by_peer.values_mut().map(|claims| claims.extract_if(.., &is_over).count()).sum();
+        self.by_peer.retain(|_, claims| !claims.is_empty());
+        removed > 0
+    }
+}
+
+#[cfg(test)]
+#[path = "claims_tests.rs"]
+mod tests;

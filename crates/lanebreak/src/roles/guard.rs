@@ -1,0 +1,83 @@
+//! Keeps an endpoint calling some addresses in a role.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use lanebreak_proto::RoleId;
+use rustc_hash::FxHashSet;
+
+use super::claims::{Claimant, Claims};
+use crate::express::{Command, Lanes, dialled};
+
+/// While this is kept, its endpoint [calls some peers as a role](crate::Endpoint::call_as).
+#[must_use = "the peers are called with the first key again once this is dropped"]
+pub struct RoleGuard {
+    lanes: Weak<Lanes>,
+    claimant: Claimant,
+}
+
+impl RoleGuard {
+    pub(crate) fn new(lanes: &Arc<Lanes>, role: &str, peers: impl IntoIterator<Item = SocketAddr>) -> Self {
+        let (claimant, peers) =
+            (lanes.keyring.new_claimant(role), Vec::from_iter(peers.into_iter().map(dialled)));
+        // With no peers, the partitions must still learn of the role.
+        lanes.change_claims(|claims| claims.claim(claimant, &peers) || peers.is_empty());
+        Self { lanes: Arc::downgrade(lanes), claimant }
+    }
+
+    pub(crate) fn role(&self) -> RoleId {
+        self.claimant.role
+    }
+
+    pub(crate) fn lanes(&self) -> &Weak<Lanes> {
+        &self.lanes
+    }
+
+    pub(crate) fn add(&self, peers: &[SocketAddr]) {
+        self.change(|claims| claims.claim(self.claimant, peers));
+    }
+
+    /// Lets all of its peers lapse but the `members`. Returns when to do that again.
+    pub(crate) fn retire(&self, members: &FxHashSet<SocketAddr>, now: Instant) -> Option<Instant> {
+        self.change(|claims| claims.retire(self.claimant, members, now));
+        self.lanes.upgrade()?.keyring.read_claims(Claims::next_lapse)
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Claims) -> bool) {
+        self.lanes.upgrade().inspect(|lanes| lanes.change_claims(change));
+    }
+}
+
+impl Lanes {
+    /// The role of a call to `peer` that has none of its own.
+    pub fn role_of(&self, peer: SocketAddr) -> Option<RoleId> {
+        self.keyring.has_claims().then(|| self.keyring.read_claims(|claims| claims.role_of(peer)))?
+    }
+
+    /// Learns that `peer` is a member of a service that has no role, so it must not be shown the key of one that it has left.
+    pub fn forget_departed(self: &Arc<Self>, peer: SocketAddr) {
+        if self.keyring.has_claims() {
+            self.change_claims(|claims| claims.forget_departed(peer));
+        }
+    }
+
+    fn change_claims(self: &Arc<Self>, change: impl FnOnce(&mut Claims) -> bool) {
+        self.keyring.change_claims(change, |keys| {
+            self.callers().for_each(|caller| caller.queue(Command::SetKeys(Box::new(keys.clone()))))
+        });
+    }
+}
+
+impl Drop for RoleGuard {
+    fn drop(&mut self) {
+        self.change(|claims| claims.withdraw(self.claimant));
+    }
+}
+
+impl fmt::Debug for RoleGuard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("RoleGuard").finish_non_exhaustive()
+    }
+}
