@@ -448,3 +448,28 @@ fn a_movable_call_soon_ends_if_its_peer_is_silent_and_such_calls_alone_find_that
     assert_eq!(servers(&network), [1]);
     network.assert_nothing_is_left();
 }
+
+/// Rule F2. The step is wider than its peer's window, so most of it is still in the backlog when the silence begins.
+#[test]
+fn movable_calls_that_wait_for_a_silent_peers_window_soon_end() {
+    for says_goodbye in [false, true] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        if says_goodbye {
+            network.hosts[1].express.close(network.now);
+            network.run(MS);
+        }
+        network.hosts[1].frozen = true;
+        let movable = |_| NewCall { movable: true, ..network.new_call(1, ECHO, payload(10)) };
+        let calls = network.start_step(0, (0..4_000).map(movable).collect());
+        let began = network.now;
+        let refused = Vec::from_iter(
+            calls
+                .into_iter()
+                .filter(|&call| network.finish(call).unwrap_err().outcome() == Outcome::NotExecuted),
+        );
+        let took = refused.iter().map(|&call| network.ended_at(call) - began).max().unwrap();
+        assert!(refused.len() > 2_000 && took < 500 * MS, "{} ended within {took:?}", refused.len());
+        network.assert_nothing_is_left();
+    }
+}

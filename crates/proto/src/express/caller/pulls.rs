@@ -61,6 +61,11 @@ impl Pulls {
         self.windows.is_empty()
     }
 
+    /// The pulls that wait for a peer, oldest first.
+    pub fn queued(&self, peer: PeerKey) -> impl DoubleEndedIterator<Item = CallHandle> {
+        self.windows.get(&peer).into_iter().flat_map(|window| &window.queue).copied()
+    }
+
     /// It goes by a call's buffer, or else by its method. One short response counts for more than any number of long ones,
     /// since short calls must not wait behind pages.
     fn is_pull(&self, now: Time, call: &NewCall, config: &Config) -> bool {
