@@ -217,3 +217,18 @@ fn no_call_runs_twice_or_after_not_executed_whatever_becomes_of_its_servers() {
     }
     assert!(moved > 300, "CONTROL: only {moved} calls moved");
 }
+
+#[test]
+fn a_long_request_that_its_server_never_saw_succeeds_at_the_successor() {
+    for length in [9_000, 1 << 20] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, length);
+        network.hosts[1].frozen = true;
+        let call = network.call(0, 1, ECHO, payload(length));
+        network.run(300 * MS);
+        network.restart(1);
+        assert_eq!(network.finish(call).map(|response| response == payload(length)), Ok(true));
+        assert_eq!(network.executed.len(), 2);
+        network.assert_nothing_is_left();
+    }
+}

@@ -25,7 +25,7 @@ impl<T> Caller<T> {
             let call = &mut self.calls[handle];
             if let Stage::Sent(flight) = &mut call.stage
                 && watermark.is_some_and(|watermark| flight.seq >= watermark)
-                && let Some(request) = flight.take_back(self.peers[call.peer].callee.address)
+                && let Some(request) = flight.take_back(&self.sessions[&id], shared)
             {
                 self.congestion.release(Gate::Shared, &mut flight.slot);
                 let (timeout, request) = (request.timeout, Some(request));
