@@ -171,7 +171,7 @@ impl<T> Transfer<T> {
         self.job.controls.decision().withdraw();
         self.job.controls.worker.wake();
         if let Some(commit) = &*lock(&self.job.controls.unanswered_commit) {
-            commit.withdraw_in_the_background(&self.job.endpoint);
+            commit.withdraw_in_the_background(&self.job.route.caller(&self.job.endpoint, commit.peer));
         }
     }
 

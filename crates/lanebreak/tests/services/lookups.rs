@@ -109,3 +109,24 @@ fn a_member_with_an_address_of_each_family_is_called_at_the_one_that_works() {
         }
     });
 }
+
+#[test]
+fn a_name_moves_on_from_a_server_of_another_version() {
+    const REJECT_BY_VERSION_1: [u8; 2] = [3, 1];
+    in_own_network(|| {
+        let (_hosts, caller) = (SystemFile::hosts("127.0.0.2 kv\n127.0.0.3 kv"), caller());
+        let addresses = caller.resolve("kv:7400").unwrap();
+        let (old, _new) = (std::net::UdpSocket::bind(addresses[0]).unwrap(), server_at(addresses[1], "new"));
+        std::thread::spawn(move || {
+            // A reject is the start of its hello, with another kind and version.
+            let mut packet = [0; 18];
+            while let Ok((_, from)) = old.recv_from(&mut packet) {
+                packet[..2].copy_from_slice(&REJECT_BY_VERSION_1);
+                old.send_to(&packet, from).unwrap();
+            }
+        });
+        let error = who(&caller, "kv:7400").unwrap_err();
+        assert!(error.to_string().contains("wire version 1"), "{error}");
+        assert_eq!(who(&caller, "kv:7400").unwrap(), "new");
+    });
+}

@@ -22,6 +22,8 @@ mod drawn_bulk;
 mod failover;
 #[cfg(test)]
 mod false_alarms;
+#[cfg(test)]
+mod holds;
 pub mod hostile;
 #[cfg(test)]
 mod impostors;

@@ -105,10 +105,9 @@ fn a_crash_costs_only_the_calls_that_the_server_had_accepted() {
     network.restart(1);
     assert_eq!(network.finish(running), Err(LOST));
     assert_eq!(network.finish(short), Ok(payload(20)));
-    for call in [long, cancelled] {
-        assert_eq!(network.finish(call).unwrap_err().outcome(), Outcome::NotExecuted);
-    }
-    assert_eq!(network.executed.len(), 2);
+    assert!(network.finish(long) == Ok(payload(50_000)));
+    assert_eq!(network.finish(cancelled).unwrap_err().outcome(), Outcome::NotExecuted);
+    assert_eq!(network.executed.len(), 3);
     network.assert_nothing_is_left();
 }
 

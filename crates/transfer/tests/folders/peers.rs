@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use lanebreak::{Bytes, Handler, Keys, Request};
-use lanebreak_test_support::expect_failure;
 
 use super::*;
 
@@ -93,7 +92,5 @@ fn a_puller_calls_its_peers_in_the_role_in_which_it_calls_its_source() {
     finish(client.pull(&scene.source, "model", "copy")).unwrap();
     assert!(client.has("copy", &contents(&scene.source.path("model"))));
     let roles = scene.roles.lock().unwrap().clone();
-    expect_failure("bug-pullers-call-each-other-with-their-first-key", "first", || {
-        assert!(roles.iter().all(|role| role.as_deref() == Some("reader")), "{roles:?}");
-    });
+    assert!(roles.iter().all(|role| role.as_deref() == Some("reader")), "{roles:?}");
 }

@@ -1,0 +1,48 @@
+//! Calls whose session is newer than the lookup of their address (rule S10).
+
+use std::cell::Cell;
+
+use super::network::*;
+use crate::*;
+
+thread_local!(static LOOKED_UP_AT: Cell<Time> = const { Cell::new(Time(0)) });
+
+/// Host 0 has so many held calls to host 1.
+fn with_held_calls(count: usize) -> (Network, Vec<(usize, CallHandle)>) {
+    let mut network = Network::new(3);
+    LOOKED_UP_AT.set(Time(0));
+    network.hosts[0].express.hold_for_lookups(|_, _| LOOKED_UP_AT.get());
+    let calls = (0..count).map(|_| network.start(0, network.new_call(1, ECHO, payload(10)))).collect();
+    network.run(100 * MS);
+    assert!(network.executed.is_empty());
+    LOOKED_UP_AT.set(Time::NEVER);
+    (network, calls)
+}
+
+#[test]
+fn held_calls_take_no_room_in_a_window_and_go_where_they_are_released_to() {
+    let (mut network, calls) = with_held_calls(2_000);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
+    for &(_, handle) in &calls {
+        network.hosts[0].express.release(network.now, handle, Ok(address(2)));
+    }
+    calls.into_iter().for_each(|(call, _)| assert_eq!(network.finish(call), Ok(payload(10))));
+    assert_eq!(network.executed.len(), 2_001);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_held_call_that_is_refused_cancelled_or_forgotten_never_runs() {
+    let (mut network, calls) = with_held_calls(3);
+    let gone = Refusal::Unresolved("gone".into());
+    network.hosts[0].express.release(network.now, calls[0].1, Err(gone.clone()));
+    network.hosts[0].express.cancel(network.now, calls[1].1);
+    for ((call, handle), refusal) in calls.into_iter().zip([gone, Refusal::Cancelled, Refusal::Expired]) {
+        assert_eq!(network.finish(call), Err(Failure::NotExecuted(refusal)));
+        network.hosts[0].express.release(network.now, handle, Ok(address(1)));
+    }
+    network.run(MS);
+    assert!(network.executed.is_empty());
+    network.assert_nothing_is_left();
+}
