@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::slice;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
@@ -20,6 +20,18 @@ pub struct Payload {
 enum Kind {
     One(Bytes),
     Many(Arc<(Vec<Bytes>, PieceEnds)>),
+}
+
+/// Finds a message for as long as somebody else keeps it.
+pub(crate) struct WeakPayload {
+    pieces: Weak<(Vec<Bytes>, PieceEnds)>,
+    is_lent: bool,
+}
+
+impl WeakPayload {
+    pub fn upgrade(&self) -> Option<Payload> {
+        Some(Payload { kind: Kind::Many(self.pieces.upgrade()?), is_lent: self.is_lent })
+    }
 }
 
 impl Payload {
@@ -69,6 +81,19 @@ impl Payload {
     /// Whether it is [lent](Self::lent).
     pub fn is_lent(&self) -> bool {
         self.is_lent
+    }
+
+    pub(crate) fn downgrade(&mut self) -> WeakPayload {
+        let many = match std::mem::replace(&mut self.kind, Kind::One(Bytes::new())) {
+            Kind::One(bytes) => {
+                let ends = PieceEnds(vec![bytes.len()]);
+                Arc::new((vec![bytes], ends))
+            }
+            Kind::Many(many) => many,
+        };
+        let weak = WeakPayload { pieces: Arc::downgrade(&many), is_lent: self.is_lent };
+        self.kind = Kind::Many(many);
+        weak
     }
 
     /// The bytes in `range`, as they lie in their pieces.
