@@ -4,6 +4,8 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## The third version
 
+- [An address is trusted for a process, and not for a time](an-address-is-trusted-for-a-process.md)
+- [A call carries its role](a-call-carries-its-role.md)
 - [Windows that stay shut](windows-that-stay-shut.md)
 - [Go's gRPC calls are plain calls](grpc-in-go.md)
 - [One completion queue under Python, C and Go](one-completion-queue.md)

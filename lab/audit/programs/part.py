@@ -41,7 +41,9 @@ def promises(rule, scene):
 
 def judge(out):
     record, verdicts = Record.read(out), {}
-    work = record.of("push", "pull", "copy", "batch", "load", "ask", "step", "routed", "fan-out", "attempt")
+    work = record.of(
+        "push", "pull", "copy", "batch", "load", "ask", "step", "routed", "fan-out", "named", "attempt"
+    )
     zero = min(it.begin for it in work + record.of("fault", "exit", "offer"))
     for rule, (function, _) in RULES.items():
         if judged := list(function(record)):

@@ -104,6 +104,7 @@ TABLE = [
     ("P161 P163", "quarter.needless process.drains", "quarters"),
     ("P162", "service.placement", "services"),
     ("P162", "quarter.placement", "quarters"),
+    ("P17 P162", "pool.named", "pools"),
     ("P164", "check.members", "watching"),
     ("P165", "check.slow", "watching"),
     ("P180 P183", "role.seen", "roles"),

@@ -77,6 +77,10 @@ def sample():
     fan_out = add("fan-out", 5, 5.1, way="key", wanted=["key"], outcomes=["ok"], errors=[None], ok=True)
     add("visit", 5, 5, node="member", call=f"{fan_out}/0")
 
+    # A call to a name whose address is from a pool.
+    named = add("named", 5, 5.1, way="name", wanted="member", ok=True)
+    add("served", 5, 5, node="member", call=str(named))
+
     # A folder is published and pulled.
     add("version", 1, 1, digest="F")
     add("switch", 2, 2, digest="F")

@@ -41,4 +41,4 @@ def catches_doctored(record, name, passed):
     return bool(doctors) and all(any(is_caught(doctor, entry) for entry in passed) for doctor in doctors)
 
 
-from rules import caches, connector, exchanges, folders, objects, processes, quarters, roles, services  # noqa: E402, F401
+from rules import caches, connector, exchanges, folders, objects, pools, processes, quarters, roles, services  # noqa: E402, F401

@@ -1,6 +1,6 @@
 """The scenes, by name, worst harm first. Each is a function that is given a `Stage`."""
 
-from scenes import caches, cases, exchanges, folders, operating, quarters, services, storage
+from scenes import caches, cases, exchanges, folders, operating, pools, quarters, services, storage
 
 SCENES = {
     scene.__name__: scene
@@ -27,6 +27,6 @@ SCENES = {
             exchanges.narrow,
         ),
         *(operating.keys, operating.roles, operating.watching),
-        *(services.services, quarters.quarters, cases.cases),
+        *(services.services, quarters.quarters, pools.pools, cases.cases),
     )
 }
