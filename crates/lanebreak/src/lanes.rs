@@ -49,7 +49,6 @@ impl Lanes {
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone(), clock),
             health: Health::default(),
-            process: Process::current(),
             #[cfg(feature = "admin")]
             admin: OnceLock::new(),
             address,

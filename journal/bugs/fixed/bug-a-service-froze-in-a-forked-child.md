@@ -12,7 +12,7 @@ The child has none of the service's threads, and nothing noticed that.
 
 ## Fix
 
-A service knows its process. In another, its calls end "not executed" and say why, as Python and C refuse it. The endpoint knows its process too, so a call pays no system call for that.
+A service knows its process. In another, its calls end "not executed" and say why, as Python and C refuse it.
 
 To start the threads again was weighed, and not built: the child may have inherited the members locked, or half changed.
 

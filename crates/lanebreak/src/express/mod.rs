@@ -44,7 +44,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, Payload, Reserve, Time, ToExpress, driver};
-use lanebreak_udp::{Alarm, Inert, Process};
+use lanebreak_udp::{Alarm, Inert};
 
 pub(crate) use self::address::dialled;
 pub(crate) use self::background::start;
@@ -100,8 +100,6 @@ pub(crate) struct Lanes {
     /// A child of `fork` must make no pass. It would use its parent's call numbers and nonces again.
     pub process: lanebreak_udp::Process,
     pub health: Health,
-    /// The one that has the threads.
-    pub process: Process,
     #[cfg(feature = "admin")]
     pub admin: OnceLock<crate::admin::http::Server>,
 }

@@ -64,6 +64,9 @@ impl Lanes {
     }
 
     fn change_claims(self: &Arc<Self>, change: impl FnOnce(&mut Claims) -> bool) {
+        if self.process.is_an_ancestor() {
+            return;
+        }
         self.keyring.change_claims(change, |keys| {
             self.callers().for_each(|caller| caller.queue(Command::SetKeys(Box::new(keys.clone()))))
         });

@@ -69,7 +69,7 @@ impl Attempt {
         if ending.slot().is_cancelled() {
             return self.fail(ending, Failure::NotExecuted(Refusal::Cancelled));
         }
-        if let Err(failure) = self.choice.service.check_process(Some(self.partition.lanes())) {
+        if let Err(failure) = self.choice.service.check_process() {
             return self.fail(ending, failure);
         }
         let members = self.choice.service.read();

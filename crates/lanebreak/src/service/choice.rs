@@ -96,12 +96,12 @@ impl Choice {
     }
 
     pub(crate) fn role_of(&self, caller: &Lanes) -> Option<RoleId> {
-        self.service.check_process(Some(caller)).ok()?;
+        self.service.check_process().ok()?;
         self.service.read().role_of(caller)
     }
 
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
-        self.service.check_process(caller).map_err(|failure| CallError::new(None, failure))?;
+        self.service.check_process().map_err(|failure| CallError::new(None, failure))?;
         let members = self.service.read();
         match self.choose(&members, caller, None) {
             Ok(destination) => Ok(destination.peer),

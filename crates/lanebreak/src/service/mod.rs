@@ -43,7 +43,7 @@ use self::members::Members;
 use self::placement::Placement;
 use self::roles::Roles;
 use crate::error::unresolved;
-use crate::express::{Lanes, dialled};
+use crate::express::dialled;
 use crate::{BindError, Endpoint};
 
 /// A set of servers, its *members*, that are called as one.
@@ -238,9 +238,8 @@ impl Service {
     }
 
     /// A child of `fork` has none of the threads, so it would call members that have left or moved.
-    fn check_process(&self, caller: Option<&Lanes>) -> Result<(), Failure> {
-        let is_ours = caller.map_or_else(Process::current, |lanes| lanes.process) == self.0.process;
-        is_ours
+    fn check_process(&self) -> Result<(), Failure> {
+        (!self.0.process.is_an_ancestor())
             .then_some(())
             .ok_or_else(|| unresolved("the service", "it was made before a fork; make one in this process"))
     }
