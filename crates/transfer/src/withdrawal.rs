@@ -94,7 +94,7 @@ impl LastCommit {
 #[derive(Clone)]
 pub(crate) struct AskedCommit {
     /// A push that is resumed may be at another by now.
-    peer: SocketAddr,
+    pub peer: SocketAddr,
     /// All that the peer's name had. Any may be the same server's, and no other server knows the ticket.
     addresses: Arc<[SocketAddr]>,
     ticket: Ticket,
