@@ -77,7 +77,21 @@ impl ServiceArguments {
 fn parse_rule(rule: &str) -> Result<(String, Vec<String>), &'static str> {
     let (role, methods) =
         rule.split_once('=').ok_or("give a role and its methods, as in router=cache.look_up,cache.get")?;
-    Ok((role.trim().into(), methods.split(',').map(|method| method.trim().into()).collect()))
+    let methods = Vec::from_iter(methods.split(',').map(|method| method.trim().to_owned()));
+    if !methods.iter().all(|method| is_method(method)) {
+        return Err(
+            "after the role, give only methods such as cache.get or /package.Service/*, with commas between them. \
+                    Each role needs its own --allow",
+        );
+    }
+    Ok((role.trim().into(), methods))
+}
+
+/// Whether `name` has the form of a command's method. Anything else may begin another role's rule, whose methods would
+/// go to this role.
+fn is_method(name: &str) -> bool {
+    let is_made_of = |signs: &str| name.chars().all(|it| it.is_alphanumeric() || signs.contains(it));
+    name == "*" || name.contains('.') && is_made_of("._") || name.starts_with('/') && is_made_of("._-:/*")
 }
 
 /// The endpoint alone reads its key file, and it does not keep this thread from the next signal.

@@ -129,3 +129,17 @@ fn ping_is_answered_by_an_endpoint_with_no_handlers_and_fails_without_one() {
     endpoint.drain().wait();
     assert_says(&site.run(&ping, 1), "0 of 3 answered");
 }
+
+#[test]
+fn two_rules_in_one_flag_are_refused() {
+    let site = Site::new();
+    for second_role in [",trainer=", ";trainer=", " trainer=", "\ntrainer=", ",trainer:", ",trainer,"] {
+        let rules = format!("--allow=engine=transfer.pull{second_role}transfer.pull,transfer.push");
+        let output = site.command("serve no-such-folder").arg(&rules).output().unwrap();
+        assert_says(&String::from_utf8_lossy(&output.stderr), "Each role needs its own --allow");
+    }
+    site.serve(
+        "127.0.0.1:0",
+        "--allow=a=transfer.pull,lanebreak.doctor --allow=*=/a.B/*,/a.C/Get --allow=b=*",
+    );
+}
