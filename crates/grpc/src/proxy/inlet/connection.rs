@@ -1,8 +1,6 @@
 //! The life of one client's connection: its handshake, its calls, its drain and its close.
-//!
-//! It is closed only when every call that has started has a status, and the client's host has been sent all of them.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::sync::Mutex;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,14 +11,13 @@ use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use http::Request;
-use rustix::event::{PollFd, PollFlags, Timespec};
-use socket2::SockRef;
-use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::closing::{self, CHECK_INTERVAL};
 use super::gate::{Gate, GatedSocket};
+use super::ledger::Deadline;
 use super::retry::Retrying;
 use super::{Limits, call, screen};
 use crate::proxy::data::{self, Filler};
@@ -31,8 +28,6 @@ use crate::status;
 const PREFACE_WITHIN: Duration = Duration::from_secs(20);
 /// In a drain, a connection that has had no call for this long is closed without its client's answer to `GOAWAY`.
 const DRAINED_AFTER: Duration = Duration::from_secs(1);
-const CLIENT_CLOSES_WITHIN: Duration = Duration::from_secs(5);
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn serve(
     mut socket: TcpStream,
@@ -43,9 +38,9 @@ pub async fn serve(
     let _ = socket.set_nodelay(true);
     let gate = Mutex::new(Gate::new(limits.clone()));
     serve_calls(GatedSocket::new(&mut socket, &gate), channel, limits, &mut stop, &gate).await;
-    let statuses = lock(&gate).ledger.end_started_calls();
+    let ledger = std::mem::take(&mut lock(&gate).ledger);
     drop(gate);
-    let _ = close(socket, &statuses).await;
+    let _ = closing::close(socket, ledger).await;
 }
 
 /// When this returns, the calls that are left are dropped, and so cancelled.
@@ -109,8 +104,12 @@ impl Calls<'_> {
 
     fn start(&mut self, request: Request<RecvStream>, reply: SendResponse<Bytes>) {
         let refusal = self.is_draining.then(|| status::not_executed("the proxy is shutting down"));
+        let at =
+            crate::timeout::of(request.headers()).and_then(|timeout| Instant::now().checked_add(timeout));
+        let deadline = at.map_or(Deadline::Never, Deadline::At);
         // A call that its client has already given up is not in the ledger.
-        let Some(admitted) = lock(self.gate).ledger.start(reply.stream_id().as_u32(), refusal) else {
+        let Some(admitted) = lock(self.gate).ledger.start(reply.stream_id().as_u32(), deadline, refusal)
+        else {
             return;
         };
         let request = request.map(|stream| {
@@ -133,37 +132,6 @@ async fn drained(gate: &Mutex<Gate>) {
     while idle_for < DRAINED_AFTER {
         sleep(CHECK_INTERVAL).await;
         idle_for =
-            if lock(gate).ledger.has_started_calls() { Duration::ZERO } else { idle_for + CHECK_INTERVAL };
+            if lock(gate).ledger.has_live_calls() { Duration::ZERO } else { idle_for + CHECK_INTERVAL };
     }
-}
-
-/// Once the socket is closed, anything that the client writes resets the connection, and what is still unsent is lost.
-async fn close(mut socket: TcpStream, last_bytes: &[u8]) -> io::Result<()> {
-    let (mut reader, mut writer) = socket.split();
-    let discarding = async {
-        io::copy(&mut reader, &mut io::sink()).await?;
-        pending().await
-    };
-    let sending = async {
-        writer.write_all(last_bytes).await?;
-        all_sent(writer.as_ref()).await
-    };
-    tokio::select! {
-        biased;
-        sent = sending => sent?,
-        failed = discarding => return failed,
-    }
-    writer.shutdown().await?;
-    timeout(CLIENT_CLOSES_WITHIN, io::copy(&mut reader, &mut io::sink())).await?.map(drop)
-}
-
-/// Waits for as long as the client takes to read, or until the connection fails.
-async fn all_sent(socket: &TcpStream) -> io::Result<()> {
-    // Now it is writable only when nothing is unsent. Tokio would say what it last saw.
-    SockRef::from(socket).set_tcp_notsent_lowat(1)?;
-    let at_once = Timespec::default();
-    while rustix::event::poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&at_once)).unwrap_or(0) == 0 {
-        sleep(CHECK_INTERVAL).await;
-    }
-    Ok(())
 }

@@ -13,9 +13,9 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::Limits;
 use super::ledger::Ledger;
 use super::screen::Screen;
+use super::{Limits, closing};
 use crate::proxy::frame::{
     Breach, DATA, HEAD_BYTES, Head, MAX_PAYLOAD_BYTES, PREFACE_BYTES, RST_STREAM, WINDOW_UPDATE,
 };
@@ -184,8 +184,9 @@ impl AsyncWrite for GatedSocket<'_> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let (written, mut gate) =
-            (Pin::new(&mut *self.socket).poll_write_vectored(context, slices), lock(self.gate));
+        let mut gate = lock(self.gate);
+        gate.ledger.unsent.take_if(|_| closing::is_all_sent(self.socket));
+        let written = Pin::new(&mut *self.socket).poll_write_vectored(context, slices);
         gate.pass.was_write_blocked |= written.is_pending();
         if let Poll::Ready(Ok(mut left)) = written {
             for slice in slices {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::hpack;
@@ -27,9 +28,23 @@ pub struct Place {
     pub _metadata: Charge,
 }
 
+/// Until when a client wants the answer to a call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deadline {
+    At(Instant),
+    Never,
+}
+
+impl Deadline {
+    pub fn has_passed(self) -> bool {
+        self <= Self::At(Instant::now())
+    }
+}
+
 struct Call {
     admitted: Result<Arc<Place>, Status>,
-    has_started: bool,
+    /// `None` until it has started.
+    deadline: Option<Deadline>,
     has_sent_headers: bool,
 }
 
@@ -41,13 +56,17 @@ pub struct Ledger {
     written_payload_bytes: usize,
     /// The header block that is being written ends its stream.
     block_ends_stream: bool,
+    /// The latest deadline of the calls whose ends have been written, but may not have left the socket.
+    pub unsent: Option<Deadline>,
+    /// When the end of a call was last written.
+    pub last_answer: Option<Instant>,
 }
 
 impl Ledger {
     pub fn open(&mut self, stream: StreamId, admitted: Result<Place, Status>) {
         self.open.insert(
             stream,
-            Call { admitted: admitted.map(Arc::new), has_started: false, has_sent_headers: false },
+            Call { admitted: admitted.map(Arc::new), deadline: None, has_sent_headers: false },
         );
     }
 
@@ -60,15 +79,21 @@ impl Ledger {
     }
 
     /// The place of a call that is to be made now, or the status that refuses it. `None` if it is no longer open.
-    pub fn start(&mut self, stream: StreamId, refusal: Option<Status>) -> Option<Result<Arc<Place>, Status>> {
+    pub fn start(
+        &mut self,
+        stream: StreamId,
+        deadline: Deadline,
+        refusal: Option<Status>,
+    ) -> Option<Result<Arc<Place>, Status>> {
         let call = self.open.get_mut(&stream)?;
         let admitted = refusal.map_or_else(|| call.admitted.clone(), Err);
-        call.has_started = admitted.is_ok();
+        call.deadline = admitted.is_ok().then_some(deadline);
         Some(admitted)
     }
 
-    pub fn has_started_calls(&self) -> bool {
-        self.open.values().any(|call| call.has_started)
+    /// Whether any call that has started is within its deadline.
+    pub fn has_live_calls(&self) -> bool {
+        self.open.values().filter_map(|call| call.deadline).any(|deadline| !deadline.has_passed())
     }
 
     /// Follows the frames in the next bytes that the socket has taken.
@@ -98,23 +123,26 @@ impl Ledger {
             DATA => head.has(END_STREAM),
             kind => kind == RST_STREAM,
         };
-        if is_last {
-            self.close(head.stream);
+        if is_last && let Some(call) = self.open.remove(&head.stream) {
+            (self.unsent, self.last_answer) = (self.unsent.max(call.deadline), Some(Instant::now()));
         }
     }
 
     /// The frames that give a status to each call that has started, for when h2 has ended the connection.
     pub fn end_started_calls(&mut self) -> Vec<u8> {
         let mut out = Vec::new();
-        // h2 stops in the middle of a frame only if the socket has failed.
+        // h2 stops in the middle of a frame only if the socket has failed, or its client has stopped reading.
         if !self.written_head.is_empty() {
             return out;
         }
-        let status =
-            status::unknown("the proxy closed the connection, on which the client broke HTTP/2's rules");
-        let trailers = wire::trailers_of(&status);
-        for (stream, call) in std::mem::take(&mut self.open).into_iter().filter(|(_, call)| call.has_started)
-        {
+        for (stream, call) in std::mem::take(&mut self.open) {
+            let Some(deadline) = call.deadline else { continue };
+            self.unsent = self.unsent.max(call.deadline);
+            let trailers = wire::trailers_of(&if deadline.has_passed() {
+                status::deadline_exceeded()
+            } else {
+                status::unknown("the proxy closed the connection, on which the client broke HTTP/2's rules")
+            });
             let mut block = vec![EMPTY_TABLE];
             block.extend((!call.has_sent_headers).then_some(STATUS_200));
             trailers

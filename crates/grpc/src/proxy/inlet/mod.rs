@@ -8,6 +8,7 @@
 //! a connection all the same, for a breach of the protocol, each call that has started still gets a status.
 
 mod call;
+mod closing;
 mod connection;
 mod gate;
 mod hpack;
