@@ -10,9 +10,9 @@ and with [a quarter of another user's file](../bugs/fixed/bug-a-half-written-fil
 | Question | Owner | Rule |
 |---|---|---|
 | Is a file finished? | `Source` | A lease says so. Without one that shows every writer, five seconds without a write |
-| Is a folder finished? | `Tree::survey` | Its files are, and it has neither gained nor lost an entry for a second |
+| Is a folder finished? | `Tree::survey` | Its files are, and nothing in it has changed for a second |
 | Is it unchanged? | `Tree::is_still`, after the draft's sync | The same names and versions, or else the same hashes |
-| Is a change a new version? | `are_remains` | Not if entries have only gone |
+| Is a change a new version? | `are_remains` | Not if entries have gone, and nothing is new or most bytes have gone too |
 
 ## The options
 

@@ -126,9 +126,9 @@ impl Arguments {
         for signal in signals {
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
-        // By its name, the copy follows a server that comes back at another address.
-        let is_first = endpoint.resolve(peer).is_ok_and(|addresses| addresses.first() == Some(&address));
-        Ok((endpoint, if is_first { peer.into() } else { address.to_string() }))
+        // By its name, the copy follows a server that comes back at another address. Several addresses may be several servers'.
+        let is_the_only_one = endpoint.resolve(peer).is_ok_and(|addresses| addresses == [address]);
+        Ok((endpoint, if is_the_only_one { peer.into() } else { address.to_string() }))
     }
 }
 

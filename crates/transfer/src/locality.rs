@@ -28,11 +28,20 @@ pub(crate) fn is_local(file: impl AsFd) -> bool {
 
 /// Whether a free lock on a file shows that no user of this mount has it open. The table of mounts names 9P truly.
 pub(crate) fn has_only_local_locks(file: impl AsFd) -> bool {
+    is_local_or_of(&["tmpfs", "overlay", "btrfs", "zfs"], file)
+}
+
+/// Whether a lease shows every writer. An overlay's misses a map whose descriptor is closed.
+pub(crate) fn has_sound_leases(file: impl AsFd) -> bool {
+    is_local_or_of(&["btrfs", "zfs"], file)
+}
+
+fn is_local_or_of(kinds: &[&str], file: impl AsFd) -> bool {
     let is_of_one_kernel = || {
         let id = format!("{} ", statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id);
         let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
         let (_, kind) = mounts.lines().find(|line| line.starts_with(&id))?.split_once(" - ")?;
-        Some(matches!(kind.split_once(' ')?.0, "tmpfs" | "overlay" | "btrfs" | "zfs"))
+        Some(kinds.contains(&kind.split_once(' ')?.0))
     };
     is_local(&file) || is_of_one_kernel() == Some(true)
 }

@@ -34,4 +34,4 @@ In `crates/transfer/tests/folders/limits.rs`. Each failed without the fix.
 
 ## Cost
 
-The requests for pieces have changed. A holder reads the whole piece for each slice. A server holds up to a MiB for each push that comes in slices.
+Slices need the fix at both ends. A holder reads the whole piece for each slice. A server holds up to a MiB for each push that comes in slices.

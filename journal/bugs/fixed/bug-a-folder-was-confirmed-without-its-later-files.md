@@ -28,3 +28,7 @@ In `crates/transfer/tests/folders/changes.rs`. Each failed without the fix.
 ## Cost
 
 The source opens each file once more for each copy. In tmpfs it hashes the folder again if its leases have lapsed. A lone pull now needs its source until the commit. The times are in [the decision](../../decisions/when-a-source-is-finished.md).
+
+## Review
+
+An independent review (copies-10) saved over a folder in place, a shard every 0.6 s, and a quick copy confirmed a mix. The second of rest counted only the times of folders. It now counts those of files too: `a_folder_is_not_copied_within_a_second_of_a_write_to_one_of_its_files` failed before that.

@@ -23,3 +23,8 @@ This covers pauses of under five seconds. The review's script has a writer that 
 ## Cost
 
 Such a file arrives no sooner than five seconds after its last write. That includes an object that has just been pushed to a folder on NFS. The bytes move during the wait, so a longer transfer loses nothing.
+
+## Review
+
+An independent review (copies-11) filled a file on an overlay through a map, and got 1 MiB of 8. The fix had trusted an overlay's lease. Files there now settle too, so a file that has just been written in a container's own file system waits five seconds.
+`a_file_on_an_overlay_that_is_still_being_filled_through_a_map_is_not_delivered` failed before that.

@@ -31,4 +31,15 @@ In `crates/transfer/tests/folders/changes.rs`. Each failed without the fix.
 
 ## Cost
 
-A pull fails if one file is deliberately removed during it, or if its folder is swapped for one with only some of the same names, and must be run again. The listing's format has changed. A folder that has only just been written waits for up to a second.
+A pull fails if one file is deliberately removed during it, or if its folder is swapped for one with only some of the same names, and must be run again. A folder that has only just been written waits for up to a second.
+
+## Review
+
+An independent review attacked the fix. Each test here failed before its mend, but for the last, which pins the encoding.
+
+| Find | Fault | Mend | Test |
+|---|---|---|---|
+| copies-2 | The server died while it hashed, so the pull had no manifest to compare the bare mount point with | A listing tells the folder's size as soon as it has been walked. Under half of that is remains | `a_pull_takes_no_bare_mount_point_though_that_has_a_file_or_the_server_died_while_hashing` |
+| copies-6 | One new file, such as `.keep`, made a mount point a version | A folder that has lost entries and over half its bytes is remains, whatever it has gained | The same |
+| copies-4 | A file that was renamed over another failed the pull, since a name had gone | New contents count as new | `a_file_that_is_renamed_over_another_makes_a_new_version` |
+| copies-1 | This fix and that of slow links had changed three messages, so no folder passed between releases | The messages are as they were. What is new is an optional end, or a further variant | `listings_and_pushes_are_encoded_as_in_the_first_release_that_had_folders` |

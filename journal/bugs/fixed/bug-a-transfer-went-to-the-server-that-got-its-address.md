@@ -15,7 +15,7 @@ A transfer kept its member's first address through every resume. A search found 
 `route.rs` keeps the name, or the member that first answered (`Choice::member_at`). It is located again at each run, and after each stale ticket. A ticket binds a request to one server, but any server answers a request that has none.
 So such an answer counts only if the name still leads to its address afterwards. Looking only beforehand would not do, since a call waits for up to two seconds for whoever takes the address.
 
-A name that gives a few of its addresses at a time would fail that check for ever, so a run moves for it at most twice. `cp` passes on the name, unless that has several addresses and the first did not answer.
+A name that gives a few of its addresses at a time would fail that check for ever, so a run moves for it at most twice. `cp` passes on the name, unless that has several addresses.
 
 ## Test
 
@@ -27,3 +27,10 @@ In `crates/transfer/tests/folders/outages.rs`. Each failed without the fix.
 ## Cost
 
 A lookup after each restart, and after a first answer that took over 0.1 s. If the resolver is down just then, the transfer ends as `Silent`.
+
+## Review
+
+An independent review found two faults that the fix had made. Each test failed before its mend.
+
+- copies-3: a folder's pull failed at its last listing if the name of its live server had moved on. A listing now names its server's run, which is checked against the name only once: `a_pull_finishes_with_its_live_server_though_the_name_has_moved_on`.
+- copies-5: after a pause, `cp` finished its push on another server of the same name. It now keeps to the address of a name that has several: `a_copy_waits_for_the_server_that_has_answered_though_its_name_has_another`.

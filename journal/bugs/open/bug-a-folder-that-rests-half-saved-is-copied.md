@@ -12,7 +12,7 @@ A test writes one shard, copies the folder, and then writes the second. The copy
 
 ## Cause
 
-Nothing in a folder says that more is to come. The copy is exactly what the folder held from before its start until its commit.
+Nothing in a folder says that more is to come. The copy is exactly what the folder held from before its start until its commit. So is that of a mount point that was bare when the pull first saw it.
 
 Hosts that pull together finish without their source, as the guide promises. They then cannot [look at it again](../fixed/bug-a-folder-was-confirmed-without-its-later-files.md), and deliver the version that they began with. That is by reading.
 

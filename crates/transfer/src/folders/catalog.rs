@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use super::holder::Holder;
@@ -14,11 +14,12 @@ use super::manifest::ManifestId;
 use super::members::Members;
 use super::parallel::Stop;
 use super::survey::{Survey, SurveyError, TRIES, Tree};
-use super::wire::{Found, Introductions, List, Listing, Surveying};
+use super::wire::{Details, Introductions, List, Listing};
 use crate::error::ServerError;
 use crate::folder::checked;
 use crate::lease::Keeper;
 use crate::lock;
+use crate::message::Ticket;
 use crate::root::Root;
 use crate::scaffold::Scaffold;
 use crate::source::SETTLING_TIME;
@@ -34,6 +35,8 @@ pub struct Catalog {
     leases: Arc<Keeper>,
     shelf: Mutex<Shelf>,
     surveyed: Condvar,
+    /// Drawn at the first listing, since a builder may be bound in several children of `fork`.
+    run: LazyLock<u64>,
 }
 
 #[derive(Default)]
@@ -47,6 +50,8 @@ struct Listed {
     path: PathBuf,
     used_at: Instant,
     is_being_surveyed: bool,
+    /// A puller is told at once, so that it knows its folder again if this server dies before the survey ends.
+    bytes_to_hash: u64,
     /// The number and the result of its last survey.
     last: Option<(u64, Surveyed)>,
 }
@@ -63,12 +68,6 @@ pub struct Offered {
 impl Offered {
     fn survey(&self) -> Arc<Survey> {
         lock(&self.survey).clone()
-    }
-
-    fn describe(&self) -> Found {
-        let Survey { manifest, settles_at, .. } = &*self.survey();
-        let settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
-        Found { id: manifest.id, manifest_bytes: manifest.encoded.len(), settles_in }
     }
 
     pub fn join(&self, host: SocketAddr, is_pulling: bool) -> Introductions {
@@ -93,7 +92,13 @@ impl Listed {
 
 impl Catalog {
     pub fn new(root: Arc<Root>) -> Self {
-        Self { root, leases: Arc::default(), shelf: Mutex::default(), surveyed: Condvar::new() }
+        Self {
+            root,
+            leases: Arc::default(),
+            shelf: Mutex::default(),
+            surveyed: Condvar::new(),
+            run: LazyLock::new(|| Ticket::random().0),
+        }
     }
 
     pub fn find(&self, id: ManifestId) -> Option<Arc<Offered>> {
@@ -103,7 +108,7 @@ impl Catalog {
         listed.offered().cloned()
     }
 
-    pub fn list(self: &Arc<Self>, request: &List<'_>) -> Result<Listing, ServerError> {
+    pub fn list(self: &Arc<Self>, request: &List<'_>) -> Result<(Listing, Details), ServerError> {
         let name = if request.name.is_empty() { ".".as_ref() } else { checked(request.name)? };
         self.root.refresh(name)?;
         let path = self.root.resolve(name)?;
@@ -120,10 +125,8 @@ impl Catalog {
         {
             listed.offered().inspect(|offered| offered.holder.is_spoilt.store(true, SeqCst));
         }
-        let listing = |state| Listing {
-            name: path.to_str().filter(|name| checked(name).is_ok()).map(String::from),
-            state,
-        };
+        let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
+        let mut details = Details { server: *self.run, name: name.clone(), ..Details::default() };
         let until = Instant::now() + HOLD;
         while let Some(left) = until.checked_duration_since(Instant::now()) {
             let number = shelf.surveys_begun + 1;
@@ -133,7 +136,17 @@ impl Catalog {
                 return Err(ServerError::Busy);
             }
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
-                return Ok(listing(Surveying::Done(result.clone()?.map(|offered| offered.describe()))));
+                let Some(offered) = result.clone()? else { return Ok((Listing::Shrinking, details)) };
+                let Survey { manifest, settles_at, .. } = &*offered.survey();
+                details.settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
+                return Ok((
+                    Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name },
+                    details,
+                ));
+            }
+            details.total_bytes = listed.bytes_to_hash;
+            if request.survey.is_none() && details.total_bytes > 0 {
+                break;
             }
             if !listed.is_being_surveyed {
                 let (catalog, path, earlier) = (self.clone(), path.clone(), listed.offered().cloned());
@@ -145,7 +158,7 @@ impl Catalog {
             }
             shelf = self.surveyed.wait_timeout(shelf, left).unwrap_or_else(PoisonError::into_inner).0;
         }
-        Ok(listing(Surveying::Pending(wanted)))
+        Ok((Listing::Pending(wanted), details))
     }
 
     fn run(&self, number: u64, path: PathBuf, earlier: Option<Arc<Offered>>) {
@@ -161,7 +174,7 @@ impl Catalog {
         let number = if is_shrinking { shelf.surveys_begun } else { number };
         if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
             listed.last = was_abandoned.get().is_none().then_some((number, result));
-            listed.is_being_surveyed = false;
+            (listed.is_being_surveyed, listed.bytes_to_hash) = (false, 0);
         }
         self.surveyed.notify_all();
     }
@@ -178,7 +191,15 @@ impl Catalog {
             if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
                 return Ok(earlier);
             }
-            let mut survey = match tree.survey(stop) {
+            let tell_size = |bytes| {
+                lock(&self.shelf)
+                    .folders
+                    .iter_mut()
+                    .filter(|it| it.path == path)
+                    .for_each(|it| it.bytes_to_hash = bytes);
+                self.surveyed.notify_all();
+            };
+            let mut survey = match tree.survey_telling(tell_size, stop) {
                 Ok(survey) => survey,
                 Err(SurveyError::Changed) => continue,
                 Err(SurveyError::Shrinking) => return Ok(None),
@@ -215,7 +236,13 @@ impl Shelf {
             let (oldest, _) = free.min_by_key(|(_, listed)| listed.used_at).ok_or(ServerError::Busy)?;
             self.folders.remove(oldest);
         }
-        self.folders.push(Listed { path: path.clone(), used_at: now, is_being_surveyed: false, last: None });
+        self.folders.push(Listed {
+            path: path.clone(),
+            used_at: now,
+            is_being_surveyed: false,
+            bytes_to_hash: 0,
+            last: None,
+        });
         Ok(self.folders.last_mut().expect("one has just been added"))
     }
 }

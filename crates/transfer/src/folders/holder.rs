@@ -300,7 +300,8 @@ pub fn handlers(
     };
     let (buffers, reads) = (Buffers::default(), Quota::new(MAX_READS.0, MAX_READS.1));
     let fetch = move |request: &Request| {
-        let ((id, part, slice), _) = wire::decode(request.body())?;
+        let ((id, part), rest) = wire::decode(request.body())?;
+        let slice = if rest.is_empty() { 0..usize::MAX } else { wire::decode(rest)?.0 };
         let _permit = reads.take(request.peer()).ok_or(ServerError::Busy)?;
         find(id)?.fetch(request.peer(), part, slice, &buffers)
     };

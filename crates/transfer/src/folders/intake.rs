@@ -106,7 +106,8 @@ impl Intake {
             Push::Manifest { offset, .. } => {
                 pushed.add_to_manifest(offset, data, request.access().allows(PULL))
             }
-            Push::Put { part, offset } => return pushed.put(part, offset, data).map(|()| Bytes::new()),
+            Push::Put(part) => return pushed.put(part, 0, data).map(|()| Bytes::new()),
+            Push::Slice { part, offset } => return pushed.put(part, offset, data).map(|()| Bytes::new()),
             Push::Commit => pushed.commit(),
             Push::Status => {}
         }

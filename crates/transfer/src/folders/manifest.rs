@@ -82,7 +82,18 @@ impl Manifest {
     }
 
     pub fn total_bytes(&self) -> u64 {
-        self.entries.iter().filter_map(|entry| entry.bytes).sum()
+        total_bytes(&self.entries)
+    }
+
+    /// The hashes of each entry's blocks.
+    pub fn hashes_by_entry(&self) -> Vec<&[Hash]> {
+        let mut rest = self.hashes();
+        let blocks = self.entries.iter().map(|entry| entry.bytes.unwrap_or(0).div_ceil(BLOCK_BYTES) as usize);
+        blocks.map(|count| rest.split_off(..count).expect("each block has a hash")).collect()
+    }
+
+    fn hashes(&self) -> &[Hash] {
+        self.encoded[self.encoded.len() - self.blocks.len() * size_of::<Hash>()..].as_chunks().0
     }
 
     pub fn path_of(&self, block: usize) -> &str {
@@ -90,8 +101,7 @@ impl Manifest {
     }
 
     pub fn matches(&self, block: usize, data: &[u8]) -> bool {
-        let hashes = &self.encoded[self.encoded.len() - self.blocks.len() * size_of::<Hash>()..];
-        blake3::hash(data) == hashes.as_chunks::<{ size_of::<Hash>() }>().0[block]
+        blake3::hash(data) == self.hashes()[block]
     }
 
     pub fn whole(&self, piece: usize) -> Part {
@@ -132,9 +142,13 @@ pub fn too_large() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, reason)
 }
 
+pub fn total_bytes(entries: &[Entry]) -> u64 {
+    entries.iter().filter_map(|entry| entry.bytes).fold(0, u64::saturating_add)
+}
+
 pub fn blocks_of(entries: &[Entry]) -> io::Result<Vec<Block>> {
     let lengths = || entries.iter().map(|entry| entry.bytes.unwrap_or(0));
-    if lengths().fold(0, u64::saturating_add) > MAX_BYTES {
+    if total_bytes(entries) > MAX_BYTES {
         return Err(too_large());
     }
     let of_file = |(entry, bytes): (u32, u64)| {

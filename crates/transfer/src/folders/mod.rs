@@ -21,6 +21,7 @@ mod patience;
 mod pull;
 mod push;
 mod read_back;
+mod remains;
 mod reuse;
 mod service;
 mod share;

@@ -5,11 +5,11 @@
 //! its remains are no version. The pull then goes wherever its name leads now, and fails if that is the same folder.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
-use super::survey::are_remains;
-use super::wire::{self, Found, List, Listing, Surveying};
+use super::remains::{are_remains, has_lost_most};
+use super::wire::{self, Details, List, Listing};
 use crate::TransferError;
 use crate::error::AttemptError;
 use crate::link::Link;
@@ -22,6 +22,10 @@ type Name = Option<String>;
 pub struct Origin {
     /// Where the name led, from the first answer on.
     resolved: Name,
+    /// The run of the server that is known to be the one which was asked for.
+    server: Option<u64>,
+    /// A folder and its size, from before its manifest was ready.
+    glimpsed: Option<(Name, u64)>,
     chosen: Option<Chosen>,
     /// The last folder that was seen to lose files.
     going: Option<Name>,
@@ -45,7 +49,7 @@ impl Origin {
 
     /// Asks the source what it has now.
     pub fn look(&mut self, link: &mut Link<'_>) -> Result<Chosen, AttemptError> {
-        let found = match self.list(link) {
+        let (listing, settles_in) = match self.list(link) {
             Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.resolved.take().is_some() => {
                 return Err(AttemptError::Stale);
             }
@@ -54,7 +58,7 @@ impl Origin {
         if self.going.take_if(|going| *going == self.resolved).is_some() {
             return Err(TransferError::Changed.into());
         }
-        let Some(Found { id, manifest_bytes, settles_in }) = found else { return Err(self.leave()) };
+        let Listing::Ready { id, manifest_bytes, .. } = listing else { return Err(self.leave()) };
         let mut settles_at = settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
         if let Some(same) = self.chosen.as_mut().filter(|chosen| chosen.manifest.id == id) {
             same.folder = self.resolved.clone();
@@ -62,10 +66,15 @@ impl Origin {
         }
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
         if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.folder == self.resolved) {
-            if are_remains(&manifest.entries, &earlier.manifest.entries) {
+            let [now, earlier] = [&manifest, &earlier.manifest].map(|it| (&it.entries, it.hashes_by_entry()));
+            if are_remains((now.0, &now.1), (earlier.0, &earlier.1)) {
                 return Err(self.leave());
             }
             settles_at = Some(Instant::now() + SETTLING_TIME);
+        } else if self.glimpsed.take().is_some_and(|(folder, bytes)| {
+            folder == self.resolved && has_lost_most(manifest.total_bytes(), bytes)
+        }) {
+            return Err(self.leave());
         }
         Ok(self.chosen.insert(Chosen { folder: self.resolved.clone(), manifest, settles_at }).clone())
     }
@@ -75,20 +84,24 @@ impl Origin {
         AttemptError::Stale
     }
 
-    fn list(&mut self, link: &mut Link<'_>) -> Result<Option<Found>, AttemptError> {
+    /// Gives any listing but a pending one.
+    fn list(&mut self, link: &mut Link<'_>) -> Result<(Listing, Option<Duration>), AttemptError> {
         let mut survey = None;
         loop {
             let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
             let request = wire::encode(&List { name, survey, doubted: self.doubted.take() });
-            let Listing { name, state } = match wire::ask(link, wire::LIST, &request) {
-                Ok(pending @ Listing { state: Surveying::Pending(_), .. }) if survey.is_some() => pending,
-                listing => link.vouch_for(listing)?,
-            };
-            self.resolved = name;
-            match state {
-                Surveying::Pending(number) => survey = Some(number),
-                Surveying::Done(found) => return Ok(found),
+            let answer = link.ask_of(wire::LIST, &request).or_else(|error| link.vouch_for(Err(error)))?;
+            let (listing, rest) = wire::decode(&answer).map_err(|_| link.garbled())?;
+            let details = wire::decode::<Details>(rest).unwrap_or_default().0;
+            if self.server != Some(details.server) {
+                self.server = Some(link.vouch_for(Ok(details.server))?);
             }
+            self.resolved =
+                if let Listing::Ready { name, .. } = &listing { name.clone() } else { details.name };
+            let Listing::Pending(number) = listing else { return Ok((listing, details.settles_in)) };
+            survey = Some(number);
+            self.glimpsed.take_if(|(folder, bytes)| *folder != self.resolved || *bytes < details.total_bytes);
+            self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes));
         }
     }
 }

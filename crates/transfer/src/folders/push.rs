@@ -164,7 +164,8 @@ fn put(
         let slice_bytes = if pieces == 1 { lock(window).slice_bytes() } else { data.len().max(1) };
         (0..data.len()).step_by(slice_bytes).try_for_each(|offset| {
             let (slice, began) = (data.slice(offset..data.len().min(offset + slice_bytes)), Instant::now());
-            let request = Payload::from_iter([wire::encode(&(ticket, Push::Put { part, offset })), slice]);
+            let push = if slice.len() == data.len() { Push::Put(part) } else { Push::Slice { part, offset } };
+            let request = Payload::from_iter([wire::encode(&(ticket, push)), slice]);
             let sent = endpoint.call(peer, PUSH, request).wait();
             sent.inspect_err(|error| lock(window).on_failure(&error.failure, began, Instant::now()))?;
             watch.on_answer();

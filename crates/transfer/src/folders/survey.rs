@@ -3,7 +3,7 @@
 //! After it has been hashed, the folder must still have the same files in the same [versions](Source::ticket), or else the same
 //! hashes once more. Then at one moment it held exactly what the manifest says.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -13,8 +13,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
-use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large};
+use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large, total_bytes};
 use super::parallel::{self, Stop};
+use super::remains::are_remains;
 use crate::descriptors::{has_many_to_spare, is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
 use crate::file_times::unwritten_for;
@@ -28,7 +29,7 @@ use crate::{Source, lock};
 
 /// A folder that changes during so many surveys in a row is still being written.
 pub const TRIES: usize = 3;
-/// A folder that has gained or lost an entry more lately than this may be between two steps of a save, or of `rm -r`.
+/// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
 const AT_REST_AFTER: Duration = Duration::from_secs(1);
 /// One thread hashes so many blocks of a file for each opening of it.
 const BLOCKS_A_TASK: usize = 32;
@@ -53,7 +54,7 @@ pub struct Survey {
 }
 
 pub enum SurveyError {
-    /// The folder has lost entries, and gained none, as one does that is being removed.
+    /// Only [remains](are_remains) are left of the folder.
     Shrinking,
     /// It has changed in another way.
     Changed,
@@ -114,7 +115,13 @@ impl Tree {
 
     /// A file whose times move, as when a backup links to it, is hashed again.
     pub fn survey(&self, stop: Stop<'_>) -> Result<Survey, SurveyError> {
+        self.survey_telling(drop, stop)
+    }
+
+    /// The same, and it tells the folder's size before it hashes.
+    pub fn survey_telling(&self, tell_size: impl FnOnce(u64), stop: Stop<'_>) -> Result<Survey, SurveyError> {
         let (walk, mut last) = (self.dated_walk()?, None);
+        tell_size(total_bytes(&walk.entries));
         for _ in 0..TRIES {
             let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
             let scanned = self.scan(&walk.entries, Some(&hashes), stop);
@@ -122,7 +129,9 @@ impl Tree {
                 std::thread::sleep(AT_REST_AFTER / 100);
             }
             match self.dated_walk()? {
-                now if are_remains(&now.entries, &walk.entries) => return Err(SurveyError::Shrinking),
+                now if are_remains((&now.entries, &now.written_at), (&walk.entries, &walk.written_at)) => {
+                    return Err(SurveyError::Shrinking);
+                }
                 now if now.entries != walk.entries || now.written_at != walk.written_at => {
                     return Err(SurveyError::Changed);
                 }
@@ -192,7 +201,9 @@ impl Tree {
                         folder + &name
                     )));
                 }
-                let Some((entry, written_at)) = self.look_at(folder.clone() + &name)? else { continue };
+                let Some((entry, facts)) = self.look_at(folder.clone() + &name)? else { continue };
+                let written_at = facts.modified().ok().filter(|_| facts.is_file());
+                unchanged_for = unchanged_for.min(unwritten_for(&facts));
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
                 found.push((entry, written_at));
                 if found.len() > MAX_ENTRIES {
@@ -208,15 +219,14 @@ impl Tree {
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.
-    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Option<SystemTime>)>> {
+    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Metadata)>> {
         let facts = self.open_as(&path, libc::O_PATH).and_then(|file| fresh_metadata(&file));
         let facts = if_found(facts.map_err(|error| self.explain(error, &self.path.join(&path))));
         let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
         if !facts.is_file() && !facts.is_dir() {
             return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
         }
-        let written_at = facts.modified().ok().filter(|_| facts.is_file());
-        Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, written_at)))
+        Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, facts)))
     }
 
     fn explain(&self, error: io::Error, path: &Path) -> io::Error {
@@ -273,12 +283,6 @@ impl Tree {
         })?;
         Ok((std::mem::take(&mut lock(&versions)), *lock(&settles_at)))
     }
-}
-
-/// Whether a folder has lost some of its `earlier` entries, and has gained none. Both are in order.
-pub fn are_remains(entries: &[Entry], earlier: &[Entry]) -> bool {
-    let was_there = |entry: &Entry| earlier.binary_search_by(|it| it.path.cmp(&entry.path)).is_ok();
-    entries.len() < earlier.len() && entries.iter().all(was_there)
 }
 
 /// An error that may pass is left as it is. Any other loses its kind, since a missing file within a folder must not read as a

@@ -73,6 +73,10 @@ impl Window {
             Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused) => {
                 self.judged_at.is_none_or(|at| now - at > SLOW)
             }
+            // The link has carried it. Whatever the other end has against a slice, it may take a whole piece.
+            Failure::Executed(Fault::Handler(_)) if self.slice_bytes < self.most_slice_bytes => {
+                return self.on_slice(began, now);
+            }
             _ => false,
         };
         if is_too_much {

@@ -1,5 +1,5 @@
 //! The calls that move a folder. Each may run twice, or late, without harm. They are encoded by `postcard`, and any bulk
-//! data follows.
+//! data follows. Releases work together, so a message may only gain an optional end, and an enum further variants at its end.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::error::AttemptError;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
-/// A [`List`] in, and a [`Listing`] out.
+/// A [`List`] in, and a [`Listing`] and any [`Details`] out.
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id and an offset in, and up to [`MANIFEST_PART_BYTES`] of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
@@ -28,7 +28,7 @@ pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 pub struct PieceMethods {
     /// A manifest's id, any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
     pub choose: &'static str,
-    /// A manifest's id, a [`Part`] and a range of its bytes in, and those bytes out.
+    /// A manifest's id, a [`Part`] and any range of its bytes in, and those bytes out.
     pub fetch: &'static str,
 }
 
@@ -47,26 +47,29 @@ pub struct List<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Listing {
-    /// The folder's name with no link in it, if a request can give that.
-    pub name: Option<String>,
-    pub state: Surveying,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Surveying {
+pub enum Listing {
     /// Ask again, for this survey or a later one.
     Pending(u64),
-    /// There is no version if the folder lost files during the survey.
-    Done(Option<Found>),
+    Ready {
+        id: ManifestId,
+        manifest_bytes: usize,
+        /// The folder's name with no link in it, if a request can give that.
+        name: Option<String>,
+    },
+    /// The folder lost files during the survey.
+    Shrinking,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Found {
-    pub id: ManifestId,
-    pub manifest_bytes: usize,
-    /// If it may still have a writer, after how long to look at it again.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Details {
+    /// Names this run of the server.
+    pub server: u64,
+    /// As in [`Listing::Ready`].
+    pub name: Option<String>,
+    /// If the folder may still have a writer, after how long to look at it again.
     pub settles_in: Option<Duration>,
+    /// Of the folder that is being hashed, or zero.
+    pub total_bytes: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,13 +120,15 @@ pub enum Push<'a> {
         offset: usize,
     },
     Status,
-    /// Some of the part's bytes follow, from `offset` on. Only one part at a time may come in slices. The answer is empty.
-    Put {
+    /// The part's bytes follow. The answer is empty.
+    Put(Part),
+    /// The answer is "busy" until the commit has ended.
+    Commit,
+    /// As `Put`, for some of the bytes, from `offset` on. Only one part at a time may come so.
+    Slice {
         part: Part,
         offset: usize,
     },
-    /// The answer is "busy" until the commit has ended.
-    Commit,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,3 +159,7 @@ pub fn ask<T: DeserializeOwned>(
     let answer = link.ask_of(method, request)?;
     decode_answer(link, &answer)
 }
+
+#[cfg(test)]
+#[path = "wire_tests.rs"]
+mod tests;

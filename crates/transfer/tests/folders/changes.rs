@@ -245,3 +245,67 @@ fn a_backup_by_hard_links_fails_no_push_of_a_file() {
     finish(client.endpoint.push(archive.endpoint.address(), "weights", source)).unwrap();
     assert!(fs::read(archive.path("weights")).unwrap() == fs::read(client.path("weights")).unwrap());
 }
+
+#[test]
+fn a_pull_takes_no_bare_mount_point_though_that_has_a_file_or_the_server_died_while_hashing() {
+    for dies_while_hashing in [true, false] {
+        let (client, mut server) = (Host::client(), sender());
+        let second_request = dies_while_hashing.then(|| answer_one_listing(&server));
+        let mut pull = client.pull(&server, "model", "copy");
+        let _unanswered = second_request.as_ref().map(|it| it.recv_timeout(Duration::from_secs(20)).unwrap());
+        if !dies_while_hashing {
+            has_begun(&pull);
+        }
+        server.endpoint.close();
+        assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+        fs::rename(server.path("model"), server.path("away")).unwrap();
+        write(server.path("model/not mounted"), 10);
+        server.restart();
+        pull.resume();
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    }
+}
+
+#[test]
+fn a_file_that_is_renamed_over_another_makes_a_new_version() {
+    let (client, server) = (Host::client(), sender());
+    ["model/state", "model/state.tmp"].into_iter().for_each(|name| write(server.path(name), 10));
+    let pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    fs::rename(server.path("model/state.tmp"), server.path("model/state")).unwrap();
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
+}
+
+/// Has `server` answer only one request for a listing, and gives the pull's next request.
+fn answer_one_listing(server: &Host) -> std::sync::mpsc::Receiver<lanebreak::Responder> {
+    let twin = builder().serve(Folder::open(&server.root).unwrap()).bind("127.0.0.1:0").unwrap();
+    let request = postcard::to_vec(&("model", None::<u64>, None::<[u8; 32]>)).unwrap();
+    let list = || twin.call(twin.address(), "lanebreak.folder.list", request.clone()).wait().unwrap();
+    // The survey waits a second for the new folder to rest, so this is still pending.
+    let pending = list();
+    let (answer, (asked, is_asked)) = (std::sync::Mutex::new(Some(pending)), std::sync::mpsc::channel());
+    let manifest = asked.clone();
+    server.endpoint.handle(
+        "lanebreak.folder.manifest",
+        lanebreak::Handler::deferred(move |_, it| drop(manifest.send(it))),
+    );
+    let once = move |_, responder: lanebreak::Responder| match answer.lock().unwrap().take() {
+        Some(answer) => responder.respond(Ok(answer)),
+        None => drop(asked.send(responder)),
+    };
+    server.endpoint.handle("lanebreak.folder.list", lanebreak::Handler::deferred(once));
+    is_asked
+}
+
+#[test]
+fn a_folder_is_not_copied_within_a_second_of_a_write_to_one_of_its_files() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    write(server.path("model/shard-0"), 10);
+    finish(client.pull(&server, "model", "old")).unwrap();
+    let began = Instant::now();
+    write(server.path("model/shard-0"), 10);
+    finish(client.pull(&server, "model", "new")).unwrap();
+    assert!(began.elapsed() > Duration::from_millis(900));
+}

@@ -179,3 +179,18 @@ fn a_folders_copy_notices_its_servers_death_as_soon_as_a_files_does() {
         assert!(cut_at.elapsed() < Duration::from_millis(2_900), "{:?}", cut_at.elapsed());
     });
 }
+
+#[test]
+fn a_pull_finishes_with_its_live_server_though_the_name_has_moved_on() {
+    in_own_network(|| {
+        let (pair, client) = (Pair::new(), Host::client());
+        write(pair.hosts[0].path("folder/weights"), 24 * MIB);
+        let slow = builder().link_gbps(0.1).serve(Folder::open(&pair.hosts[0].root).unwrap());
+        let _server = slow.bind("127.0.0.2:7500").unwrap();
+        let pull = client.endpoint.pull_folder("a.test:7500", "folder", client.path("copy"));
+        has_begun(&pull);
+        fs::write(&pair.hosts_file, "127.0.0.3 a.test\n").unwrap();
+        finish(pull).unwrap();
+        assert!(client.has("copy", &contents(&pair.hosts[0].path("folder"))));
+    });
+}

@@ -492,3 +492,20 @@ fn folder_on_disk() -> Option<TempDir> {
     }
     Some(folder)
 }
+
+#[test]
+fn a_file_on_an_overlay_that_is_still_being_filled_through_a_map_is_not_delivered() {
+    on_an_overlay(folder_on_disk, "rw", |overlay| {
+        let (server, began) = (serve(store()), Instant::now());
+        let (file, path) = file_in(overlay).into_parts();
+        let mut write = through_a_map(&file);
+        drop(file);
+        let Ok(source) = Source::file(&path) else { return skip("this kernel refuses the lease") };
+        let mut push = bind(builder()).push(server.address(), "a", source);
+        eventually("all is sent", || push.progress().done_bytes == LENGTH as u64);
+        std::thread::sleep(Duration::from_secs(1));
+        write(1);
+        let (was_in_time, result) = (began.elapsed() < Duration::from_millis(4_900), push.wait());
+        assert!(matches!(result, Err(TransferError::Changed)) || !was_in_time, "{result:?}");
+    });
+}

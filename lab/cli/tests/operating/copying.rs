@@ -280,3 +280,21 @@ fn as_a_containers_first_process_a_copy_exits_on_sigterm() {
         assert_eq!(shell.wait().code(), Some(143));
     });
 }
+
+#[test]
+fn a_copy_waits_for_the_server_that_has_answered_though_its_name_has_another() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let site = Site::new();
+        let ((server, _), sent) = (site.serve(&first.to_string(), ""), site.write_random("file", LENGTH / 2));
+        let _other =
+            site.builder().serve(lanebreak_transfer::MemoryStore::new(1 << 30)).bind(second).unwrap();
+        let mut copy = site.start(&format!("cp file two.test:7400/ {SLOW}"));
+        wait_for_draft(&site, "served");
+        server.signal(Signal::STOP);
+        assert_says(&copy.wait_for("lanebreak: "), "waiting up to 60 s");
+        server.signal(Signal::CONT);
+        assert_eq!(copy.wait().code(), Some(0));
+        assert!(fs::read(site.path("served/file")).unwrap() == sent);
+    });
+}
