@@ -139,12 +139,20 @@ def deserialize(request: bytes) -> bytes:
     return request
 
 
+def trail(request: bytes, context: Any) -> bytes:
+    """The request is the name and the length of a trailer."""
+    name, length = request.decode().split()
+    context.set_trailing_metadata([(name, (b"t" if name.endswith("-bin") else "t") * int(length))])
+    return b""
+
+
 def add_handlers(server: Any, style: str) -> None:
     kinds = {False: grpc.stream_unary_rpc_method_handler, True: grpc.stream_stream_rpc_method_handler}
     methods: dict[str, Any] = {
         each.__name__: kinds[streams](each, deserialize) for each, streams in HANDLERS[style].items()
     }
     methods["length"] = grpc.unary_unary_rpc_method_handler(lambda request, _: b"%d" % len(request))
+    methods["trail"] = grpc.unary_unary_rpc_method_handler(trail)
     methods["time_left"] = grpc.stream_unary_rpc_method_handler(lambda _, it: b"%f" % it.time_remaining())
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Generic", methods)])
     server.add_registered_method_handlers("Registered", methods)

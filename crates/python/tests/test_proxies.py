@@ -3,8 +3,9 @@
 import asyncio
 import json
 import subprocess
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from signal import SIGCONT, SIGSTOP, SIGUSR1
 from typing import Any
 
@@ -18,6 +19,8 @@ MESSAGE = b"m" * 300_000
 LONG_MESSAGE = b"m" * 9_000_000
 UPLOAD = {"threads": "/Generic/iterate", "asyncio": "/Generic/async_iterate"}
 NO_LIMIT = "max_receive_message_length=-1"
+# HTTP/2's kind of frame.
+HEADERS = 1
 REFUSED = (grpc.StatusCode.FAILED_PRECONDITION, "not-executed")
 
 
@@ -459,3 +462,69 @@ def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies() -> No
                 pytest.fail("the handler ran again")
 
     run(test)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-the-proxies-fail-odd-calls-that-grpcio-carries"
+)
+@pytest.mark.parametrize(
+    ("method", "header", "trailer"),
+    [
+        ("/Generic/trail", "upgrade", b"plain 1"),
+        ("/Generic/trail", "plain", b"upgrade 1"),
+        ("/Generic/trail", "plain", b"long-bin 900000"),
+        ("Generic/trail", "plain", b"plain 1"),
+        ("/Generic/trail#more", "plain", b"plain 1"),
+    ],
+)
+def test_an_odd_call_ends_as_it_does_without_the_proxies(method: str, header: str, trailer: bytes) -> None:
+    options = [("grpc.enable_http_proxy", 0), ("grpc.max_metadata_size", 4 << 20)]
+
+    async def code(address: str) -> grpc.StatusCode:
+        async with grpc.aio.insecure_channel(address, options) as channel:
+            return await channel.unary_unary(method)(trailer, metadata=[(header, "1")]).code()
+
+    async def test(rig: Rig) -> None:
+        direct, proxied = await code(rig.upstream), await code(rig.inlet)
+        assert proxied != grpc.StatusCode.UNAVAILABLE
+        if proxied != direct:
+            pytest.fail(f"{direct} became {proxied}")
+
+    run(test, style="threads")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-idle-streams-through-the-proxies-fill-cores"
+)
+def test_idle_calls_do_not_each_keep_their_server_busy() -> None:
+    calls, settings, ack = 20, b"\0\0\0\4\0\0\0\0\0", b"\0\0\0\4\1\0\0\0\0"
+    probes: list[float] = []
+    opened = asyncio.Semaphore(0)
+
+    async def idle(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(EOFError, OSError):
+            writer.write(settings)
+            await reader.readexactly(24)
+            while head := await reader.readexactly(9):
+                await reader.readexactly(int.from_bytes(head[:3]))
+                if head[3:] == settings[3:]:
+                    probes.append(time.monotonic())
+                    writer.write(ack)
+                elif head[3] == HEADERS:
+                    opened.release()
+
+    async def main() -> None:
+        async with proxies(flags="--server-checks-uploads") as rig:
+            host, port = rig.upstream.split(":")
+            rig.stack.enter_context(closing(await asyncio.start_server(idle, host, port)))
+            uploads = [rig.upload() for _ in range(calls)]
+            for _ in uploads:
+                await opened.acquire()
+            began = time.monotonic()
+            await asyncio.sleep(4)
+            each = sum(at > began for at in probes) / calls
+            assert each <= 4 * (time.monotonic() - began)
+            if each > 1:
+                pytest.fail(f"each call was probed {each} times")
+
+    asyncio.run(main())

@@ -1,0 +1,25 @@
+# The proxies fail some odd calls that grpcio carries
+
+Found as: an independent review, layers-4 and leads of the reviews of the layers and the bindings
+
+Kind: Restarts, failover and the rest
+
+Users see: Through the proxies a call fails if it has metadata that HTTP/2 forbids, such as `upgrade` or `connection`, binary trailers of over 768 KiB, or a method without its first `/`. A method is cut at `#`.
+
+## How it showed
+
+Such a request ends `INTERNAL`, and such trailers turn any status into `UNKNOWN` (P83, P86). `/Service/Method#more` runs `/Service/Method`. Between a grpcio client and server, all of these pass as they are.
+
+## Cause
+
+The h2 library enforces RFC 9113, and reads a method as part of a URI. And the proxies' limit of 1 MiB counts binary metadata in Base64, which two C cores do without.
+
+## What was tried
+
+Nothing yet. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
+
+## Test
+
+An expected failure in `crates/python/tests/test_proxies.py`:
+
+    scripts/test-python -k an_odd_call
