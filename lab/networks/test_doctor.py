@@ -22,3 +22,9 @@ def test_the_doctor_judges_ecn_each_way(network: Network, rules: list[str], out:
     doctor = network.caller.command(*LANEBREAK, "doctor", "10.2.0.2:7400", "--gentle")
     said = subprocess.check_output(doctor, text=True)
     assert f"ECN out   {out}" in said and f"ECN back  {back}" in said, said
+
+
+def test_the_doctor_passes_a_slow_link_that_lets_a_burst_through(network: Network) -> None:
+    network.server.spawn(*LANEBREAK, "serve", ".", "--listen", "127.0.0.1:7400", stderr=subprocess.STDOUT)
+    network.server.sh("tc qdisc add dev lo root tbf rate 4mbit burst 256kb latency 100ms")
+    subprocess.check_output(network.server.command(*LANEBREAK, "doctor", "127.0.0.1:7400", "--gentle"))

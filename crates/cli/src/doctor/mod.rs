@@ -77,8 +77,13 @@ impl Patient<'_> {
         self.mtu = Some(mtu);
         self.say("paths", path::source_ports(self)?);
 
-        let bytes = path::LONG_BYTES * if self.ping_time < FAST_PING { 10 } else { 1 };
-        let seen = self.inspect(|builder| builder, bytes)??;
+        let longer =
+            (self.ping_time < FAST_PING).then(|| self.inspect(|builder| builder, 10 * path::LONG_BYTES));
+        // A shaper lets a burst through, so a path may be far slower than its first ping was.
+        let seen = match longer.transpose()? {
+            Some(Ok(seen)) => seen,
+            _ => self.inspect(|builder| builder, path::LONG_BYTES)??,
+        };
         self.say("DSCP out", priorities::marks_out(self, settings.ours.dscp)?);
         self.say("DSCP back", priorities::marks_back(&seen));
         self.say("ECN out", ecn::judge(&seen.theirs));

@@ -42,7 +42,7 @@ pub struct Inspection {
 }
 
 /// Has `endpoint` and `peer` watch each other's packets while `traffic` runs. It blocks.
-/// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
+/// An endpoint watches 64 peers at a time. With more inspections at once, the earliest fails.
 pub fn inspect(
     endpoint: &Endpoint,
     peer: SocketAddr,

@@ -1,11 +1,11 @@
-//! Notes how one peer's packets arrive. While nobody is watched, it costs a lane one load for each batch.
+//! Notes how some peers' packets arrive. While nobody is watched, it costs a lane one load for each batch.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak_proto::Route;
 use lanebreak_udp::{Batch, Socket};
@@ -15,8 +15,72 @@ use crate::Lane;
 
 const NOBODY: u64 = 0;
 
-#[derive(Default)]
+const SLOTS: usize = u64::BITS as usize;
+/// An inspection that has lasted this long has lost its inspector.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
 pub(crate) struct Watch {
+    /// One bit for each slot that is in use.
+    used: AtomicU64,
+    /// When each of those was taken. Slots change hands only under this lock.
+    taken_at: Mutex<[Option<Instant>; SLOTS]>,
+    slots: [Slot; SLOTS],
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self {
+            used: 0.into(),
+            taken_at: [None; SLOTS].into(),
+            slots: std::array::from_fn(|_| Slot::default()),
+        }
+    }
+}
+
+impl Watch {
+    /// If no slot is free, it takes the oldest.
+    pub(super) fn begin(&self, peer: SocketAddr) {
+        self.change(|taken_at| {
+            let oldest = (0..SLOTS).min_by_key(|&index| taken_at[index]);
+            let index = self.slot_of(peer).or(oldest).expect("there are slots");
+            taken_at[index] = Some(Instant::now());
+            self.slots[index].turn_to(fingerprint(peer, Lane::Express));
+        });
+    }
+
+    /// What each lane has seen, unless the peer has lost its slot.
+    pub(super) fn end(&self, peer: SocketAddr) -> Option<[SocketView; 2]> {
+        self.change(|taken_at| {
+            let index = self.slot_of(peer)?;
+            taken_at[index].take().map(|_| self.slots[index].turn_to(NOBODY))
+        })
+    }
+
+    #[inline]
+    pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
+        let mut used = self.used.load(Relaxed);
+        while used != 0 {
+            self.slots[used.trailing_zeros() as usize].see(lane, socket, batch);
+            used &= used - 1;
+        }
+    }
+
+    fn slot_of(&self, peer: SocketAddr) -> Option<usize> {
+        let peer = fingerprint(peer, Lane::Express);
+        self.slots.iter().position(|slot| slot.peer.load(Relaxed) == peer)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut [Option<Instant>; SLOTS]) -> T) -> T {
+        let mut taken_at = self.taken_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = change(&mut taken_at);
+        *taken_at = taken_at.map(|at| at.filter(|at| at.elapsed() < ABANDONED_AFTER));
+        self.used.store(taken_at.iter().rfold(0, |used, at| used << 1 | u64::from(at.is_some())), Relaxed);
+        result
+    }
+}
+
+#[derive(Default)]
+struct Slot {
     /// The watched peer's [`fingerprint`].
     peer: AtomicU64,
     /// For each lane. A lane only ever tries these locks.
@@ -38,21 +102,8 @@ impl ByPath {
     }
 }
 
-impl Watch {
-    /// In place of any other peer.
-    pub(super) fn begin(&self, peer: SocketAddr) {
-        self.peer.store(fingerprint(peer, Lane::Express), Relaxed);
-        self.take();
-    }
-
-    /// What each lane has seen, unless it is another peer that is being watched.
-    pub(super) fn end(&self, peer: SocketAddr) -> Option<[SocketView; 2]> {
-        self.peer.compare_exchange(fingerprint(peer, Lane::Express), NOBODY, Relaxed, Relaxed).ok()?;
-        Some(self.take())
-    }
-
-    #[inline]
-    pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
+impl Slot {
+    fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
         let watched = self.peer.load(Relaxed);
         if watched != NOBODY
             // Tests of the path are marked otherwise than calls are.
@@ -67,7 +118,9 @@ impl Watch {
         }
     }
 
-    fn take(&self) -> [SocketView; 2] {
+    /// Returns what was seen until now.
+    fn turn_to(&self, peer: u64) -> [SocketView; 2] {
+        self.peer.store(peer, Relaxed);
         let afresh = || ByPath { since: Some(SystemTime::now()), ..ByPath::default() };
         let take = |mut seen: MutexGuard<'_, ByPath>| std::mem::replace(&mut *seen, afresh()).best();
         self.sockets

@@ -1,5 +1,6 @@
 use std::net::SocketAddr;
 
+use lanebreak::diagnosis::inspect;
 use lanebreak::{Builder, Endpoint, Key};
 use lanebreak_switch::Flaws;
 use lanebreak_switch::model::Fabric;
@@ -144,4 +145,15 @@ fn socket_buffers_are_judged_by_what_the_kernel_allows() {
 fn a_switch_with_priority_queues_is_told_from_one_without() {
     assert_says(&through_switches(true), "priority  ok");
     assert_says(&through_switches(false), "priority  unclear");
+}
+
+#[test]
+fn a_doctor_does_not_disturb_another_hosts_inspection() {
+    let site = Site::new();
+    let (server, other) = (bind(site.builder()), bind(site.builder().dscp([1; 8])));
+    let seen = inspect(&other, server.address(), || {
+        assert_says(&examine(&site, server.address(), 0), "DSCP out  ok");
+        other.ping(server.address(), "").wait().map(drop)
+    });
+    assert_eq!(seen.unwrap().theirs.express.dscps, 1 << 1);
 }
