@@ -31,7 +31,7 @@ pub struct In {
     /// Where `proxy out`, or a tonic server over Lanebreak, listens. Calls are spread over all the addresses of a name. It may also be a service: dns:HOST:PORT, file:PATH, or servers with commas between them
     #[arg(long, value_name = "HOST:PORT")]
     peer: String,
-    /// The UDP address to call from. The next port is used too [default: the one that faces the peer, on free ports]
+    /// The UDP address to call from. The next port is used too [default: the one that faces a peer given by its IP address, or else any, on free ports]
     #[arg(long, value_name = "IP:PORT")]
     bind: Option<SocketAddr>,
     /// For how long to make a call again while its server is absent, full or draining. Only a call that was not executed is made again
@@ -86,13 +86,18 @@ impl In {
 
     /// Whom to call, and from which address.
     fn servers(&self) -> anyhow::Result<(Service, SocketAddr)> {
+        if let Ok(peer) = self.peer.parse() {
+            return Ok((Service::dns(&self.peer)?, self.bind.map_or_else(|| facing(peer), Ok)?));
+        }
+        // A name may come to have addresses behind any interface.
+        let local = self.bind.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
         let is_one_name = !self.peer.contains(',')
             && self.peer.split_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_ok());
-        if !is_one_name && self.peer.parse::<SocketAddr>().is_err() {
-            return Ok((self.peer.parse()?, self.bind.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into())));
+        if !is_one_name {
+            return Ok((self.peer.parse()?, local));
         }
-        let peer = resolve(&self.peer)?;
-        Ok((Service::dns(&self.peer)?, self.bind.map_or_else(|| facing(peer), Ok)?))
+        resolve(&self.peer)?;
+        Ok((Service::dns(&self.peer)?, local))
     }
 }
 
