@@ -493,6 +493,19 @@ def test_an_odd_call_ends_as_it_does_without_the_proxies(method: str, header: st
     run(test, style="threads")
 
 
+def test_a_long_trailer_arrives_whole_or_fails_its_call() -> None:
+    options = [("grpc.enable_http_proxy", 0), ("grpc.max_metadata_size", 8 << 20)]
+
+    async def test(rig: Rig) -> None:
+        async with grpc.aio.insecure_channel(rig.inlet, options) as rig.channel:
+            for length in [1_100_000, 1_250_000, 2_000_000, 3_500_000, 1_040_000]:
+                call = rig.channel.unary_unary("/Generic/trail")(b"long %d" % length)
+                expected = (grpc.StatusCode.OK, length) if length < 1 << 20 else (grpc.StatusCode.UNKNOWN, 0)
+                assert (await call.code(), len((await call.trailing_metadata()).get("long", ""))) == expected
+
+    run(test, style="threads")
+
+
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="bug-idle-streams-through-the-proxies-fill-cores"
 )

@@ -63,6 +63,32 @@ impl Head {
     }
 }
 
+/// Follows frames through bytes that are cut anywhere.
+#[derive(Default)]
+pub struct Follower {
+    /// As much as has passed of the head of a frame, and of its payload.
+    head: Vec<u8>,
+    payload_bytes: usize,
+}
+
+impl Follower {
+    /// Takes `bytes` up to the end of the next frame, whose head it returns, or else all of them.
+    pub fn next_in(&mut self, bytes: &mut &[u8]) -> Option<Head> {
+        self.head.extend_from_slice(bytes.split_off(..bytes.len().min(HEAD_BYTES - self.head.len()))?);
+        let head = Head::read(&self.head)?;
+        self.payload_bytes += bytes.split_off(..bytes.len().min(head.length - self.payload_bytes))?.len();
+        (self.payload_bytes == head.length).then(|| {
+            self.head.clear();
+            self.payload_bytes = 0;
+            head
+        })
+    }
+
+    pub fn is_between_frames(&self) -> bool {
+        self.head.is_empty()
+    }
+}
+
 /// Writes a header block, as `HEADERS` and as many `CONTINUATION`s as it takes.
 pub fn put_block(out: &mut Vec<u8>, stream: StreamId, ends_stream: bool, mut block: &[u8]) {
     let (mut kind, mut flags) = (HEADERS, if ends_stream { END_STREAM } else { 0 });

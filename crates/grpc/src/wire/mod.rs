@@ -19,7 +19,7 @@ use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, StatusCode, Uri};
 use tonic::Status;
 
-pub use self::headers::FIELD_OVERHEAD_BYTES;
+pub use self::headers::{FIELD_OVERHEAD_BYTES, list_bytes};
 
 /// The longest head or trailers, as HTTP/2 counts them. That is never less than their length in this format. It is far
 /// more than gRPC's own libraries take by default, since they are to judge what is too long.

@@ -1,5 +1,6 @@
 //! The two proxies in one process, between clients and servers that speak HTTP/2 as they please.
 
+mod authorities;
 mod c_core;
 mod connections;
 mod cut_messages;

@@ -102,7 +102,8 @@ impl Calls<'_> {
         Poll::Pending
     }
 
-    fn start(&mut self, request: Request<RecvStream>, reply: SendResponse<Bytes>) {
+    fn start(&mut self, mut request: Request<RecvStream>, reply: SendResponse<Bytes>) {
+        screen::restore_authority(&mut request);
         let refusal = self.is_draining.then(|| status::not_executed("the proxy is shutting down"));
         let at =
             crate::timeout::of(request.headers()).and_then(|timeout| Instant::now().checked_add(timeout));

@@ -251,6 +251,35 @@ pub fn put_literal(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
     }
 }
 
+/// Makes the `:authority` of a block that has been spelt out an ordinary field with this name, after all the others.
+pub fn rename_authority(fields: &mut Vec<u8>, name: &str) {
+    /// As an index, as a plain string and as a Huffman-coded one.
+    const NAMES: [&[u8]; 3] = [b"\x01", b"\0\x0a:authority", b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f"];
+    let mut start = 0;
+    while let Some((value_start, end)) = bounds_of_field(fields, start) {
+        if NAMES.contains(&&fields[start..value_start]) {
+            let value = Vec::from_iter(fields.drain(start..end).skip(value_start - start));
+            fields.put_u8(0);
+            put_integer(fields, 7, name.len());
+            return fields.extend(name.bytes().chain(value));
+        }
+        start = end;
+    }
+}
+
+/// Where the value of the spelt-out field at `start` begins and ends.
+fn bounds_of_field(fields: &[u8], start: usize) -> Option<(usize, usize)> {
+    let integer_at =
+        |at: usize, bits| integer(fields.get(at..).filter(|rest| !rest.is_empty())?, bits).ok()?;
+    let end_of_text = |at| integer_at(at, 7).map(|(length, prefix)| at + prefix + length);
+    let value_start = match fields.get(start)? {
+        0x80.. => return Some((start + 1, start + 1)),
+        0 => end_of_text(start + 1)?,
+        _ => start + integer_at(start, 4)?.1,
+    };
+    Some((value_start, end_of_text(value_start).filter(|&end| end <= fields.len())?))
+}
+
 #[cfg(test)]
 #[path = "hpack_tests.rs"]
 mod tests;

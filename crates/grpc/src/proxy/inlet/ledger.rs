@@ -13,7 +13,7 @@ use tonic::Status;
 use super::hpack;
 use crate::budget::Charge;
 use crate::proxy::frame::{
-    self, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEAD_BYTES, HEADERS, Head, RST_STREAM, StreamId,
+    self, CONTINUATION, DATA, END_HEADERS, END_STREAM, Follower, HEADERS, Head, RST_STREAM, StreamId,
 };
 use crate::{status, wire};
 
@@ -51,9 +51,7 @@ struct Call {
 #[derive(Default)]
 pub struct Ledger {
     open: BTreeMap<StreamId, Call>,
-    /// As much as has been written of the head of a frame, and of its payload.
-    written_head: Vec<u8>,
-    written_payload_bytes: usize,
+    written: Follower,
     /// The header block that is being written ends its stream.
     block_ends_stream: bool,
     /// The latest deadline of the calls whose ends have been written, but may not have left the socket.
@@ -98,18 +96,8 @@ impl Ledger {
 
     /// Follows the frames in the next bytes that the socket has taken.
     pub fn count_written(&mut self, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            let (of_head, rest) = bytes.split_at(bytes.len().min(HEAD_BYTES - self.written_head.len()));
-            self.written_head.extend_from_slice(of_head);
-            let Some(head) = Head::read(&self.written_head) else { return };
-            let of_payload = rest.len().min(head.length - self.written_payload_bytes);
-            self.written_payload_bytes += of_payload;
-            bytes = &rest[of_payload..];
-            if self.written_payload_bytes == head.length {
-                self.written_head.clear();
-                self.written_payload_bytes = 0;
-                self.count_frame(head);
-            }
+        while let Some(head) = self.written.next_in(&mut bytes) {
+            self.count_frame(head);
         }
     }
 
@@ -132,7 +120,7 @@ impl Ledger {
     pub fn end_started_calls(&mut self) -> Vec<u8> {
         let mut out = Vec::new();
         // h2 stops in the middle of a frame only if the socket has failed, or its client has stopped reading.
-        if !self.written_head.is_empty() {
+        if !self.written.is_between_frames() {
             return out;
         }
         for (stream, call) in std::mem::take(&mut self.open) {

@@ -3,10 +3,12 @@
 //! A call's metadata is charged as it arrives. If it is too long, or finds no room, h2 gets a short block in its place,
 //! and the ledger the status to answer it with.
 
+use http::Request;
+use http::uri::{Authority, Builder};
 use tonic::Status;
 
 use super::Limits;
-use super::hpack::{Expander, Sink};
+use super::hpack::{self, Expander, Sink};
 use super::ledger::{Ledger, Place};
 use crate::budget::Charge;
 use crate::proxy::frame::{
@@ -19,6 +21,18 @@ use crate::wire::MAX_HEAD_BYTES;
 pub const MAX_BLOCK_BYTES: usize = 2 * MAX_HEAD_BYTES;
 /// `POST http /`, from the static table.
 const STAND_IN: &[u8] = &[0x83, 0x86, 0x84];
+/// h2 resets a call whose authority is no URI's, such as gRPC's list of addresses. So it gets each under this name.
+const AUTHORITY_KEY: &str = "lanebreak-authority";
+
+/// Gives a request its authority back, if a URI can have it. Otherwise its server sees its own address.
+pub fn restore_authority<B>(request: &mut Request<B>) {
+    let stated = request.headers_mut().remove(AUTHORITY_KEY);
+    if let Some(Ok(authority)) = stated.map(|stated| Authority::try_from(stated.as_bytes()))
+        && let Ok(uri) = Builder::from(request.uri().clone()).scheme("http").authority(authority).build()
+    {
+        *request.uri_mut() = uri;
+    }
+}
 
 pub struct Screen {
     limits: Limits,
@@ -108,7 +122,8 @@ impl Screen {
             return put(&[]);
         }
         self.last_opened = head.stream;
-        let admitted = kept.and_then(|kept| {
+        let admitted = kept.and_then(|mut kept| {
+            hpack::rename_authority(&mut kept.fields, AUTHORITY_KEY);
             let too_many = |_| status::not_executed("the proxy has too many calls open");
             Ok((kept, self.limits.calls.clone().try_acquire_owned().map_err(too_many)?))
         });

@@ -23,9 +23,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit};
 use tokio::time::sleep;
 
-use super::socket::{Socket, Tap};
+use super::socket::{H2_MAX_HEAD_BYTES, Socket, Tap};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
-use crate::wire::MAX_HEAD_BYTES;
 
 /// A probe may take 1.4 s, which rides out a pause of 0.9 s. With the wait for the next probe that is under two seconds.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(350);
@@ -83,7 +82,7 @@ impl Connection {
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_max_send_streams(0)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
+            .max_header_list_size(H2_MAX_HEAD_BYTES)
             .max_local_error_reset_streams(None)
             // `data::receive` takes each frame as it comes.
             .data_frame_budget(usize::MAX)

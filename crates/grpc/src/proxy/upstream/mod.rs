@@ -98,7 +98,7 @@ impl Upstream {
         let (response, sending, lease) = starting.await.map_err(not_reached)?;
         let probing = lease.connection().probing.clone();
         match probing.or_give_up(response).await {
-            Ok(response) => check_status(response.headers(), &lease).map(|()| {
+            Ok(response) => check_head(response.headers(), &lease).map(|()| {
                 response.map(|stream| {
                     let (received, filler) = data::receive(stream);
                     if !received.is_complete() {
@@ -156,7 +156,7 @@ impl http_body::Body for Responses {
         let frame = ready!(Pin::new(&mut self.received).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(|error| broke_off(&self.lease, error))?;
-            frame.trailers_ref().map_or(Ok(()), |trailers| check_status(trailers, &self.lease))?;
+            frame.trailers_ref().map_or(Ok(()), |trailers| check_head(trailers, &self.lease))?;
             Ok(frame)
         }))
     }
@@ -176,9 +176,13 @@ impl Drop for Responses {
     }
 }
 
-/// A C core that ends a connection, as at its shutdown, says `UNAVAILABLE` of the calls that it is running. Its words vary,
-/// but `GOAWAY` comes first. On an open connection that status is the handler's own.
-fn check_status(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
+/// Judges a response's headers or trailers.
+fn check_head(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
+    if wire::list_bytes(headers) > wire::MAX_HEAD_BYTES {
+        return Err(status::unanswered(socket::HEAD_TOO_LONG));
+    }
+    // A C core that ends a connection, as at its shutdown, says `UNAVAILABLE` of the calls that it is running. Its words vary,
+    // but `GOAWAY` comes first. On an open connection that status is the handler's own.
     let code = headers.get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
     if code != Some(Code::Unavailable) || lease.connection().is_open() {
         return Ok(());

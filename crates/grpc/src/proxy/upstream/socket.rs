@@ -1,4 +1,5 @@
-//! The socket under a connection to the server, with what h2 lacks: a look at the server's settings, and a way to fall silent.
+//! The socket under a connection to the server, with what h2 lacks: a look at the server's settings, a limit on its
+//! header blocks, and a way to fall silent.
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{self, IoSlice};
@@ -11,8 +12,9 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::proxy::frame::{HEAD_BYTES, Head};
+use crate::proxy::frame::{CONTINUATION, Follower, HEAD_BYTES, Head};
 use crate::proxy::lock;
+use crate::wire::MAX_HEAD_BYTES;
 
 const SETTING_BYTES: usize = 6;
 /// Enough for a server's first frame, which holds its settings. No server has sixteen.
@@ -20,6 +22,10 @@ const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 /// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
 /// tasks before it looks at its timers and sockets. So the reader yields after this much.
 const BYTES_PER_PASS: usize = 8 << 10;
+/// h2 leaves out the fields past this limit, and says nothing. It is so high that what it keeps is too long as well: a block of
+/// [`MAX_HEAD_BYTES`] has no field that decodes to twice as much.
+pub const H2_MAX_HEAD_BYTES: u32 = 3 * MAX_HEAD_BYTES as u32;
+pub const HEAD_TOO_LONG: &str = "its response has over 1 MiB of metadata";
 
 /// What the calls on a connection have of its socket.
 #[derive(Debug, Default)]
@@ -54,11 +60,24 @@ pub struct Socket {
     tcp: TcpStream,
     pub tap: Arc<Tap>,
     bytes_in_pass: usize,
+    frames: Follower,
+    /// The length of the last frame, with those that it continues.
+    block_bytes: usize,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp, tap: Arc::default(), bytes_in_pass: 0 }
+        Self { tcp, tap: Arc::default(), bytes_in_pass: 0, frames: Follower::default(), block_bytes: 0 }
+    }
+
+    fn limit_blocks(&mut self, mut read: &[u8]) -> io::Result<()> {
+        while let Some(head) = self.frames.next_in(&mut read) {
+            self.block_bytes = head.length + if head.kind == CONTINUATION { self.block_bytes } else { 0 };
+            if self.block_bytes > MAX_HEAD_BYTES {
+                return Err(io::Error::other(HEAD_TOO_LONG));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -75,7 +94,8 @@ impl AsyncRead for Socket {
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();
         greeting.extend(out.filled()[filled_before..].iter().take(missing));
-        Poll::Ready(Ok(()))
+        drop(greeting);
+        Poll::Ready(self.limit_blocks(&out.filled()[filled_before..]))
     }
 }
 
