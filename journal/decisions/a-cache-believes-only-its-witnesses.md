@@ -12,18 +12,18 @@ Servers cannot settle this among themselves. They do not know the service or the
 A *view* lists the members' names, and the process that has each. Views have no order, and there is no agreement on one. Each server counts the views that it has entered, and remembers how far it has heard of each other server's count.
 
 1. **Claim.** A client changes a key at a server only if every server that it can reach is in a view that gives the key to that one. It has them enter its view if need be, former members too.
-2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others.
+2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others. The same goes for the view of a server that was silent as it entered its own.
 3. **Hear.** A client uses a server only within a lease (1 s) of checking that it has heard of every view that the others have entered.
 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a member, it hides what it holds until each witness has been heard.
 5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s).
 
-Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which entered its view, and that it then waited.
+Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which knew of A's view. W entered the writer's view, and the writer waited.
 A reader's check of A is younger than that wait. If W answered it, A heard of the view, and forgot the key. If W was silent or had restarted, A went a lease without being told that it was a member, and hides the key.
 
 Three details follow from what a lookup may cost:
 
 - Only a store, delete or clear claims a view, or else a client that sees its own members change after the servers agreed with it. So a lookup with a wrong list removes nothing.
-- A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind.
+- A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind, until a writer has delivered them.
 - Rule 4 does not apply to a server that fixed lists name by its address, since nothing can lead its clients elsewhere. If such a list is edited and edited back, it has only the other four rules.
 
 ## What no rule can do
@@ -56,10 +56,18 @@ Only the last was built.
     cargo test -p lanebreak-cache --lib model_tests -- --include-ignored
 
 - Every history of a change and a change back under any two silences or restarts, 181,632 in all. The ignored test allows three faults and any last members, or two changes.
-- Random histories of 600 steps, in which clients' messages interleave and each client has its own cuts. In one family all follow one source. In the other each has any members that it likes, but one server is common to all.
+- Random histories of 600 steps, in which clients' messages interleave and each client has its own cuts. In one family all follow one source. In the other each has any members that it likes, but one server is common to all, and half of those walks have fixed lists.
   Each ends by checking that every store succeeds, and that every client finds it after any idle time.
 
 The model excuses only history 1. It does not combine clients that disagree with cuts that leave them no server in common, which is history 1 again. Its stores are instantaneous.
+
+Each of rules 1, 2, 4 and 5, and the reader's floor, was taken out in turn, and the model found a stale hit each time. The audit's scene `witnesses` checks real processes, and broke P270 20 times on the epochs.
+
+The first random walks had too few faults to notice that rule 4 was gone. With more, 15 of 120,000 failed, all by partitions with clients on both sides.
+Three were a bug: a server that was cut off goes on in a view that the others have already heard of, so after the heal they kept keys that it had changed since. That added the second sentence of rule 2.
+In the other twelve the writer reached only a witness that had never learnt that it was one. That is history 1, and the model's excuse was widened to say so.
+
+Reading those traces showed another bug. A reader kept its floor after a writer had delivered the news, and so missed that server's older values for good.
 
 A wrong guess: that the servers are settled two seconds after the last fault. The model found that a client which alone knows of a former member delivers that news only once the servers are in its own view, which costs some values a second time.
 

@@ -303,3 +303,40 @@ fn a_store_by_a_client_that_leaves_a_server_out_costs_no_other_value() {
         },
     );
 }
+
+#[test]
+fn a_key_that_was_stored_on_both_sides_of_a_partition_has_no_old_value_once_that_heals() {
+    let [a, b] = &mut nodes();
+    User::new("engine", &[a, b]).store("first");
+    a.silence();
+    User::new("engine", &[b]).store("old");
+    b.silence();
+    a.resume();
+    let unaware = User::new("engine", &[a, b]);
+    let of_a = Vec::from_iter(keys().filter(|key| unaware.0.server_of(key) == a.address.to_string()));
+    let store = || block_on(unaware.0.set(of_a.iter().map(|key| (key, "new"))));
+    eventually("those keys were stored", || store().iter().all(Result::is_ok));
+    drop(unaware);
+    b.resume();
+    User::new("engine", &[a, b]).count("old");
+    assert_eq!(block_on(User::new("engine", &[b]).0.exists(&of_a)), vec![Ok(false); of_a.len()]);
+}
+
+#[test]
+fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_the_news() {
+    let [a, b, c] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store("value");
+    a.silence();
+    let writer = User::with_fixed_list(&[a, b, c]);
+    let key = keys().find(|key| writer.0.server_of(key) == c.address.to_string());
+    eventually("the third had joined", || {
+        block_on(writer.0.set(key.iter().map(|key| (key, "new")))) == [Ok(())]
+    });
+    drop(writer);
+    a.resume();
+    let router = User::new("router", &[a, b, c]);
+    let before = router.count("value");
+    let kept = User::new("engine", &[a, b, c]).count("value");
+    assert!(before < kept);
+    eventually("the router found all that was kept", || router.count("value") == kept);
+}

@@ -146,3 +146,18 @@ fn a_name_that_is_pointed_at_another_server_and_back_has_no_old_value() {
         }
     });
 }
+
+/// The first client sees only the IPv6 address, as one with no route for IPv4 would use only that.
+#[test]
+fn a_name_whose_two_families_are_two_servers_gives_no_old_value() {
+    in_own_network(|| {
+        assert!(
+            Command::new("ip").args(["address", "add", "10.9.0.1", "dev", "lo"]).status().unwrap().success()
+        );
+        let (hosts, _servers) = (Hosts::mount(), ["10.9.0.1", "::1"].map(server));
+        let client_of = |addresses| (hosts.set(addresses), client().unwrap()).1;
+        assert_eq!(block_on(client_of(&["::1"]).set([("key", "old")])), [Ok(())]);
+        assert_eq!(store(&client_of(&["10.9.0.1", "::1"])), Ok(()));
+        assert_ne!(block_on(client_of(&["::1"]).load(["key"])).remove(0).unwrap(), Some("old".into()));
+    });
+}

@@ -63,7 +63,7 @@ impl Remote {
 
     /// Where its name leads. Calls go to the first.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        Vec::from_iter(self.choice.address())
+        self.choice.addresses()
     }
 
     /// Succeeds if a cache answers. Like any short call, it waits for a restart and remembers an outage.

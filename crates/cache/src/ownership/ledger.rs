@@ -24,6 +24,7 @@ pub struct Ledger {
     views: Vec<(View, Duration)>,
     /// With the stamp at which each was last heard.
     heard: BTreeMap<Run, (Term, Stamp)>,
+    left_behind: BTreeSet<Run>,
     /// Older values are forgotten.
     floor: Stamp,
     /// Oldest first.
@@ -50,9 +51,9 @@ struct Doubt {
 
 impl Ledger {
     pub fn new(run: Run) -> Self {
-        let (views, heard, floor, cuts, doubts, is_replaceable, lease_ends) = Default::default();
+        let (views, heard, left_behind, floor, cuts, doubts, is_replaceable, lease_ends) = Default::default();
         let version = Version { run, term: 0, revision: 0 };
-        Self { version, views, heard, floor, cuts, doubts, is_replaceable, lease_ends }
+        Self { version, views, heard, left_behind, floor, cuts, doubts, is_replaceable, lease_ends }
     }
 
     pub fn is_meant_by(&self, permit: Permit) -> bool {
@@ -85,7 +86,7 @@ impl Ledger {
             {
                 let as_of = as_of.min(now);
                 self.call_the_roll(&present, as_of, stamp, now);
-                update.into_iter().for_each(|update| self.update(update, as_of, stamp, now));
+                update.into_iter().for_each(|update| self.update(update, &present, as_of, stamp, now));
             }
         }
         let status =
@@ -131,6 +132,7 @@ impl Ledger {
     fn update(
         &mut self,
         Update { news, heard, enter }: Update,
+        present: &BTreeSet<Run>,
         as_of: Duration,
         stamp: Stamp,
         now: Duration,
@@ -148,8 +150,10 @@ impl Ledger {
             self.cut(&view, stamp);
             self.views.push((view, now));
             self.version.term += 1;
+            self.left_behind.extend(self.heard.keys());
             self.lease_ends = self.lease_ends.max(as_of + LEASE);
         }
+        self.left_behind.retain(|run| !present.contains(run));
         self.trim();
     }
 
@@ -192,6 +196,7 @@ impl Ledger {
         let latest_first = BTreeSet::from_iter(former.map(|(&run, &(_, at))| (at, run))).into_iter().rev();
         for (_, run) in latest_first.skip(MAX_FORMER_MEMBERS) {
             self.heard.remove(&run);
+            self.left_behind.remove(&run);
         }
     }
 
@@ -199,6 +204,7 @@ impl Ledger {
         Record {
             views: self.views.clone(),
             heard: self.heard.iter().map(|(&run, &(term, _))| (run, term)).collect(),
+            left_behind: self.left_behind.clone(),
             awaited: self.doubts.keys().copied().collect(),
         }
     }

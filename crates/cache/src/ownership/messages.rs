@@ -93,6 +93,8 @@ pub struct Record {
     pub views: Vec<(View, Duration)>,
     /// Up to which term it has heard of each other server's views.
     pub heard: BTreeMap<Run, Term>,
+    /// Those that were silent when it entered a view, and so may have gone on taking changes in the one that it last heard of.
+    pub left_behind: BTreeSet<Run>,
     /// The witnesses for want of which it hides values.
     pub awaited: BTreeSet<Run>,
 }

@@ -6,6 +6,7 @@
 //! 1. **Claim.** A client changes a key at a server only if every server that it can reach is in a view that gives the key to
 //!    that one. It has them enter its view if need be, former members too.
 //! 2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others.
+//!    The same goes for the view of a server that was silent as it entered its own.
 //! 3. **Hear.** A client uses a server only within a [`LEASE`] of checking that it has heard of every view that the others have entered.
 //! 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a
 //!    member, it hides what it holds until each witness has been heard. One that a fixed list names by its address need not.

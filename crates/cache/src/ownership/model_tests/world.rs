@@ -36,7 +36,7 @@ pub fn rosters() -> Vec<Roster> {
 struct Value {
     version: u32,
     stamp: Stamp,
-    /// It was replaced by a client that reached neither this server nor any of its witnesses, so nobody can know.
+    /// It was replaced by a client that reached neither this server nor any witness that had heard of its view.
     is_beyond_help: bool,
 }
 
@@ -191,12 +191,16 @@ impl World {
         }
         let reached =
             Vec::from_iter(self.agreement(client).unwrap().standings.iter().map(|it| it.permit.run));
-        for server in &mut self.servers {
-            if let Some(value) = server.values[key].filter(|it| it.version == self.versions[key])
-                && !reached.contains(&server.run)
-            {
-                let record = server.answer(Query::default(), false, self.now).record.unwrap();
-                let is_beyond_help = record.view().unwrap().runs().all(|run| !reached.contains(&run));
+        let replies = self.servers.each_mut().map(|it| it.answer(Query::default(), false, self.now));
+        let records = replies.map(|reply| (reply.status.version, reply.record.unwrap()));
+        for (server, (version, record)) in self.servers.iter_mut().zip(&records) {
+            if let Some(value) = server.values[key].filter(|it| it.version == self.versions[key]) {
+                let is_beyond_help = !records.iter().any(|(other, theirs)| {
+                    let is_witness = record.view().unwrap().runs().any(|run| run == other.run);
+                    let knows = theirs.view() == record.view()
+                        || theirs.heard.get(&server.run) >= Some(&version.term);
+                    reached.contains(&other.run) && (other.run == server.run || is_witness && knows)
+                });
                 server.values[key] = Some(Value { is_beyond_help, ..value });
             }
         }

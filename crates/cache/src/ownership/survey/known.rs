@@ -19,7 +19,7 @@ pub(super) struct Known {
     pub distrust: Distrust,
 }
 
-/// News that a client may not deliver, it takes upon itself: it wants no value that was stored before.
+/// News that a client may not deliver, it takes upon itself: it wants no value that was stored before, until another has delivered it.
 #[derive(Clone, Default)]
 pub(super) struct Distrust {
     pub heard: BTreeMap<Run, Term>,
@@ -64,22 +64,32 @@ impl Known {
             .filter(|(_, remaining)| !remaining.is_zero())
     }
 
-    pub fn has_heard(&self, other: &Self) -> bool {
-        self.run() == other.run() || self.heard_of(other) >= other.term()
+    /// Whether it has yet to hear of `other` as that is now.
+    pub fn lags_behind(&self, other: &Self) -> bool {
+        self.run() != other.run()
+            && (self.heard_of(other) < other.term() || self.record.left_behind.contains(&other.run()))
     }
 
-    /// The views that `other` has entered, and this one has not heard of. `answers` says who can be asked.
+    /// The views in which `other` may have taken changes that this one has not heard of. `answers` says who can be asked.
     pub fn news_from(&self, other: &Self, answers: impl Fn(Run) -> bool) -> News {
-        if self.has_heard(other) {
+        if !self.lags_behind(other) {
             return News::default();
         }
-        let unheard = (other.term() - self.heard_of(other)) as usize;
-        let views = other.record.views.iter().rev().take(unheard).map(|(view, _)| view);
-        let views = Vec::from_iter(views.filter(|&view| Some(view) != self.view()).cloned());
-        // A silent stranger in one of those may have entered later ones.
+        let unheard = other.term().saturating_sub(self.heard_of(other));
+        let is_back = answers(other.run()) && self.record.left_behind.contains(&other.run());
+        let count = other.term().min(unheard + Term::from(is_back)) as usize;
+        let latest = |count| {
+            let views = other.record.views.iter().rev().take(count).map(|(view, _)| view);
+            views.filter(|&view| Some(view) != self.view())
+        };
+        // A silent stranger in a new view may have entered later ones.
         let is_witness = |run| self.view().is_some_and(|ours| ours.runs().any(|it| it == run));
-        let has_stranger = views.iter().flat_map(View::runs).any(|run| !answers(run) && !is_witness(run));
-        News { has_gaps: unheard > other.record.views.len() || has_stranger, views }
+        let has_stranger =
+            latest(unheard as usize).flat_map(View::runs).any(|run| !answers(run) && !is_witness(run));
+        News {
+            has_gaps: count > other.record.views.len() || has_stranger,
+            views: latest(count).cloned().collect(),
+        }
     }
 
     fn heard_of(&self, other: &Self) -> Term {

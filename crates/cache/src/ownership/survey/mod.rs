@@ -220,7 +220,7 @@ impl Survey {
         let testimony = |server: &Known| {
             let (run, Tidings { news, tellers }) = (server.run(), &tidings[&server.run()]);
             let enters = round.is_claiming && !round.entered.contains(&run);
-            let lags = server.view().is_some() && !self.present().all(|other| server.has_heard(other));
+            let lags = server.view().is_some() && self.present().any(|other| server.lags_behind(other));
             let update =
                 (server.status.may_change && delivers && (enters || lags || !news.is_empty())).then(|| {
                     let heard =

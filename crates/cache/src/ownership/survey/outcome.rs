@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::known::Distrust;
 use super::{Known, Round, Survey, Tidings};
 use crate::ownership::agreement::{Hold, Standing};
 use crate::ownership::view::Seat;
@@ -18,9 +19,12 @@ impl Survey {
         tidings: BTreeMap<Run, Tidings>,
         now: Duration,
     ) -> Agreement {
-        for (run, Tidings { tellers, .. }) in tidings {
+        for (run, Tidings { news, tellers }) in tidings {
             let Some(Known { distrust, status, .. }) = self.known.get_mut(&run) else { continue };
-            if tellers.iter().any(|(run, term)| distrust.heard.get(run) != Some(term)) {
+            // News of the client's own view takes no key that it would ask this server for.
+            if !news.has_gaps && news.views.iter().all(|view| *view == round.view) {
+                *distrust = Distrust::default();
+            } else if tellers.iter().any(|(run, term)| distrust.heard.get(run) != Some(term)) {
                 (distrust.heard, distrust.rises_until) = (tellers, Some(now + HANDOVER));
             }
             if distrust.rises_until.is_some() {
