@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use lanebreak::MAX_TIMEOUT;
+
 use crate::{Draft, Version, lock, try_lock};
 
-/// How long a push that is cancelled in its commit tries to tell its peer, and so how long its request to commit holds.
-pub(crate) const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
 /// A pusher asks again whenever a call has run out of time. One that has not for so long has gone.
 const GONE_AFTER: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -58,11 +58,11 @@ impl Decision {
         *lock(&self.asked_at) = Some(Instant::now());
     }
 
-    /// Waits until the pusher's last request holds. If no such request comes, that is a withdrawal.
+    /// A request holds for as long as its call can last. If no further one comes, that is a withdrawal.
     fn wait_for_a_request(&self) {
         while *self.verdict() == Verdict::Open {
             let age = lock(&self.asked_at).map_or(Duration::ZERO, |at| at.elapsed());
-            if age < WITHDRAW_WITHIN || age > GONE_AFTER && self.withdraw() {
+            if age < MAX_TIMEOUT || age > GONE_AFTER && self.withdraw() {
                 return;
             }
             std::thread::sleep(LOOK_EVERY);
@@ -148,3 +148,7 @@ pub(crate) fn is_unwanted() -> bool {
 pub(crate) fn start_again() -> io::Error {
     io::ErrorKind::StaleNetworkFileHandle.into()
 }
+
+#[cfg(test)]
+#[path = "commit_tests.rs"]
+mod tests;

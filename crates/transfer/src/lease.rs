@@ -17,6 +17,7 @@ use lanebreak::fork::PerProcess;
 use lanebreak::fork::Unshared;
 use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
+use crate::locality::SMB;
 use crate::lock;
 use crate::message::Ticket;
 
@@ -29,7 +30,7 @@ const KEEP_FOR: Duration = Duration::from_secs(12);
 const MAX_KEPT: usize = 128;
 
 /// NFS, CIFS and SMB2 refuse a lease as if there were a writer whenever their server has given them no delegation.
-const REFUSE_WITHOUT_A_WRITER: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+const REFUSE_WITHOUT_A_WRITER: [u32; 3] = [0x6969, SMB[0], SMB[1]];
 /// tmpfs, ramfs and hugetlbfs never write a page back, so a write through a map may move no time.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 const OVERLAY: u32 = 0x794c_7630;
@@ -119,6 +120,13 @@ impl Lease {
             }
         };
         Err(io::Error::new(io::ErrorKind::ResourceBusy, reason))
+    }
+
+    /// Whether a write lease shows that nobody else has `file` open.
+    pub fn shows_no_other_user(file: File) -> bool {
+        let lease = Arc::new(Self { file: Unshared::new(file.into()), ticket: None, identity: (0, 0) });
+        let is_leased = lock(LEASES.get()).take(&lease).is_ok();
+        is_leased && lease.set(libc::F_WRLCK).is_ok()
     }
 
     /// Whether nobody has opened the file to write since the lease was taken.

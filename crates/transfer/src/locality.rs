@@ -14,6 +14,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
+pub(crate) const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
 
 /// Neither sign is enough alone. 9P reports its server's type, and hosts share a block device in a cluster's file system.
 pub(crate) fn is_on_a_local_disk(file: impl AsFd) -> bool {
@@ -56,4 +57,12 @@ pub(crate) fn open_on_this_mount(folder: &Dir, path: impl AsRef<Path>, flags: OF
             .into_std()),
         opened => Ok(opened?.into()),
     }
+}
+
+pub(crate) fn is_on_smb(file: impl AsFd) -> bool {
+    #[cfg(test)]
+    if crate::file_draft::tests::IS_ON_SMB.get() {
+        return true;
+    }
+    fstatfs(file).is_ok_and(|system| SMB.contains(&(system.f_type as u32)))
 }

@@ -1,6 +1,6 @@
 //! The rules that the drafts of files and of folders share.
 //!
-//! 1. **A left-over file is adopted only if it is [ours alone](is_ours_alone)**, and none is committed that came with
+//! 1. **A left-over file is written to only if it is [ours alone](is_ours_alone)**, and none is committed that came with
 //!    [another writer](has_a_writer).
 //! 2. **A draft is on disk once it has been [synced](sync), and then [read back](read_back) past the cache.** A sync alone
 //!    proves nothing. Linux reports a failed write-back at most once, to anybody, and keeps the lost pages as if they were

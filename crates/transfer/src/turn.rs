@@ -5,6 +5,7 @@
 //! | `turn/ID` | The draft whose commit has the turn |
 //! | `ID.old` | A second name of the file that `ID` replaces |
 //! | `ID.taken.old` | The same, once a later commit has seen to it that `ID` cannot put that file back |
+//! | `ID.moved.old` | On SMB, the first name of that file, if it is open |
 //! | `ID.intent` | An empty file. `ID` may still issue its rename |
 //! | `ID.new` | A second name of the file that `ID` commits |
 //!
@@ -30,6 +31,8 @@ use crate::descriptors::{is_shortage, patiently, succeeds};
 use crate::draft_id::renames_wholly;
 use crate::drafts::Drafts;
 use crate::error::Displaced;
+use crate::lease::Lease;
+use crate::locality::is_on_smb;
 use crate::locked::Locked;
 use crate::on_disk::{Stamp, sync};
 use crate::place::{is_same_folder, version_of};
@@ -40,6 +43,7 @@ use crate::store::{again_if_gone, if_found};
 pub(crate) const TURN: &str = "turn";
 pub(crate) const OLD: &str = ".old";
 const TAKEN: &str = ".taken.old";
+const MOVED: &str = ".moved.old";
 const INTENT: &str = ".intent";
 const PART: &str = ".part";
 pub(crate) const NEW: &str = ".new";
@@ -150,11 +154,15 @@ impl Commit<'_> {
             }
             self.remove_all(earlier.iter().filter(|name| name.ends_with(NEW)))?;
             self.take_old_files(&mut earlier)?;
+            let has_moved = self.move_an_open_file_away();
             #[cfg(test)]
             crate::file_draft::tests::before_rename();
             let renamed = turn.rename(self.id, folder, &place.name);
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
+            if has_moved {
+                self.remove(&self.own(MOVED));
+            }
             if let Err(error) = renamed {
                 // Where there was no file, this one must not appear after an error.
                 if !has_old {
@@ -179,6 +187,14 @@ impl Commit<'_> {
             Ok(version)
         })?;
         Ok(earlier)
+    }
+
+    /// SMB replaces no file that is open. Its client would remove that, and the name could not be used until its last close.
+    fn move_an_open_file_away(&self) -> bool {
+        let Drafts { folder, place } = self.drafts;
+        is_on_smb(folder)
+            && !self.drafts.open_plain(&place.name, false).is_ok_and(Lease::shows_no_other_user)
+            && folder.rename(&place.name, folder, self.drafts.path(&self.own(MOVED))).is_ok()
     }
 
     /// Without links, a commit that fails puts its old file back by a rename, which could arrive after this commit's.

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanebreak::{CallError, Endpoint, Failure, Fault};
 
-use crate::commit::WITHDRAW_WITHIN;
 use crate::error::{AttemptError, ServerError};
 use crate::link::Link;
 use crate::message::{Ticket, WITHDRAW_METHOD};
 use crate::{TransferError, lock};
 
+/// How long a push that is cancelled in its commit tries to tell its peer.
+const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
 /// If a withdrawal is too late, how long a push waits for the rest of the commit. The tests of that must not race a clock.
 const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);

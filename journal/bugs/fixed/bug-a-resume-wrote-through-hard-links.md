@@ -12,7 +12,7 @@ A draft's unwritten files are all zeros, so the tool linked them. A folder's dra
 
 ## Fix
 
-Files and folders share one rule, `on_disk::is_ours_alone`: a regular file of ours, with one name. Any other draft of a folder is only copied from.
+As in a file's draft, only a regular file of ours with one name is written to. An unfinished file that has a second name is first replaced by a copy.
 Each write checks the number of links too, since the tool may run during the copy.
 
 ## Test
@@ -25,4 +25,4 @@ Each was seen to fail without the fix.
 
 ## Cost
 
-After `cp -al` of a draft, its blocks are copied to a new one.
+After `cp -al` of a draft, its unfinished files are copied.

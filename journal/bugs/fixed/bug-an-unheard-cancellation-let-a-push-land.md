@@ -13,7 +13,7 @@ A withdrawal that came too late was reported so too, unless the commit ended wit
 
 ## Fix
 
-A request to commit holds for one second, which is as long as a cancelled push tries to withdraw it. After that the server waits for the pusher to ask again, and gives up after five seconds.
+A request to commit holds for the two seconds of its call. [One second was too short](bug-a-drain-stopped-a-slow-commit.md). After that the server waits for the pusher to ask again, and gives up after five seconds.
 A push ends as `Cancelled` only if its server has agreed to withdraw each commit. One that came too late ends as `Unsynced` if its sync is slow, and any other as a call of unknown outcome. `cp` says which.
 
 Three tests in `rivals.rs` shared an assertion that a push whose object was in place ended as `Cancelled`. It now demands `Unsynced`.
@@ -28,4 +28,4 @@ Each was seen to fail without the fix.
 
 ## Cost
 
-A commit of between one and two seconds takes two. A push that is cut off for five seconds in its commit compares its draft again.
+A push that is cut off for five seconds in its commit compares its draft again.

@@ -80,6 +80,8 @@ impl Draft {
         let holder = Holder::of_nothing(manifest, Tree::of(again_if_gone(parent.open_dir(hidden.path()))?));
         if !is_new {
             reuse::find_what_is_there(&holder, stop)?;
+            again_if_gone(hidden.replace_linked_files(&parent, &holder, stop))
+                .map_err(|error| hidden.older.again_if_room_is_made(&parent, &place, error))?;
         }
         let mut earlier = hidden.older_trees(&parent, may_reuse);
         if may_reuse {
@@ -156,7 +158,7 @@ impl Draft {
         }
         let file = Unshared::new(open(OpenOptions::new().write(true))?);
         if file.metadata()?.nlink() > 1 {
-            return Err(self.spoil(hidden));
+            return Err(start_again());
         }
         file.write_all_at(data, block.offset)
     }
@@ -203,7 +205,7 @@ impl Draft {
         if !is_ready().map_err(|error| self.explain(error))? {
             return Err(start_again().into());
         }
-        if let Some(hidden) = &self.hidden {
+        if self.hidden.is_some() {
             let rename = || {
                 Scaffold::at(&self.parent, self.place.name.as_ref())
                     .map_or(Ok(()), |it| it.remove(&self.parent))?;
@@ -215,22 +217,31 @@ impl Draft {
                 self.parent.rename(&path, &self.parent, &self.place.name).map(|()| Version(0))
             };
             decision.publish(|| rename().map_err(|error| self.explain(error)))?;
+        }
+        // At once, since from now on the folder is its user's to change.
+        let in_place = self.is_in_place(&stamps);
+        if let Some(hidden) = &self.hidden {
             hidden.discard_all(&self.parent, &self.place);
             self.place.on_commit();
         }
         let synced =
             sync(&folder_to_sync).and_then(|()| patiently(|| self.place.sync_folders_above(&folder_to_sync)));
-        if self.is_parent_at_its_path().is_ok_and(|is_there| !is_there) {
-            let reason = "the folder above it was renamed just then, and has the copy".into();
-            return Err(TransferError::Displaced { reason });
-        }
+        in_place?;
+        synced.map_err(|error| TransferError::Unsynced { reason: error.to_string() })
+    }
+
+    fn is_in_place(&self, stamps: &Stamps) -> Result<(), TransferError> {
         // A program that was removing the draft goes on under its new name.
         if let Some(path) = self.check().missing(&stamps) {
             return Err(TransferError::Displaced {
                 reason: format!("{path:?} was removed from it just then"),
             });
         }
-        synced.map_err(|error| TransferError::Unsynced { reason: error.to_string() })
+        if self.is_parent_at_its_path().is_ok_and(|is_there| !is_there) {
+            let reason = "the folder above it was renamed just then, and has the copy".into();
+            return Err(TransferError::Displaced { reason });
+        }
+        Ok(())
     }
 
     fn check(&self) -> Check<'_> {

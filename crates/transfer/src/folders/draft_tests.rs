@@ -328,3 +328,45 @@ fn a_removal_of_a_draft_that_has_only_begun_leaves_the_confirmed_folder_whole() 
         },
     );
 }
+
+#[test]
+fn a_file_that_is_taken_from_the_new_folder_during_the_last_sync_does_not_fail_the_copy() {
+    let (_outer, model) = Model::small();
+    let path = model.path().join("00");
+    at_next_sync(&model.parent, Synced::Folder, || fs::remove_file(path));
+    model.finish(model.with(0..0));
+    assert_eq!(fs::read_dir(model.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn a_backup_by_hard_links_does_not_double_the_room_that_a_draft_needs() {
+    in_own_network(|| {
+        let (_outer, model) = Model::small();
+        model.run("mount -t tmpfs -o size=3500k tmpfs $PWD");
+        let draft = model.with(0..2);
+        model.run("cp -al .lanebreak-* backup");
+        model.finish(draft);
+        assert!(model.is_exact());
+        model.run("umount -l $PWD");
+    });
+}
+
+#[test]
+fn a_running_rival_makes_way_only_for_a_copy_that_then_fits() {
+    in_own_network(|| {
+        for (files, fits) in [(9, false), (4, true)] {
+            let (_outer, model) = Model::small();
+            model.run("mount -t tmpfs -o size=4500k tmpfs $PWD");
+            let (running, rival) = (model.with(0..3), Model::new(model.parent.clone(), files));
+            let draft = rival.open_with(false, &|| false).unwrap();
+            if fits {
+                rival.finish(draft);
+            } else {
+                assert_eq!(rival.write(&draft, 0..9).unwrap_err().kind(), io::ErrorKind::StorageFull);
+                model.finish(running);
+            }
+            assert!(if fits { &rival } else { &model }.is_exact());
+            model.run("umount -l $PWD");
+        }
+    });
+}

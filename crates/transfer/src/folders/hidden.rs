@@ -2,14 +2,15 @@
 //!
 //! - One user's copies of one version share a draft. Each makes its files under a random suffix, and the first to finish
 //!   gives its draft the suffix that all of them know.
-//! - A draft's files are all made before it gets its name, and never again.
+//! - A draft's files are all made before it gets its name.
 //! - A draft is renamed before it is removed, so nobody can commit a part of it.
 //!
-//! Another draft may be a running copy's. It is removed if its lock shows that it is not, if it is the older and the disk is
-//! full, and once the name has been taken. So of two rivals at least one succeeds.
+//! Another draft may be a running copy's. It is removed if its lock shows that it is not, if it is the older and its room would
+//! let the newer fit on a full disk, and once the name has been taken. So of two rivals at least one succeeds.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt as _};
 use std::path::Path;
 use std::sync::OnceLock;
 
@@ -17,9 +18,12 @@ use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
 use lanebreak::fork::Unshared;
 use rustix::fs::OFlags;
 
+use super::holder::Holder;
 use super::manifest::{MAX_ENTRIES, Manifest};
 use super::parallel::{self, Stop};
+use super::reuse::read_if_written;
 use super::survey::Tree;
+use crate::buffers::Buffers;
 use crate::commit::start_again;
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{Drafts, is_full};
@@ -46,13 +50,16 @@ pub struct Hidden {
 #[derive(Default)]
 pub struct Older {
     names: BTreeSet<String>,
+    /// Those of the new draft.
+    wanted_bytes: u64,
     has_made_room: OnceLock<bool>,
 }
 
 impl Older {
     pub fn again_if_room_is_made(&self, parent: &Dir, place: &Place, error: io::Error) -> io::Error {
+        let discard_all = || self.names.iter().filter(|name| discard(parent, name)).count() > 0;
         let make_room =
-            || self.names.iter().filter(|name| discard(parent, name)).count() > 0 || place.make_room();
+            || place.make_room() || most_room(parent, place) >= self.wanted_bytes && discard_all();
         if is_full(&error) && *self.has_made_room.get_or_init(make_room) { start_again() } else { error }
     }
 }
@@ -68,7 +75,8 @@ impl Hidden {
         let of_version =
             format!("{}{}-", prefix(parent, place), &blake3::Hash::from(manifest.id.0).to_hex()[..32]);
         let own = format!("{of_version}{:016x}", Ticket::random().0);
-        let older = Older { names: list(parent, place), ..Older::default() };
+        let older =
+            Older { names: list(parent, place), wanted_bytes: manifest.total_bytes(), ..Older::default() };
         let mut hidden = Self { name: own.clone(), of_version, owner: 0, _in_use: None, older };
         let is_new = parent
             .create_dir_with(&own, DirBuilder::new().mode(0o700))
@@ -125,7 +133,8 @@ impl Hidden {
         }
         for entry in manifest.entries.iter().filter(|entry| entry.bytes.is_some()) {
             let file = patiently(|| drafts.open_plain(format!("{name}/folder/{}", entry.path), false))?;
-            if !is_ours_alone(&file.metadata()?, self.owner, 1) {
+            // Only we can have linked it here. It is replaced before it is written to.
+            if !file.metadata().map(|facts| is_ours_alone(&facts, self.owner, facts.nlink()))? {
                 return Ok(false);
             }
         }
@@ -145,6 +154,34 @@ impl Hidden {
     /// From the parent to the draft.
     pub fn path(&self) -> String {
         format!("{}/folder", self.name)
+    }
+
+    /// Puts a copy in the place of each unfinished file that has a second name, as in a backup.
+    pub fn replace_linked_files(&self, parent: &Dir, holder: &Holder, stop: Stop<'_>) -> io::Result<()> {
+        let (manifest, buffers, hidden) =
+            (&holder.manifest, Buffers::default(), parent.open_dir(&self.name)?);
+        let blocks = Vec::from_iter(manifest.blocks.iter().enumerate());
+        for blocks in blocks.chunk_by(|(_, one), (_, next)| one.entry == next.entry) {
+            let path = format!("folder/{}", manifest.path_of(blocks[0].0));
+            let is_unfinished =
+                blocks.iter().any(|&(block, _)| holder.missing_of(manifest.part_of(block)).is_some());
+            if !is_unfinished || hidden.symlink_metadata(&path)?.nlink() <= 1 {
+                continue;
+            }
+            let (linked, name) = (hidden.open(&path)?.into_std(), format!("new/{:016x}", Ticket::random().0));
+            let copy =
+                Unshared::new(hidden.create_dir_all("new").and_then(|()| hidden.create(&name))?.into_std());
+            copy.set_len(linked.metadata()?.len())
+                .and_then(|()| {
+                    parallel::for_each(blocks.len(), 1, stop, |nth| {
+                        let data = read_if_written(&linked, *blocks[nth].1, &buffers);
+                        data.map_or(Ok(()), |data| copy.write_all_at(&data, blocks[nth].1.offset))
+                    })
+                })
+                .and_then(|()| hidden.rename(&name, &hidden, &path))
+                .inspect_err(|_| _ = hidden.remove_file(&name))?;
+        }
+        Ok(())
     }
 
     /// The older drafts that blocks may be taken from.
@@ -194,6 +231,21 @@ impl Hidden {
     }
 }
 
+/// The bytes that one draft could have at most, if it were the only one for its name.
+fn most_room(parent: &Dir, place: &Place) -> u64 {
+    let bytes_in = |tree: Tree| -> u64 {
+        let entries = tree.walk().unwrap_or_default();
+        entries
+            .iter()
+            .flat_map(|entry| tree.root.symlink_metadata(&entry.path))
+            .map(|it| it.blocks() * 512)
+            .sum()
+    };
+    let held: u64 = list(parent, place).iter().flat_map(|name| tree_in(parent, name)).map(bytes_in).sum();
+    rustix::fs::fstatvfs(parent)
+        .map_or(u64::MAX, |disk| disk.f_bfree.saturating_mul(disk.f_frsize).saturating_add(held))
+}
+
 fn prefix(parent: &Dir, place: &Place) -> String {
     Drafts { folder: parent, place }.path("") + "-"
 }
@@ -236,14 +288,15 @@ pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
 /// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
 pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
     let (hidden, discarded) = (hidden.as_ref(), hidden.as_ref().join("discarded"));
-    for name in ["new", "folder"] {
-        let _ = parent.rename(hidden.join(name), parent, &discarded);
-    }
     let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
     // It stops at a file that a twin has just removed.
     let has_more = |_: &usize| {
         parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()
     };
-    (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
+    for name in ["discarded", "folder", "new"] {
+        if parent.rename(hidden.join(name), parent, &discarded).is_ok() {
+            (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
+        }
+    }
     parent.remove_dir(hidden).err().is_none_or(is_gone)
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::Request;
+use lanebreak::{MAX_TIMEOUT, Request};
 
 use super::draft::Draft;
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, Part, too_large};
@@ -101,6 +101,7 @@ impl Intake {
         }
         let pushed = lock(&self.pushes).by_ticket.get(&ticket).cloned().ok_or(ServerError::Stale)?;
         *lock(&pushed.heard_at) = Instant::now();
+        let mut hold = HOLD;
         match push {
             // Which blocks need not be sent tells of the folders beside it, so only a reader may learn that.
             Push::Manifest { offset, .. } => {
@@ -108,10 +109,11 @@ impl Intake {
             }
             Push::Put(part) => return pushed.put(part, 0, data).map(|()| Bytes::new()),
             Push::Slice { part, offset } => return pushed.put(part, offset, data).map(|()| Bytes::new()),
-            Push::Commit => pushed.commit(),
-            Push::Status => {}
+            // A server that has begun to drain would take no further request.
+            Push::Commit if pushed.begins_to_commit() => hold = MAX_TIMEOUT,
+            Push::Commit | Push::Status => {}
         }
-        let stage = pushed.stage();
+        let stage = pushed.stage(hold);
         if matches!(stage, Ok(Stage::Committed) | Err(_)) {
             pushed.is_answered.store(true, SeqCst);
         }
@@ -204,10 +206,10 @@ impl Pushed {
         })
     }
 
-    fn commit(self: &Arc<Self>) {
+    fn begins_to_commit(self: &Arc<Self>) -> bool {
         self.decision.on_request();
         let mut state = lock(&self.state);
-        let State::Synced(draft) = &*state else { return };
+        let State::Synced(draft) = &*state else { return false };
         let (draft, decision) = (draft.clone(), self.decision.clone());
         self.work(&mut state, move |_| {
             Ok(State::Ended(draft.commit(&decision).map_err(|error| match error {
@@ -217,10 +219,11 @@ impl Pushed {
                 other => ServerError::Other(other.to_string()),
             })))
         });
+        true
     }
 
-    fn stage(self: &Arc<Self>) -> Result<Stage, ServerError> {
-        let (mut state, until) = (lock(&self.state), Instant::now() + HOLD);
+    fn stage(self: &Arc<Self>, hold: Duration) -> Result<Stage, ServerError> {
+        let (mut state, until) = (lock(&self.state), Instant::now() + hold);
         loop {
             match &*state {
                 State::Manifest(encoded) => return Ok(Stage::Manifest(encoded.len())),

@@ -278,7 +278,7 @@ fn a_push_whose_cancellation_is_never_heard_says_so_and_replaces_nothing_later()
         }
         push.cancel();
         let result = push.wait();
-        // A request that was on its way as the path was cut holds for a second more.
+        // Until the last request, which holds for two seconds, has run out.
         std::thread::sleep(Duration::from_millis(1_500));
         gate.open();
         gate.wait_for_commits_under_way(0);

@@ -4,37 +4,9 @@ use std::fs::{self, File};
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 
-use crate::remote_file::{RemoteFile, Request};
+use crate::remote_file::RemoteFile;
 use crate::turns::{contents, with_an_old_file};
 use crate::*;
-
-/// The client of SMB removes a target that is open, and its second try at the rename fails too.
-#[test]
-fn a_commit_that_fails_on_smb_because_the_old_file_is_open_leaves_that_at_its_name() {
-    in_own_network(|| {
-        let there = with_an_old_file();
-        let path = there.path().join("a");
-        let Some(mounted) =
-            RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| match request {
-                Request::RenameTo(name) if name == c"a" => {
-                    let _ = fs::remove_file(&path);
-                    Some(libc::EACCES)
-                }
-                Request::Link => (!path.exists()).then_some(libc::EACCES),
-                _ => None,
-            })
-        else {
-            return;
-        };
-        written(&Folder::open(mounted.path()).unwrap(), "a", b"new").commit().unwrap_err();
-        let is_there = there.path().join("a").exists();
-        folder(&there).version("a").unwrap();
-        assert!(there.path().join("a").exists(), "the next transfer puts no file back");
-        expect_failure("bug-a-failed-commit-on-smb-empties-the-name", "is empty", || {
-            assert!(is_there, "the name is empty")
-        });
-    });
-}
 
 #[test]
 fn an_object_that_is_deleted_while_a_commit_on_a_network_file_system_has_stopped_stays_deleted() {
