@@ -3,8 +3,10 @@
 //! An open bug is named as its file in `journal/` is, without `.md`. Its test asserts the right behaviour, so that
 //! whoever mends the bug only takes the mark away.
 
+use std::fmt::Debug;
 use std::io::{Read, Seek, Write};
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
 use std::panic::{self, AssertUnwindSafe};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -30,6 +32,15 @@ pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
     let message = message.unwrap_or_default();
     assert!(message.contains(reason), "{bug} should fail with {reason:?}, but failed with {message:?}");
     report("EXPECTED FAILURE", bug);
+}
+
+/// Marks an open bug that makes a `figure` too large. Its `limits` are the most that would be right, and a ceiling that keeps the
+/// bug from growing, or from hiding another.
+#[track_caller]
+pub fn expect_excess<T: PartialOrd + Debug>(bug: &str, what: &str, figure: T, limits: RangeInclusive<T>) {
+    let (right, ceiling) = limits.into_inner();
+    assert!(figure <= ceiling, "{figure:?} {what}, but {bug} explains at most {ceiling:?}");
+    expect_failure(bug, what, || assert!(figure <= right, "{figure:?} {what}"));
 }
 
 /// Runs a test in a process of its own: one that measures or limits the whole process, or could abort it.

@@ -20,6 +20,12 @@ fn a_failure_for_another_reason_fails_the_test() {
 }
 
 #[test]
+fn a_figure_is_an_expected_failure_only_above_what_is_right_and_up_to_its_ceiling() {
+    let passes = |figure| panic::catch_unwind(|| expect_excess(BUG, "calls fail", figure, 2..=5)).is_ok();
+    assert_eq!([2, 3, 5, 6].map(passes), [false, true, true, false]);
+}
+
+#[test]
 fn a_failure_in_a_process_of_its_own_comes_back_with_its_message() {
     assert!(!is_apart(), "it went wrong");
     assert!(run_again(&[], None).unwrap_err().contains("it went wrong"));
