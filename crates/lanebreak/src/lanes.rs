@@ -60,6 +60,7 @@ impl Lanes {
             inert,
             workers,
             one_way_handlers: 0.into(),
+            receipts: Default::default(),
             accounting,
             slow_steps: SlowSteps::default(),
             key_reloads: OnceLock::new(),
@@ -103,6 +104,7 @@ impl Lanes {
             // To drop the lanes would wait for threads that are not here.
             return std::mem::forget(self.clone());
         }
+        self.receipts.finish();
         self.slow_steps.set_listener(None);
         #[cfg(feature = "admin")]
         if let Some(admin) = self.admin.get() {

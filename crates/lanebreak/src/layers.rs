@@ -6,6 +6,7 @@
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
+//! | Answer while a runtime is blocked | [`Request::respond_at`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
 //! | Know a caller whose address changes | [`Request::caller`] |
@@ -137,6 +138,16 @@ impl Request {
     /// Until this instant the caller surely waits. Work that is passed on should not be started later.
     pub fn start_by(&self) -> Instant {
         self.clock.instant(self.start_by)
+    }
+
+    /// For a call of [`Endpoint::for_streams`]: runs `respond` on another thread at the time `due`, unless the result has been
+    /// dropped. A short response that it gives answers the call, unless the handler has.
+    #[must_use]
+    pub fn respond_at<F>(&self, due: Instant, respond: F) -> impl Send + Sync + use<F>
+    where
+        F: FnOnce() -> Option<Bytes> + Send + 'static,
+    {
+        self.return_path.as_ref().and_then(|path| path.respond_at(self.clock.time(due), respond))
     }
 
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,

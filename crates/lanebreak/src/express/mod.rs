@@ -90,8 +90,9 @@ pub(crate) struct Lanes {
     /// Takes the place of each socket at the close.
     pub inert: Closable<Inert>,
     pub workers: Workers,
-    /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
+    /// The handlers of one-way messages that are running. The protocol forgets each once it has its receipt.
     pub one_way_handlers: AtomicUsize,
+    pub receipts: crate::serve::Receipts,
     pub accounting: Arc<Accounting>,
     pub slow_steps: SlowSteps,
     /// To the thread that follows the key file, if one does.

@@ -2,13 +2,14 @@
 //!
 //! [`Job::start`] is the one moment at which "not executed" stops being true of it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lanebreak_proto::{Answer, Time, Verdict};
 
 use super::handler::Kind;
+use super::receipt::Receipt;
 use super::request::{Request, Responder};
 use crate::spans;
 
@@ -35,7 +36,7 @@ impl Job {
     /// The same, for a caller that has just read the clock.
     #[inline]
     pub(super) fn start_at(self, now: Time) -> Option<(Request, Responder)> {
-        let Self { request, mut responder, one_way, is_urgent } = self;
+        let Self { mut request, mut responder, one_way, is_urgent } = self;
         responder.charge.set_waiting(false);
         // First, since this may wait.
         let is_expelled = !is_urgent && request.access.is_expelled();
@@ -60,9 +61,11 @@ impl Job {
             unfinished.is_progress = true;
         }
         if one_way {
-            responder.is_one_way = true;
             responder.partition.lanes().one_way_handlers.fetch_add(1, Relaxed);
-            responder.answer(Answer::Response(Bytes::new().into()));
+            // Nothing cancels its handler, and its sender hears only the receipt.
+            request.cancellation = Arc::default();
+            (responder.cancellation, responder.unanswered) = (request.cancellation.clone(), None);
+            responder.receipt = Some(Receipt::new(&request, &responder));
         }
         Some((request, responder))
     }
@@ -83,8 +86,9 @@ impl Job {
             }
             (Kind::Deferred(handler), Some((request, mut responder))) => {
                 // It may keep a responder long after its caller has left, as a barrier does.
-                let _unfinished = responder.unfinished.take();
-                handler(request, responder)
+                let (_unfinished, receipt) = (responder.unfinished.take(), responder.receipt.clone());
+                handler(request, responder);
+                receipt.inspect(|receipt| receipt.send());
             }
             _ => {}
         }

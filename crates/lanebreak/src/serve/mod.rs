@@ -6,10 +6,12 @@ mod fair_queue;
 mod handler;
 mod job;
 mod load;
+mod receipt;
 mod request;
 mod responses;
 #[cfg(feature = "tokio")]
 mod spawner;
+mod stand_in;
 #[cfg(feature = "tokio")]
 mod task;
 mod worker_waits;
@@ -20,6 +22,7 @@ pub(crate) use self::dispatch::{Accepted, Dispatcher, Routes};
 pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
 pub use self::job::Job;
+pub(crate) use self::receipt::Receipts;
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
 pub(crate) use self::responses::Responses;

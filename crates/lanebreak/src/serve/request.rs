@@ -13,6 +13,8 @@ use bytes::Bytes;
 use lanebreak_proto::{Answer, CallerId, Ledger, Method, Payload, RequestId, Time, Verdict};
 
 use super::accounting::Charge;
+use super::receipt::Receipt;
+use super::stand_in::ReturnPath;
 use crate::HandlerError;
 use crate::callbacks::{self, Guarded};
 use crate::clock::Clock;
@@ -62,6 +64,8 @@ pub struct Request {
     pub(super) cancellation: Arc<Cancellation>,
     /// Only an urgent request has it, with the time of its arrival.
     pub(crate) ledger: Option<(Arc<Ledger>, Time)>,
+    /// Only a stream's call has it.
+    pub(crate) return_path: Option<ReturnPath>,
 }
 
 impl Request {
@@ -129,8 +133,8 @@ pub struct Responder {
     pub(super) charge: Charge,
     /// What to say if this is dropped. `None` once something has been said.
     pub(super) unanswered: Option<Verdict>,
-    /// It counts among the `one_way_handlers`.
-    pub(super) is_one_way: bool,
+    /// Only a one-way message that has been started has it, and counts among the `one_way_handlers`.
+    pub(super) receipt: Option<Arc<Receipt>>,
     pub(super) is_of_stream: bool,
     /// Only if the endpoint reports its readiness.
     pub(super) unfinished: Option<Unfinished>,
@@ -168,11 +172,16 @@ impl Responder {
     }
 
     /// For a binding whose thread was held up past the deadline after it had [started](crate::Job::start) the job: tells the
-    /// caller "not executed". It gives the responder back for a one-way message, whose sender has been told that it runs.
+    /// caller "not executed". It gives the responder back for a one-way message, whose sender is told that it runs.
     #[must_use]
     pub fn expire(mut self) -> Option<Self> {
         self.answer(Answer::Verdict(Verdict::Expired));
-        self.is_one_way.then_some(self)
+        self.receipt.is_some().then_some(self)
+    }
+
+    /// The handler has been seen to run.
+    pub(super) fn send_receipt(&self) {
+        self.receipt.as_ref().inspect(|receipt| receipt.send());
     }
 
     pub(super) fn answer(&mut self, answer: Answer) {
@@ -188,8 +197,9 @@ impl Drop for Responder {
             unfinished.is_progress &= !self.is_cancelled();
         }
         drop(self.cancellation.waker.take().map(Guarded::new));
-        if self.is_one_way {
+        if self.receipt.is_some() {
             self.partition.lanes().one_way_handlers.fetch_sub(1, Release);
+            self.send_receipt();
         }
         if let Some(verdict) = self.unanswered {
             // A handler that lets go of a cancelled call has stopped as it was asked to, and has not failed.

@@ -18,6 +18,7 @@ mod lifecycle;
 mod memory;
 mod metadata;
 mod observing;
+mod one_way;
 mod operating;
 mod paths;
 mod pieces;

@@ -1,0 +1,79 @@
+//! When a one-way message succeeds (rule M4).
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use lanebreak::{Bytes, Endpoint, Handler, Job};
+use lanebreak_test_support::expect_failure;
+
+use crate::{bind, builder, echo_builder};
+
+/// How long a handler's thread is given to get from `Job::start` into the handler.
+const START_TIME: Duration = Duration::from_millis(50);
+
+/// A server whose jobs the test starts, as a binding does.
+fn binding() -> (Endpoint, Receiver<Job>) {
+    let (queue, jobs) = mpsc::channel();
+    (bind(echo_builder().handle("note", Handler::queued(move |job| queue.send(job).unwrap()))), jobs)
+}
+
+#[test]
+fn a_message_does_not_succeed_while_it_is_on_its_way_into_its_handler() {
+    let ((server, jobs), client) = (binding(), bind(builder()));
+    let sent = client.send(server.address(), "note", "");
+    let (job, began) = (jobs.recv().unwrap(), Instant::now());
+    let _started = job.start().unwrap();
+    sent.wait().unwrap();
+    assert!(began.elapsed() >= START_TIME, "it succeeded after {:?}", began.elapsed());
+}
+
+#[test]
+fn a_message_does_not_succeed_however_long_its_thread_stands_still() {
+    let ((server, jobs), client) = (binding(), bind(builder()));
+    let sent = client.send(server.address(), "note", "");
+    let _started = jobs.recv().unwrap().start().unwrap();
+    expect_failure("bug-a-one-way-message-succeeds-while-its-thread-stands-still", "no handler", || {
+        assert!(sent.wait().is_err(), "it succeeded, and no handler has begun");
+    });
+}
+
+#[test]
+fn no_kind_of_handler_has_to_finish_first() {
+    let (release, released) = crossbeam_channel::bounded::<()>(0);
+    let block = move || Ok(released.recv().map(|()| Bytes::new())?);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let _entered = runtime.enter();
+    let [blocking, inline, deferred, task] = [(); 4].map(|()| block.clone());
+    let handlers = [
+        Handler::tokio(|_| std::future::pending()),
+        Handler::blocking(move |_| blocking()),
+        Handler::inline(move |_| inline()),
+        Handler::deferred(move |_, responder| responder.respond(deferred())),
+        Handler::tokio(move |_| std::future::ready(task())),
+    ];
+    let (servers, client) =
+        (handlers.map(|handler| bind(builder().handle("note", handler))), bind(builder()));
+    let results = servers.each_ref().map(|server| client.send(server.address(), "note", "").wait());
+    drop(release);
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
+#[test]
+fn a_message_succeeds_though_its_handler_closes_the_endpoint() {
+    let ((server, jobs), client) = (binding(), bind(builder()));
+    let sent = client.send(server.address(), "note", "");
+    let (request, _responder) = jobs.recv().unwrap().start().unwrap();
+    server.close();
+    sent.wait().unwrap();
+    assert!(!request.is_cancelled() || Instant::now() >= request.deadline());
+}
+
+#[test]
+fn a_sender_that_gives_up_does_not_cancel_a_handler_that_has_started() {
+    let ((server, jobs), client) = (binding(), bind(builder()));
+    let sent = client.send(server.address(), "note", "");
+    let (_request, responder) = jobs.recv().unwrap().start().unwrap();
+    sent.cancel();
+    client.call(server.address(), "echo", "").wait().unwrap();
+    assert!(!responder.is_cancelled());
+}
