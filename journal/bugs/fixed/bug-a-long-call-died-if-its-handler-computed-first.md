@@ -30,4 +30,4 @@ One more task for each stream. Not measured.
 
 ## Review
 
-An independent review blocked one of four workers for 2.5 s without `block_in_place`, with the requests ended and not. All five calls succeeded. A handler that blocks its runtime's only thread for 1.9 s still fails its `Open`, which is [an open bug](../open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md).
+An independent review blocked one of four workers for 2.5 s without `block_in_place`, with the requests ended and not. All five calls succeeded. A handler that blocks its runtime's only thread for 1.9 s still failed its `Open`, which was [mended later](bug-a-long-call-dies-if-it-blocks-its-only-thread.md).

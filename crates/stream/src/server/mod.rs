@@ -7,6 +7,7 @@
 mod drain_tests;
 #[cfg(test)]
 mod liveness_tests;
+mod opening;
 mod run;
 mod table;
 
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::opening::Opening;
 use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
@@ -174,7 +176,7 @@ impl Server {
     async fn answer(self: Arc<Self>, call: Request) -> Result<Bytes, HandlerError> {
         let (id, ask) = Ask::decode(call.body().clone())?;
         let key = Key { client: ClientId::of(&call), id };
-        self.table.note_key(&call);
+        self.table.note_key(key.client, call.access());
         let stream = || self.table.find(key, heard_at(&call));
         Ok(match ask {
             Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk, false).await.encode(),
@@ -236,19 +238,22 @@ impl Server {
         let (handler, has_responses) =
             Run { handler, responses: responses.clone(), last, start_by, place }.spawn();
 
+        let (table, access) = (self.table.clone(), call.access().clone());
+        let opening = Opening::new(move || {
+            let stream = if is_patient { stream.patient() } else { stream };
+            // Never sooner than its client gives it up, which then knows the reason.
+            table.keep(key, stream, handler, Deadline::after(time_left, arrived));
+            table.note_key(key.client, &access);
+        });
         // A client with more to send needs its answer first.
         if whole && !is_patient {
-            let _ =
-                timeout(first_hold(time_left, Instant::from(call.deadline()) - arrived), has_responses).await;
+            let hold = first_hold(time_left, Instant::from(call.deadline()) - arrived);
+            let _stand_in = (hold <= HOLD).then(|| opening.answer_if_blocked(call, arrived + hold));
+            let _ = timeout(hold, has_responses).await;
         }
-        let (stream, answer) =
-            if is_patient { (stream.patient(), Chunk::default()) } else { (stream, responses.take_first()) };
-        if answer.end.is_none() {
-            // Never sooner than its client gives it up, which then knows the reason.
-            self.table.keep(key, stream, handler, Deadline::after(time_left, arrived));
-            self.table.note_key(call);
-        }
-        answer
+        opening
+            .answer(|| if is_patient { Chunk::default() } else { responses.take_first() })
+            .unwrap_or_default()
     }
 }
 
@@ -261,7 +266,7 @@ fn heard_at(call: &Request) -> Instant {
 fn answer_heartbeat(table: &Table, call: &Request) -> Result<Bytes, HandlerError> {
     let ((id, ask), heard_at) = (Ask::decode(call.body().clone())?, heard_at(call));
     let client = ClientId::of(call);
-    table.note_key(call);
+    table.note_key(client, call.access());
     let find = |id| table.find(Key { client, id }, heard_at);
     if ask == Ask::Close {
         find(id)?.close();

@@ -114,10 +114,10 @@ impl Table {
         Ok(stream)
     }
 
-    /// Ties the streams of a call's client to the key that it has shown.
-    pub fn note_key(&self, call: &Request) {
-        if let Some(client) = self.clients().get_mut(&ClientId::of(call)) {
-            client.access = call.access().clone();
+    /// Ties the streams of a client to the key that it has shown.
+    pub fn note_key(&self, client: ClientId, access: &Access) {
+        if let Some(client) = self.clients().get_mut(&client) {
+            client.access = access.clone();
         }
     }
 

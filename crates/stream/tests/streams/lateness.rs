@@ -17,29 +17,26 @@ async fn a_long_call_may_compute_before_its_first_await() {
 
 #[test]
 fn a_long_call_may_begin_by_blocking_its_runtimes_only_thread() {
-    lanebreak_test_support::expect_failure(
-        "bug-a-long-call-dies-if-it-blocks-its-only-thread",
-        "both ends lived",
-        || {
-            let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            let (own, server) = (
-                runtime(),
-                Server::new(async |mut stream: Exchange| {
-                    std::thread::sleep(LONG);
-                    Ok(stream.responses.send("done").await?)
-                }),
-            );
-            let serving = builder()
-                .handle("talk", server.handler_on(own.handle().clone()))
-                .bind("127.0.0.1:0")
-                .unwrap();
-            std::thread::spawn(move || own.block_on(std::future::pending::<()>()));
-            runtime().block_on(async {
-                let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
-                assert_eq!(client.call("").await.expect("both ends lived"), "done");
-            });
-        },
-    );
+    for is_read_there in [false, true] {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (own, server) = (
+            runtime(),
+            Server::new(async |mut stream: Exchange| {
+                std::thread::sleep(LONG);
+                Ok(stream.responses.send("done").await?)
+            }),
+        );
+        let handler = match is_read_there {
+            true => own.block_on(async { server.handler() }),
+            false => server.handler_on(own.handle().clone()),
+        };
+        let serving = builder().handle("talk", handler).bind("127.0.0.1:0").unwrap();
+        std::thread::spawn(move || own.block_on(std::future::pending::<()>()));
+        runtime().block_on(async {
+            let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
+            assert_eq!(client.call("").await.expect("both ends lived"), "done");
+        });
+    }
 }
 
 #[tokio::test]
