@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use lanebreak_proto::{Keys, ParseKeyError, Time};
 
@@ -50,7 +50,8 @@ impl KeyFile {
 
     /// Comments may be in any encoding.
     fn read(path: PathBuf) -> Self {
-        let text = fs::read(&path).map(|bytes| String::from_utf8_lossy(&bytes).into());
+        let text = lanebreak_udp::read_without_descriptors(&path)
+            .map(|bytes| String::from_utf8_lossy(&bytes).into());
         Self { text: text.map_err(|error| error.to_string()), path }
     }
 

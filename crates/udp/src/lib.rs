@@ -16,6 +16,7 @@ mod link;
 mod listener;
 mod memory;
 mod netlink;
+mod own_descriptors;
 mod pages;
 mod process;
 mod receive;
@@ -37,6 +38,7 @@ pub use lasting_file::LastingFile;
 pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, source_toward};
 pub use listener::defer_accept;
 pub use memory::{MemoryNetwork, MemorySocket};
+pub use own_descriptors::read_without_descriptors;
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]
 pub use process::Process;

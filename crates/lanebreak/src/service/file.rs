@@ -3,10 +3,9 @@
 //! The file is read again and again, as a key file is, since inotify misses network file systems and swapped symlinks.
 //! A new text counts once two reads in a row agree, because the first lines of a list are a valid list too.
 
-use std::fs::{self, File};
-use std::io;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use super::{Service, ServiceError, list};
 
@@ -34,14 +33,12 @@ pub(super) fn follow(service: &Service, path: &Path) -> Result<(), ServiceError>
 }
 
 fn read(path: &Path) -> Result<String, String> {
-    let text = fs::metadata(path).and_then(|found| match found.is_file() && found.len() <= MAX_FILE_BYTES {
-        true => io::read_to_string(File::open(path)?),
+    let bytes = fs::metadata(path).and_then(|found| match found.is_file() && found.len() <= MAX_FILE_BYTES {
+        true => lanebreak_udp::read_without_descriptors(path),
         false => Err(io::Error::other(format!("give a plain file of at most {} MiB", MAX_FILE_BYTES >> 20))),
     });
-    text.map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => "it is not UTF-8; save it in that encoding".into(),
-        _ => error.to_string(),
-    })
+    String::from_utf8(bytes.map_err(|error| error.to_string())?)
+        .map_err(|_| "it is not UTF-8; save it in that encoding".into())
 }
 
 /// No name has a space, a comma, a semicolon, a quotation mark or a byte-order mark, so all of those only separate names.

@@ -210,3 +210,30 @@ fn a_file_that_hangs_holds_up_no_call() {
         assert!(is_accepted.join().unwrap() && steps < 70, "a ping took {steps} steps of 5 ms");
     });
 }
+
+#[test]
+fn a_process_with_no_descriptor_left_follows_its_files_of_keys_and_of_members() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    lanebreak_test_support::in_own_process(|| {
+        let server = Server::with(&format!("{}\n{}\n", hex(KEPT), hex(REMOVED)));
+        let path = |name| server.folder.path().join(name);
+        let (one, two) = ("127.0.0.1:7400".into(), "127.0.0.1:7400 127.0.0.2:7400".into());
+        for (name, text) in [("new keys", hex(KEPT)), ("members", one), ("new members", two)] {
+            fs::write(path(name), text).unwrap();
+        }
+        let service = lanebreak::Service::file(path("members")).unwrap();
+
+        let usual = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(8), ..usual }).unwrap();
+        let taken = Vec::from_iter(std::iter::from_fn(|| fs::File::open("/dev/null").ok()));
+        fs::rename(path("new keys"), server.path()).unwrap();
+        fs::rename(path("new members"), path("members")).unwrap();
+        let (tell, told) = std::sync::mpsc::channel();
+        assert!(server.endpoint.reload_keys(move |result| tell.send(result).unwrap()));
+        told.recv().unwrap().unwrap();
+        eventually("the new member is known", || service.members().len() == 2);
+        setrlimit(Resource::Nofile, usual).unwrap();
+        drop(taken);
+        assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false]);
+    });
+}
