@@ -88,6 +88,14 @@ impl SourcePorts {
         Some(port)
     }
 
+    /// Has each port that awaits an answer replaced at its next send, unless the answer comes first.
+    pub fn renew_unanswered(&self) {
+        let ports = Path::all().filter_map(|path| self.current(path));
+        ports
+            .filter(|port| port.is_unanswered.load(Relaxed))
+            .for_each(|port| port.renew_at.store(0, Relaxed));
+    }
+
     /// The port that `path` has now, if any.
     pub fn current(&self, path: Path) -> Option<Arc<SourcePort>> {
         let slot = (path != Path::FIRST).then(|| &self.slots[path.index()])?;

@@ -43,6 +43,8 @@ pub(crate) struct Flows {
     /// Set by the scheduler.
     is_crowded: AtomicBool,
     least_round_trip_ns: AtomicU64,
+    /// At a server: a router gives the caller other ports than its own, and may change them.
+    is_translated: bool,
     by_path: Mutex<[Flow; Path::COUNT]>,
 }
 
@@ -66,6 +68,8 @@ struct Flow {
     heard_at: Option<Time>,
     /// When the first grant since then left.
     asked_at: Option<Time>,
+    /// Its caller has fallen silent since, behind a router that translates ports.
+    may_be_rebound: bool,
     /// Until when stripes may take it, and when it may next be tried for that (rule G10).
     answers_until: Time,
     try_at: Time,
@@ -79,6 +83,7 @@ impl Flows {
         by_path[Path::FIRST.index()].address = first;
         let (packet_bytes, is_marked) = (terms.packet_bytes.into(), terms.is_marked.into());
         Self {
+            is_translated: matches!(end, End::Server(_)) && first.is_none(),
             end,
             grants_sent: 0.into(),
             packet_bytes,
@@ -146,12 +151,19 @@ impl Flows {
     /// Takes an authentic packet from a known source.
     pub fn on_packet(&self, now: Time, path: Path) {
         let flow = &mut self.by_path()[path.index()];
-        (flow.heard_at, flow.asked_at) = (Some(now), None);
+        (flow.heard_at, flow.asked_at, flow.may_be_rebound) = (Some(now), None, false);
     }
 
     pub fn on_validated(&self, now: Time, path: Path, address: SocketAddr) {
-        let flow = &mut self.by_path()[path.index()];
-        (flow.address, flow.heard_at, flow.asked_at) = (Some(address), Some(now), None);
+        self.by_path()[path.index()].address = Some(address);
+        self.on_packet(now, path);
+    }
+
+    /// Takes a message whose probes go unanswered. A router rebinds all of its flows together (rule V5).
+    pub fn on_silent_message(&self) {
+        if self.is_translated {
+            self.by_path().iter_mut().for_each(|flow| flow.may_be_rebound = true);
+        }
     }
 
     /// Takes the answer to a grant or probe of a message that may be striped.
@@ -195,15 +207,17 @@ impl Flows {
         now >= began + CHUNKS_WITHIN && self.heard_at() < Some(began)
     }
 
-    /// Notes that this end is about to grant on `path`. Returns where to, if that flow is open or this end may open it.
-    pub fn on_grant(&self, now: Time, path: Path) -> Option<SocketAddr> {
+    /// Notes that this end is about to grant on `path`, for a message that had so much `time`. Returns where to, if that flow is
+    /// open or this end may open it.
+    pub fn on_grant(&self, now: Time, path: Path, time: Duration) -> Option<SocketAddr> {
         self.grants_sent.fetch_add(1, Relaxed);
         if let End::Caller { server, .. } = self.end {
             return Some(server);
         }
         let flow = &mut self.by_path()[path.index()];
-        let is_open =
-            now < flow.heard_at? + OPEN_FOR && now < *flow.asked_at.get_or_insert(now) + UNANSWERED_FOR;
+        let is_open = now < flow.heard_at? + OPEN_FOR
+            && now < *flow.asked_at.get_or_insert(now) + UNANSWERED_FOR.min(time / 4)
+            && !flow.may_be_rebound;
         flow.address.filter(|_| is_open)
     }
 

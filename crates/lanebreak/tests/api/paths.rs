@@ -59,3 +59,28 @@ async fn a_tokio_task_gets_the_answers_that_come_by_another_path() {
         assert!(caller.call(server.address(), "echo", payload(length)).await.unwrap() == payload(length));
     }
 }
+
+/// Rule P6. The firewall stands for a router that has tied the caller's bulk port to the old server.
+#[test]
+fn a_new_session_does_not_wait_a_second_for_a_bulk_port_that_leads_to_an_old_server() {
+    lanebreak_test_support::in_own_network(|| {
+        let long = || payload(100_000);
+        for (method, request) in [("pull", Bytes::new()), ("echo", long())] {
+            let endpoint = || keeping_to(3).handle("pull", Handler::inline(move |_| Ok(long())));
+            let [caller, old, new] = [(); 3].map(|()| bind(endpoint()));
+            let [old_port, new_port] = [&old, &new].map(|server| server.address().port() + 1);
+            let rules = format!(
+                "flush ruleset; table ip t {{ set tied {{ type inet_service; flags dynamic; }}; \
+                 chain c {{ type filter hook input priority 0; udp dport {old_port} add @tied {{ udp sport }}; \
+                 udp dport {new_port} udp sport @tied drop; }}; }}"
+            );
+            assert!(std::process::Command::new("nft").arg(rules).status().unwrap().success());
+            caller.call(old.address(), "echo", long()).wait().unwrap();
+            // No port is replaced in its first second.
+            std::thread::sleep(Duration::from_secs(1));
+            caller.call(old.address(), "echo", long()).wait().unwrap();
+            let caller = caller.with_timeout(Duration::from_millis(900));
+            caller.call(new.address(), method, request).wait().unwrap();
+        }
+    });
+}

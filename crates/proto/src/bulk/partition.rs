@@ -9,6 +9,7 @@ use super::identity::Identity;
 use super::reassembler::Reassembler;
 use super::scheduler::ACTIVE_FLOWS;
 use super::sender::Sender;
+use super::unheard::Unheard;
 use super::validation::{Addresses, Validator};
 use super::{Egress, Feedback};
 use crate::config::Config;
@@ -36,6 +37,7 @@ pub struct Partition {
     /// One for each outlet, so that a full one holds up no other.
     senders: Vec<Sender>,
     validator: Validator,
+    unheard: Unheard,
     /// The message, path and source of the latest packet that came by a known flow, and when. The rest of its batch is not looked up.
     known_flow: Option<(Tag, Path, SocketAddr, Time)>,
     outlet_of: OutletOf,
@@ -69,6 +71,7 @@ impl Partition {
             reassembler: Reassembler::new(config, egress.clone()),
             senders: vec![Sender::new(config, egress.clone())],
             validator: Validator::default(),
+            unheard: Unheard::default(),
             known_flow: None,
             outlet_of: Box::new(|_, _, _| 0),
             config: config.clone(),
@@ -89,6 +92,9 @@ impl Partition {
 
     /// Takes an order from the express lane, or a refusal from the scheduler.
     pub fn handle_handoff(&mut self, now: Time, ToBulk(order): ToBulk) {
+        if let Order::Send(message, _) | Order::Receive { message, .. } = &order {
+            self.unheard.on_message(now, message);
+        }
         let context = &mut self.context;
         match order {
             Order::Send(message, data) => {
@@ -257,6 +263,16 @@ impl Partition {
     pub fn poll_timeout(&self) -> Option<Time> {
         let others = [self.validator.next_timeout(), self.reassembler.next_timeout()];
         self.senders.iter().map(Sender::next_timeout).chain(others).flatten().min()
+    }
+
+    /// Whether the source ports that await an answer should be replaced now (rule P6).
+    pub fn poll_stale_ports(&mut self, now: Time) -> bool {
+        self.unheard.take_overdue(now)
+    }
+
+    /// When to ask that next.
+    pub fn stale_ports_timeout(&self) -> Option<Time> {
+        self.unheard.next_timeout()
     }
 
     /// Whether a message that it sends is running out of time while grants wait here (rule B5).

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lanebreak_test_support::expect_excess;
+
 use super::network::*;
 use crate::wire::kind;
 use crate::*;
@@ -136,6 +138,55 @@ fn a_router_that_gives_every_flow_a_new_port_at_any_moment_costs_no_call() {
         assert!(network.executed.iter().all(|(_, request)| request.peer == address(2)));
         network.assert_nothing_is_left();
     }
+}
+
+/// How long a push takes that has 80 ms and needs 10, if its router forgets its flows so long `after` it began, or else before.
+fn hurried_push(router: Router, after: Option<Duration>, has_company: bool) -> Result<Duration, Failure> {
+    let (mut network, router) = behind(router);
+    (0..2).for_each(|_| network.echo(0, 1, LONG));
+    network.run(50 * MS);
+    let forget = || {
+        router.borrow_mut().flows.clear();
+        router.borrow_mut().port_offset *= 2;
+    };
+    if after.is_none() {
+        forget();
+    }
+    let push = NewCall { timeout: 80 * MS, ..network.new_call(1, ECHO, payload(LONG)) };
+    let (began, (call, _)) = (network.now, network.start(0, push));
+    if let Some(after) = after {
+        network.run(after);
+        forget();
+    }
+    if has_company {
+        network.call(0, 1, ECHO, payload(10));
+    }
+    network.finish(call).map(|_| network.now - began)
+}
+
+/// Rule V5.
+#[test]
+fn a_push_with_a_short_timeout_succeeds_after_its_router_has_forgotten_its_flows() {
+    let times = routers().map(|router| hurried_push(router, None, false));
+    assert!(times.iter().all(Result::is_ok) && *times[2].as_ref().unwrap() < 35 * MS, "{times:?}");
+    println!("{times:?}");
+}
+
+/// Rule V5.
+#[test]
+fn a_lone_push_with_a_short_timeout_succeeds_though_its_router_forgets_its_flows_midway() {
+    let failures = |has_company| {
+        let play = |ms| routers().map(|router| hurried_push(router, Some(ms * MS), has_company));
+        println!("{:?}", Vec::from_iter((0..6).map(play)));
+        (0..6).flat_map(play).filter(Result::is_err).count()
+    };
+    assert_eq!(failures(true), 0, "CONTROL: they fail though another call opens the express lane's flow");
+    expect_excess(
+        "bug-a-rebinding-amid-a-lone-push-waits-for-a-poll",
+        "pushes fail",
+        failures(false),
+        0..=18,
+    );
 }
 
 /// Rule V3.

@@ -39,7 +39,7 @@ impl Scheduler {
             let grant = &buffer[start..][..GRANT_BYTES];
             let header = Packet::parse(grant).expect("a grant has a header").header;
             let message = &self.messages[&header.tag()].identity;
-            if message.flows.on_grant(now, header.path()) == Some(run.to) {
+            if message.flows.on_grant(now, header.path(), message.deadline - message.began) == Some(run.to) {
                 buffer.copy_within(start..start + GRANT_BYTES, kept);
                 kept += GRANT_BYTES;
             } else {
