@@ -4,8 +4,6 @@ use std::ffi::c_char;
 use std::str::FromStr;
 
 use lanebreak::{Builder, Keys, Lane, Polling};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::error::{Result, invalid, setup};
 
@@ -104,13 +102,8 @@ impl Given<'_> {
 
 /// Sends the library's warnings to standard error, or whatever `LANEBREAK_LOG` asks for.
 pub fn start_log() -> Result<()> {
-    // The resolver warns of every lookup that fails, and a service only of the first.
-    let wanted = std::env::var("LANEBREAK_LOG").unwrap_or_else(|_| "warn,hickory=error".into());
-    let filter: Targets = wanted
-        .parse()
-        .map_err(|why| setup(format!("cannot use LANEBREAK_LOG: {why}; try lanebreak=debug, or off")))?;
-    let format = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
-    // It fails for every endpoint but the first.
-    let _ = tracing_subscriber::registry().with(format).with(filter).try_init();
+    let filter = lanebreak_log::filter(&lanebreak_log::wanted().unwrap_or_default()).map_err(setup)?;
+    lanebreak_log::detach().map_err(setup)?;
+    lanebreak_log::print(filter);
     Ok(())
 }

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use lanebreak::Endpoint;
+use lanebreak_log::say;
 use lanebreak_transfer::{EndpointExt, Progress, Share, Source, Transfer, TransferError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::log::say;
 use crate::network::ClientArguments;
 use crate::signals::{die_of, die_of_the_second};
 

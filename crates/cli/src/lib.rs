@@ -6,7 +6,6 @@ mod cache;
 mod cp;
 mod doctor;
 mod keys;
-mod log;
 mod network;
 mod ping;
 mod proxy;
@@ -16,11 +15,10 @@ mod signals;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::fmt::format::FmtSpan;
-use tracing_subscriber::prelude::*;
+use lanebreak_log as log;
 
 pub use self::keys::from_environment as keys_from_environment;
 
@@ -60,7 +58,7 @@ impl Command {
             Self::Proxy(arguments) => arguments.run(),
         };
         let code = result.unwrap_or_else(|error| fail(&error, ExitCode::FAILURE));
-        log::flush();
+        log::flush(Duration::from_secs(1));
         code
     }
 }
@@ -109,11 +107,9 @@ fn exit_if_printing_fails() {
 
 /// `LANEBREAK_LOG=lanebreak=debug` prints each call and handler as it ends.
 fn log_if_asked() {
-    if let Some(filter) = std::env::var("LANEBREAK_LOG").ok().and_then(|text| text.parse::<Targets>().ok()) {
-        let printer = tracing_subscriber::fmt::layer()
-            .with_ansi(false)
-            .with_span_events(FmtSpan::CLOSE)
-            .with_writer(|| log::Log);
-        tracing_subscriber::registry().with(printer).with(filter).init();
+    match log::wanted().map(|wanted| log::filter(&wanted)) {
+        Some(Ok(filter)) => log::print(filter),
+        Some(Err(why)) => log::say(format_args!("lanebreak: {why}")),
+        None => {}
     }
 }

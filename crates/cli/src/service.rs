@@ -5,14 +5,11 @@ use std::io;
 use std::net::SocketAddr;
 
 use lanebreak::{Builder, Endpoint};
+use lanebreak_log::{self as log, say};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing::Level;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
-use crate::log::{self, Log, say};
 use crate::network::NetworkArguments;
 
 #[derive(clap::Args)]
@@ -30,6 +27,9 @@ pub struct ServiceArguments {
     network: NetworkArguments,
     #[arg(skip)]
     signals: Cell<Option<Signals>>,
+    /// Warnings wait for the address, which whoever started the command reads first.
+    #[arg(skip)]
+    log: Cell<Option<log::Hold>>,
 }
 
 impl ServiceArguments {
@@ -40,7 +40,9 @@ impl ServiceArguments {
         let builder =
             self.allow.iter().fold(builder, |builder, (role, methods)| builder.allow(role, methods));
         allow_all_descriptors();
-        log::detach()?;
+        self.log.set(log::detach()?);
+        // If `LANEBREAK_LOG` is set, its printer has started already.
+        log::print(log::filter("").map_err(anyhow::Error::msg)?);
         self.signals.set(Some(catch_signals()?));
         Ok(builder)
     }
@@ -59,11 +61,15 @@ impl ServiceArguments {
         finish: impl FnOnce(),
     ) -> anyhow::Result<()> {
         let mut signals = self.signals.take().expect("the endpoint was made by `builder`");
+        let log = self.log.take().expect("a command serves once");
         if let Some(address) = endpoint.admin_address() {
-            say(format_args!("metrics at http://{address}/metrics"));
+            log.say_first(format_args!("metrics at http://{address}/metrics"));
         }
-        say(format_args!("listening on {address}"));
-        print_warnings(endpoint);
+        log.say_first(format_args!("listening on {address}"));
+        drop(log);
+        for fallback in endpoint.fallbacks() {
+            tracing::warn!(target: "lanebreak", "falling back to {fallback}");
+        }
         for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
             reload_keys(endpoint);
         }
@@ -102,22 +108,6 @@ fn reload_keys(endpoint: &Endpoint) {
     });
     if !follows_a_file {
         say("no key file to reload");
-    }
-}
-
-/// Starts printing warnings, after the address that whoever started the command reads first. `LANEBREAK_LOG` has its own
-/// printer.
-fn print_warnings(endpoint: &Endpoint) {
-    let printer = tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(|| Log);
-    // h2 does not know of the ping with which `proxy out` cuts an upload, and warns of its answer.
-    let wanted = Targets::new().with_default(Level::WARN).with_target("h2::proto::ping_pong", Level::ERROR);
-    // The resolver warns of every lookup that fails, and a service only of the first.
-    let wanted = wanted.with_target("hickory", Level::ERROR);
-    if printer.log_internal_errors(false).finish().with(wanted).try_init().is_ok() {
-        endpoint
-            .fallbacks()
-            .iter()
-            .for_each(|fallback| tracing::warn!(target: "lanebreak", "falling back to {fallback}"));
     }
 }
 

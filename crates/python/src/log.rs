@@ -6,15 +6,13 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use lanebreak::fork::PerProcess;
 use pyo3::prelude::*;
 use tracing::{Level, Metadata};
-use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::fmt::{self, MakeWriter};
 use tracing_subscriber::prelude::*;
 
 /// More are dropped while Python is not taking them.
 const MAX_WAITING: usize = 1_024;
-/// The resolver warns of every lookup that fails, and a service only of the first.
-const WANTED_BY_DEFAULT: &str = "warn,lanebreak=info,hickory=error";
+const WANTED_BY_DEFAULT: &str = "lanebreak=info";
 
 /// In its parent's queue, a child of `fork` would wake the parent's reader, which it does not have.
 static LINES: PerProcess<Queue> = PerProcess::new();
@@ -68,9 +66,7 @@ impl MakeWriter<'_> for Lines {
 /// Keeps the lines from now on. `wanted` is a filter, as in `LANEBREAK_LOG`, whose spans are then logged as they end.
 #[pyfunction]
 pub fn collect_log(wanted: Option<&str>) -> PyResult<()> {
-    let filter: Targets = wanted.unwrap_or(WANTED_BY_DEFAULT).parse().map_err(|why| {
-        crate::error::setup(format!("cannot use LANEBREAK_LOG: {why}; try lanebreak=debug, or off"))
-    })?;
+    let filter = lanebreak_log::filter(wanted.unwrap_or(WANTED_BY_DEFAULT)).map_err(crate::error::setup)?;
     let format = fmt::layer().with_ansi(false).with_timer(()).with_level(false).with_target(false);
     let format = format.with_span_events(wanted.map_or(FmtSpan::NONE, |_| FmtSpan::CLOSE));
     // It fails in a child of `fork`, which has its parent's.

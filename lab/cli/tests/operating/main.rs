@@ -20,4 +20,5 @@ mod signal;
 mod support;
 #[path = "../common/transfer_wire.rs"]
 mod transfer_wire;
+mod warnings;
 mod wireshark;

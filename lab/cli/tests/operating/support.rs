@@ -97,6 +97,12 @@ impl Process {
         lines.find_map(|line| line.strip_prefix(start).map(String::from)).expect("it ended without saying so")
     }
 
+    /// All that it has yet to say.
+    #[allow(dead_code, reason = "the tests of operating use it")]
+    pub fn last_words(&mut self) -> String {
+        self.said.by_ref().map(|line| line.unwrap() + "\n").collect()
+    }
+
     pub fn signal(&self, signal: Signal) {
         crate::signal::signal(&self.child, signal);
     }
