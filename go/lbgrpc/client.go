@@ -80,14 +80,12 @@ func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 	) error {
 		call := unaryCall{endpoint: endpoint, conn: conn, maxSend: math.MaxInt32, maxReceive: maxReceiveBytes}
 		err := call.invoke(ctx, lanebreak.Call{Peer: peer, Method: method}, request, reply, options)
-		outcome := strings.Join(call.trailers[OutcomeKey], ",")
-		if outcome == notExecuted && status.Code(err) == codes.Unauthenticated {
+		if slices.Contains(call.trailers[OutcomeKey], notExecuted) && status.Code(err) == codes.Unauthenticated {
 			// The server wants the connection's credentials. But the connection may lead to another server.
 			if address, _ := addressOf(conn.Target()); peer == lanebreak.At(address) {
 				return byHTTP2(ctx, method, request, reply, conn, options...)
 			}
 		}
-		err = withClaim(err, outcome)
 		for _, option := range options {
 			switch option := option.(type) {
 			case grpc.HeaderCallOption:

@@ -1,14 +1,12 @@
 package lbgrpc
 
 import (
-	"slices"
+	"fmt"
 	"strings"
+	"unicode/utf8"
 
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/anypb"
 )
 
 // OutcomeKey is in the trailers of each status that the transport made, as "not-executed", "executed" or "unknown".
@@ -16,34 +14,20 @@ const OutcomeKey = "lanebreak-outcome"
 
 const notExecuted, outcomeUnknown = "not-executed", "unknown"
 
-// claim is a detail of each status in which the transport says whether the handler ran. Trailers do not travel with an error.
-var claim = &errdetails.ErrorInfo{Domain: "lanebreak", Reason: "OUTCOME_KNOWN"}
-
-// withClaim marks the status of a call that has this outcome.
-func withClaim(err error, outcome string) error {
-	if err == nil || outcome == "" || outcome == outcomeUnknown {
-		return err
-	}
-	// This fails only for the code OK.
-	marked, _ := status.Convert(err).WithDetails(claim)
-	return marked.Err()
-}
-
-func isClaim(detail *anypb.Any) bool {
-	var info errdetails.ErrorInfo
-	return detail.UnmarshalTo(&info) == nil && proto.Equal(&info, claim)
-}
-
-// sendable makes a handler's error fit to be sent. The outcome of a call that the handler made says nothing of its own. And
-// ServeHTTP panics on a status that has details, and text that is not UTF-8.
+// sendable makes a handler's error fit to be sent. The outcome of a call that the handler made says nothing of its own. The
+// library knows that too, but does not see the calls of the HTTP/2 listener. And ServeHTTP panics on a status that has details,
+// and text that is not UTF-8.
 func sendable(err error) error {
-	whole := status.Convert(err).Proto()
-	if len(whole.GetDetails()) == 0 || whole.Code == int32(codes.OK) {
+	given, _ := status.FromError(err)
+	if given.Code() == codes.OK {
 		return err
 	}
-	if slices.ContainsFunc(whole.Details, isClaim) {
-		whole.Code, whole.Details = int32(codes.Unknown), slices.DeleteFunc(whole.Details, isClaim)
-		whole.Message = "outcome unknown: another call, which this one relied on, failed: " + whole.Message
+	whole := given.Proto()
+	// The library ends the text of each status that claims an outcome so.
+	if strings.Contains(whole.Message, fmt.Sprintf("(lanebreak-%d)", whole.Code)) {
+		whole.Code, whole.Message = int32(codes.Unknown), "outcome unknown: another call, which this one relied on, failed: "+whole.Message
+	} else if len(whole.Details) == 0 || utf8.ValidString(whole.Message) {
+		return err
 	}
 	whole.Message = strings.ToValidUTF8(whole.Message, "\uFFFD")
 	return status.ErrorProto(whole)

@@ -43,8 +43,10 @@ func TestAHandlerThatPassesOnTheTransportsStatusEndsUnknown(t *testing.T) {
 		for err, wanted := range map[error]codes.Code{
 			refusal:                           codes.Unknown,
 			fmt.Errorf("paying: %w", refusal): codes.Unknown,
-			status.FromProto(status.Convert(refusal).Proto()).Err(): codes.Unknown,
-			status.Error(codes.Unavailable, "the handler's own"):    codes.Unavailable,
+			status.FromProto(status.Convert(refusal).Proto()).Err():    codes.Unknown,
+			status.Errorf(status.Code(refusal), "paying: %v", refusal): codes.Unknown,
+			status.Errorf(codes.Aborted, "paying: %v", refusal):        codes.Aborted,
+			status.Error(codes.Unavailable, "the handler's own"):       codes.Unavailable,
 		} {
 			returned <- err
 			if _, got := connect(t, dial, address).EmptyCall(t.Context(), nil); status.Code(got) != wanted || len(returned) > 0 {

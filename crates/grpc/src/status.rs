@@ -2,7 +2,8 @@
 //!
 //! Clients retry `UNAVAILABLE` by default, and some `RESOURCE_EXHAUSTED`. So those are only for a call whose
 //! handler has certainly not run. A status that a handler returns passes through untouched, unless the transport made it
-//! for another call: an outcome is stated only by the layer that knows it.
+//! for another call: an outcome is stated only by the layer that knows it. Such a status is known by its metadata, or by a
+//! [`mark`] in its text, since in most languages an error does not carry its trailers.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -66,17 +67,20 @@ pub fn not_executed(why: impl Display) -> Status {
 /// The handler has not run, and the same request would fare no better again.
 pub fn metadata_too_long() -> Status {
     let why = format!("not executed: the call's path and metadata are longer than {MAX_HEAD_BYTES} bytes");
-    labelled(Code::ResourceExhausted, NOT_EXECUTED, why)
+    labelled(Code::ResourceExhausted, NOT_EXECUTED, format!("{why} {}", mark(Code::ResourceExhausted)))
 }
 
 /// The handler has not run, and the call would fare no better again until `advice` is taken, which is cut to be brief.
+/// That leaves no room for a mark, but no client retries this code.
 pub fn misconfigured(advice: &str) -> Status {
-    labelled(Code::FailedPrecondition, NOT_EXECUTED, brief(advice.into()))
+    labelled(Code::FailedPrecondition, NOT_EXECUTED, brief(advice.into(), BRIEF_BYTES))
 }
 
 /// The handler has not run and never will, for a reason that has its own `code`.
 pub fn refused(code: Code, why: impl Display) -> Status {
-    labelled(code, NOT_EXECUTED, brief(format!("not executed: {why}")))
+    let mark = mark(code);
+    let why = brief(format!("not executed: {why}"), BRIEF_BYTES - "%20".len() - mark.len());
+    labelled(code, NOT_EXECUTED, format!("{why} {mark}"))
 }
 
 /// What `trailers` say of their call's outcome, if the transport made them.
@@ -107,16 +111,22 @@ pub fn unknown(why: impl Display) -> Status {
 
 /// [`unknown`], from a proxy that has heard nothing to show that the handler began.
 pub fn unanswered(why: impl Display) -> Status {
-    labelled(Code::Unknown, UNKNOWN, brief(format!("outcome unknown: {why}")))
+    labelled(Code::Unknown, UNKNOWN, brief(format!("outcome unknown: {why}"), BRIEF_BYTES))
 }
 
-/// Cuts it to [`BRIEF_BYTES`], as gRPC escapes it.
-fn brief(mut message: String) -> String {
+/// Ends the text of a status that claims an outcome. It names the code, so a handler that chooses another code is left alone.
+/// gRPC escapes none of its characters. `go/lbgrpc/status.go` looks for it too.
+fn mark(code: Code) -> String {
+    format!("(lanebreak-{})", code as i32)
+}
+
+/// Cuts it to `most_bytes`, as gRPC escapes it.
+fn brief(mut message: String, most_bytes: usize) -> String {
     let is_plain = |each: char| each.is_ascii_alphanumeric() || ".,:;-'()".contains(each);
     let mut bytes = 0;
     message.retain(|each| {
         bytes += if is_plain(each) { 1 } else { "%00".len() * each.len_utf8() };
-        bytes <= BRIEF_BYTES
+        bytes <= most_bytes
     });
     message
 }
@@ -144,7 +154,8 @@ pub fn of(error: &CallError, past_deadline: bool) -> Status {
         Failure::Unknown(_) => (Code::Unknown, UNKNOWN),
     };
     let code = if past_deadline { Code::DeadlineExceeded } else { code };
-    let mut status = labelled(code, outcome, error.to_string());
+    let message = if outcome == UNKNOWN { error.to_string() } else { format!("{error} {}", mark(code)) };
+    let mut status = labelled(code, outcome, message);
     if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
         status.metadata_mut().insert(PUSHBACK_KEY, (retry_after.as_millis() as u64).into());
     }
@@ -155,7 +166,7 @@ pub fn of(error: &CallError, past_deadline: bool) -> Status {
 /// became of that call says nothing of this one.
 pub fn disown(status: Status) -> Status {
     let mut metadata = status.metadata().clone().into_headers();
-    if !withdraw_outcome(&mut metadata) {
+    if !withdraw_outcome(&mut metadata, status.code(), status.message()) {
         return status;
     }
     let (message, details) = (format!("{PASSED_ON}{}", status.message()), status.details().to_vec().into());
@@ -164,18 +175,20 @@ pub fn disown(status: Status) -> Status {
 
 /// [`disown`], for a status that is already written as headers or trailers.
 pub fn disown_headers(headers: &mut HeaderMap) {
-    if !withdraw_outcome(headers) || headers.get(Status::GRPC_STATUS).is_none_or(|code| code == "0") {
+    let code = headers.get(Status::GRPC_STATUS).map_or(Code::Ok, |code| Code::from_bytes(code.as_bytes()));
+    let said = headers.get(Status::GRPC_MESSAGE).cloned().unwrap_or(HeaderValue::from_static(""));
+    if !withdraw_outcome(headers, code, &String::from_utf8_lossy(said.as_bytes())) || code == Code::Ok {
         return;
     }
-    let said = headers.get(Status::GRPC_MESSAGE).map_or(&[][..], HeaderValue::as_bytes);
-    let message = HeaderValue::from_bytes(&[PASSED_ON.as_bytes(), said].concat());
+    let message = HeaderValue::from_bytes(&[PASSED_ON.as_bytes(), said.as_bytes()].concat());
     headers.insert(Status::GRPC_MESSAGE, message.expect("two valid values make a valid one"));
     headers.insert(Status::GRPC_STATUS, (Code::Unknown as i32).into());
 }
 
 /// Returns whether there was a claim. "Unknown" is none, and is true of any call.
-fn withdraw_outcome(headers: &mut HeaderMap) -> bool {
-    let claims = headers.get_all(OUTCOME_KEY).iter().any(|outcome| outcome != UNKNOWN);
+fn withdraw_outcome(headers: &mut HeaderMap, code: Code, text: &str) -> bool {
+    let claims = headers.get_all(OUTCOME_KEY).iter().any(|outcome| outcome != UNKNOWN)
+        || code != Code::Ok && text.contains(&mark(code));
     if claims {
         headers.insert(OUTCOME_KEY, HeaderValue::from_static(UNKNOWN));
         headers.remove(PUSHBACK_KEY);

@@ -57,6 +57,25 @@ async fn a_handler_that_passes_on_another_calls_refusal_is_not_reported_as_not_e
     }
 }
 
+/// In most languages an error has a status's code and text, but not its trailers.
+#[tokio::test]
+async fn a_refusal_that_is_passed_on_without_its_metadata_is_recognised_unless_its_code_was_changed() {
+    let text = format!("cannot pay: {}", refusal().await.message());
+    let ways = |status: Status| {
+        let copy = status.clone();
+        let failing = tower::service_fn(move |_| std::future::ready(Err::<Response<Body>, _>(copy.clone())));
+        let in_headers = answering(move || status.clone().into_http().map(|()| Frames::of(stream::empty())));
+        [serve(Server::new(failing)), serve(in_headers)]
+    };
+    for server in ways(Status::unavailable(&text)) {
+        assert_invites_no_retry(channel_to(&server), "without metadata").await;
+    }
+    for server in ways(Status::aborted(&text)) {
+        let status = TalkClient::new(channel_to(&server)).say(Note::default()).await.unwrap_err();
+        assert_eq!((verdict(&status), status.message()), ((Code::Aborted, ""), &*text));
+    }
+}
+
 #[tokio::test]
 async fn a_proxy_is_believed_only_about_the_call_that_it_was_given() {
     let nobody = listener().await.1;
