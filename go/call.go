@@ -61,7 +61,7 @@ func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
 		case s.err != nil:
 			results[i].Err = s.err
 		case raw.error != nil:
-			results[i] = Result{Err: callError(ctx, raw.error), Member: C.GoString(raw.peer)}
+			results[i] = Result{Err: s.callError(ctx, raw.error), Member: C.GoString(raw.peer)}
 		case calls[i].Into != nil:
 			results[i].Response = calls[i].Into[:raw.response.length]
 		default:
@@ -90,10 +90,14 @@ func ended(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func callError(ctx context.Context, c *C.lb_error) error {
+func (s *submission) callError(ctx context.Context, c *C.lb_error) error {
 	err := copyError(c)
 	if err.cause == nil {
 		err.cause = ended(ctx)
+	}
+	// A call that cannot leave gives up shortly before its deadline, while it can still say "not executed".
+	if err.cause == nil && err.Outcome == ErrNotExecuted && time.Until(s.deadline) < s.deadline.Sub(s.began)/8 {
+		err.cause = context.DeadlineExceeded
 	}
 	return err
 }

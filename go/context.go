@@ -15,6 +15,8 @@ type handlerContext struct {
 	endpoint *Endpoint
 	request  *C.lb_request
 	deadline time.Time
+	// The sender of a one-way message waits only until it starts, so the deadline is not the context's.
+	isOneWay bool
 
 	starting sync.Once
 	started  context.Context
@@ -30,17 +32,27 @@ var cancelled = func() context.Context {
 
 func newContext(endpoint *Endpoint, request *C.lb_request, started time.Time) *handlerContext {
 	deadline := started.Add(time.Duration(request.time_left_us) * time.Microsecond)
-	return &handlerContext{endpoint: endpoint, request: request, deadline: deadline}
+	return &handlerContext{endpoint: endpoint, request: request, deadline: deadline, isOneWay: bool(C.lb_is_one_way(request))}
 }
 
-func (c *handlerContext) Deadline() (time.Time, bool) { return c.deadline, true }
-func (c *handlerContext) Done() <-chan struct{}       { return c.start().Done() }
-func (c *handlerContext) Err() error                  { return c.start().Err() }
-func (c *handlerContext) Value(key any) any           { return c.start().Value(key) }
+func (c *handlerContext) Deadline() (time.Time, bool) {
+	if c.isOneWay {
+		return time.Time{}, false
+	}
+	return c.deadline, true
+}
+
+func (c *handlerContext) Done() <-chan struct{} { return c.start().Done() }
+func (c *handlerContext) Err() error            { return c.start().Err() }
+func (c *handlerContext) Value(key any) any     { return c.start().Value(key) }
 
 func (c *handlerContext) start() context.Context {
 	c.starting.Do(func() {
-		c.started, c.cancel = context.WithDeadline(context.Background(), c.deadline)
+		if c.isOneWay {
+			c.started, c.cancel = context.WithCancel(context.Background())
+		} else {
+			c.started, c.cancel = context.WithDeadline(context.Background(), c.deadline)
+		}
 		var err error
 		c.token, err = c.endpoint.submit(c.cancel, func(token C.uint64_t) *C.lb_error { return C.lb_watch(c.request, token) })
 		if err != nil {

@@ -43,7 +43,7 @@ func (e *Endpoint) CallGRPC(ctx context.Context, call Call) ([]byte, error) {
 		e.hurry(s)
 	}
 	if failure := s.results[0].error; failure != nil {
-		return nil, callError(ctx, failure)
+		return nil, s.callError(ctx, failure)
 	}
 	return clone(s.results[0].response, s.deadline), nil
 }

@@ -40,9 +40,9 @@ import (
 // A submission is a step in C's terms.
 type submission struct {
 	arguments
-	calls    []C.lb_call
-	results  []C.lb_result
-	deadline time.Time
+	calls           []C.lb_call
+	results         []C.lb_result
+	began, deadline time.Time
 
 	// Once the library has it, token or err is set.
 	submitted sync.WaitGroup
@@ -53,7 +53,8 @@ type submission struct {
 func newSubmission(ctx context.Context, calls []Call) *submission {
 	s := &submission{calls: make([]C.lb_call, len(calls)), results: make([]C.lb_result, len(calls)), completed: make(chan struct{})}
 	// The time counts from here, however long the step then waits to enter the library.
-	s.deadline = time.Now().Add(C.LB_MAX_TIMEOUT_US * time.Microsecond)
+	s.began = time.Now()
+	s.deadline = s.began.Add(C.LB_MAX_TIMEOUT_US * time.Microsecond)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(s.deadline) {
 		s.deadline = deadline
 	}

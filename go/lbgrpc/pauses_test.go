@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -77,5 +80,46 @@ func TestAPauseGivesNoDeadlineToACallThatHasNone(t *testing.T) {
 	must(0, server.Kill())
 	if line := nextLine(); line != "" {
 		t.Error(line)
+	}
+}
+
+// The name has two servers. A timeout moves it on from the one that is paused.
+func TestACallStaysWithItsServerWhenTheNameMovesOn(t *testing.T) {
+	if target := os.Getenv("TARGET"); target != "" {
+		expect(t.Context(), t, connect(t, lbgrpc.NewClient, target), codes.OK, "", grpc.WaitForReady(true))
+		return
+	}
+	if address := os.Getenv("SERVER_ADDRESS"); address != "" {
+		serve(t, lbgrpc.NewServer(), address, func(context.Context) error {
+			fmt.Println("began")
+			time.Sleep(4 * time.Second)
+			return nil
+		})
+		select {}
+	}
+	hosts := filepath.Join(t.TempDir(), "hosts")
+	must(0, os.WriteFile(hosts, []byte("127.0.0.1 kv.test\n127.0.0.2 kv.test\n"), 0o600))
+	withHosts := func(command ...string) *exec.Cmd {
+		wrapper := []string{"--mount", "sh", "-c", `mount --bind "$0" /etc/hosts && exec "$@"`, hosts}
+		return exec.CommandContext(t.Context(), "unshare", append(wrapper, command...)...)
+	}
+	if withHosts("true").Run() != nil {
+		fmt.Println("SKIPPED: a test of names, which needs root")
+		t.SkipNow()
+	}
+	_, port, _ := strings.Cut(freeAddress(t), ":")
+	for _, host := range []string{"127.0.0.1:", "127.0.0.2:"} {
+		server, nextLine := inAnotherProcess(t, host+port)
+		go func() {
+			if nextLine() == "began" && server.Signal(syscall.SIGSTOP) == nil {
+				time.Sleep(3 * time.Second)
+				_ = server.Signal(syscall.SIGCONT)
+			}
+		}()
+	}
+	client := withHosts(os.Args[0], "-test.run=^"+t.Name()+"$")
+	client.Env = append(os.Environ(), "TARGET=kv.test:"+port, "RESOLV_MULTI=on")
+	if said, err := client.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
 	}
 }

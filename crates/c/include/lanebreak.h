@@ -340,6 +340,9 @@ bool lb_expire(lb_request *request);
 // Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then. False for NULL.
 bool lb_is_cancelled(const lb_request *request);
 
+// Whether this is a one-way message. Its sender has been told that it runs, so its time does not run out. False for NULL.
+bool lb_is_one_way(const lb_request *request);
+
 // Has lb_poll give `token` if the caller gives up before the request is answered, and otherwise never. The request must still
 // be answered. This replaces any earlier watch of it.
 lb_error *lb_watch(lb_request *request,

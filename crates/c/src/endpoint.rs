@@ -1,7 +1,7 @@
 //! An endpoint with its one completion queue, from its opening until it is freed.
 
 use std::ffi::{CString, c_char, c_int, c_void};
-use std::mem::{self, MaybeUninit};
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
 use std::sync::{Arc, Once};
@@ -95,8 +95,12 @@ impl lb_endpoint {
         let Some(Event::Call(job)) = event else {
             return Some(lb_completion { token, request: ptr::null_mut(), job: None });
         };
-        let job =
-            lb_job { job, method: self.methods[token as usize].clone(), queue: Arc::downgrade(&self.queue) };
+        let job = lb_job {
+            job,
+            method: self.methods[token as usize].clone(),
+            queue: Arc::downgrade(&self.queue),
+            owner: self.owner,
+        };
         Some(match self.gives_jobs {
             true => lb_completion { token: 0, request: ptr::null_mut(), job: Some(Box::new(job)) },
             false => lb_completion { token: 0, request: job.start()?, job: None },
@@ -117,6 +121,8 @@ impl Drop for lb_endpoint {
         while !self.queue.has_ended() {
             self.queue.drain(usize::MAX, Duration::MAX);
         }
+        // The process may be about to exit.
+        lanebreak_log::flush(Duration::from_millis(50));
     }
 }
 
@@ -135,8 +141,14 @@ impl Owner {
         if self.0 == Process::current() { Ok(()) } else { Err(mistake()) }
     }
 
+    /// Gives `value` back, unless this is a child.
+    pub fn claim<T>(self, value: T) -> Result<T> {
+        let value = ManuallyDrop::new(value);
+        self.check().map(|()| ManuallyDrop::into_inner(value))
+    }
+
     pub fn free<T>(self, value: T) {
-        if self.check().is_ok() { error::free(value) } else { mem::forget(value) }
+        error::free(self.claim(value));
     }
 }
 
@@ -170,8 +182,10 @@ pub unsafe extern "C" fn lb_open(
             let pairs = (*array(settings, count, "settings")?).iter().map(pair);
             (text(address, "address")?, pairs.collect::<Result<Vec<_>>>()?)
         };
-        settings::start_log()?;
-        *place = Some(open_aside(|| lb_endpoint::open(address, Settings::parse(&pairs)?))?);
+        *place = Some(open_aside(|| {
+            settings::start_log()?;
+            lb_endpoint::open(address, Settings::parse(&pairs)?)
+        })?);
         Ok(())
     })
 }

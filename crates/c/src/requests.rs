@@ -10,7 +10,7 @@ use lanebreak::{Bytes, Job, Request, Responder, Status};
 use lanebreak_completion::{Loans, Operation};
 
 use crate::arguments::{lb_bytes, required, text};
-use crate::endpoint::{Event, Queue};
+use crate::endpoint::{Event, Owner, Queue};
 use crate::error::{self, Result, guard, lb_error};
 
 /// A whole request. It lasts until it is answered, which any thread may do, but only one may use it at a time.
@@ -38,6 +38,7 @@ pub struct Incoming {
     /// `None` once it has been answered.
     responder: Option<Responder>,
     queue: Weak<Queue>,
+    owner: Owner,
 }
 
 /// A request that has not been executed yet.
@@ -45,20 +46,21 @@ pub struct lb_job {
     pub job: Job,
     pub method: Arc<str>,
     pub queue: Weak<Queue>,
+    pub owner: Owner,
 }
 
 /// Frees a job, and gives its request, which counts as executed from now on. NULL if it is too late for that, and for NULL.
 #[unsafe(no_mangle)]
 pub extern "C" fn lb_start(job: Option<Box<lb_job>>) -> *mut lb_request {
     let mut request = None;
-    guard(|| required(job, "job").map(|job| request = job.start()));
+    guard(|| required(job, "job").and_then(|job| job.owner.claim(job)).map(|job| request = job.start()));
     request.unwrap_or(ptr::null_mut())
 }
 
 impl lb_job {
     /// Gives the request to C.
     pub fn start(self) -> Option<*mut lb_request> {
-        let Self { job, method, queue } = self;
+        let Self { job, method, queue, owner } = self;
         queue.upgrade().filter(|queue| !queue.is_closed())?;
         let (request, responder) = job.start()?;
         let role = request.role().unwrap_or("");
@@ -69,8 +71,15 @@ impl lb_job {
         let time_left_us = request.deadline().saturating_duration_since(Instant::now()).as_micros() as u64;
         let view = lb_request { method, body, metadata, peer, role, time_left_us };
         Some(
-            Box::into_raw(Box::new(Incoming { view, _text, request, responder: Some(responder), queue }))
-                .cast(),
+            Box::into_raw(Box::new(Incoming {
+                view,
+                _text,
+                request,
+                responder: Some(responder),
+                queue,
+                owner,
+            }))
+            .cast(),
         )
     }
 }
@@ -78,7 +87,9 @@ impl lb_job {
 impl Incoming {
     unsafe fn take(request: *mut lb_request) -> Result<Box<Self>> {
         // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
-        Ok(unsafe { Box::from_raw(required(ptr::NonNull::new(request), "request")?.as_ptr().cast()) })
+        let this: Box<Self> =
+            unsafe { Box::from_raw(required(ptr::NonNull::new(request), "request")?.as_ptr().cast()) };
+        this.owner.claim(this)
     }
 
     fn responder(&mut self) -> Responder {
@@ -161,6 +172,14 @@ pub unsafe extern "C" fn lb_is_cancelled(request: *const lb_request) -> bool {
     unsafe { request.cast::<Incoming>().as_ref() }.is_some_and(|request| request.request.is_cancelled())
 }
 
+/// Whether this is a one-way message. Its sender has been told that it runs, so its time does not run out. False for NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_is_one_way(request: *const lb_request) -> bool {
+    // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
+    let request = unsafe { request.cast::<Incoming>().as_ref() };
+    request.and_then(|request| request.responder.as_ref()).is_some_and(Responder::is_one_way)
+}
+
 /// Has lb_poll give `token` if the caller gives up before the request is answered, and otherwise never. The request must still
 /// be answered. This replaces any earlier watch of it.
 #[unsafe(no_mangle)]
@@ -168,6 +187,7 @@ pub unsafe extern "C" fn lb_watch(request: *mut lb_request, token: u64) -> Optio
     guard(|| {
         // SAFETY: the caller's pointer is null, or comes from `lb_job::start`.
         let request = required(unsafe { request.cast::<Incoming>().as_mut() }, "request")?;
+        request.owner.check()?;
         let waker = Watch::waker(request.queue.clone(), token);
         let context = &mut Context::from_waker(&waker);
         if request.responder.as_mut().is_some_and(|it| it.poll_cancelled(context).is_ready()) {

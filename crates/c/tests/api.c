@@ -332,6 +332,25 @@ static void a_child_of_fork_is_refused_and_harms_nothing(void) {
     lb_results_free(&result, 1);
 }
 
+static void a_child_of_fork_cannot_answer_its_parents_request(void) {
+    lb_result result;
+    OK(lb_submit(client, &call, &result, 1, 0, 1));
+    lb_request *request = next(server).request;
+    // As above.
+    usleep(200000);
+    pid_t child = fork();
+    if (!child) {
+        INVALID(lb_respond(request, (lb_bytes){"child", 5}));
+        _exit(0);
+    }
+    OK(lb_respond(request, (lb_bytes){"parent", 6}));
+    completes(client, 1);
+    int status;
+    waitpid(child, &status, 0);
+    assert(status == 0 && is(result.response, "parent"));
+    lb_results_free(&result, 1);
+}
+
 static void ping(const char *address) {
     lb_result result;
     OK(lb_step(client, &(lb_call){.peer = address, .method = "lanebreak.ping"}, &result, 1, 0));
@@ -548,6 +567,7 @@ int main(void) {
         a_bad_call_stops_its_step_before_any_has_left,
         every_function_refuses_what_it_cannot_use,
         a_child_of_fork_is_refused_and_harms_nothing,
+        a_child_of_fork_cannot_answer_its_parents_request,
         a_signal_that_is_blocked_after_opening_waits_for_the_program,
         a_signal_ends_a_poll,
         one_signal_ends_a_poll_that_spins_or_reads,

@@ -56,6 +56,14 @@ func native(address string) transport {
 		"fail": func(context.Context, *lanebreak.Request) ([]byte, error) {
 			return nil, &lanebreak.Status{Code: 7, Message: "on purpose"}
 		},
+		"outstay": func(ctx context.Context, _ *lanebreak.Request) ([]byte, error) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(2500 * time.Millisecond):
+			}
+			fmt.Println(ctx.Err())
+			return nil, nil
+		},
 		"hang": func(ctx context.Context, _ *lanebreak.Request) ([]byte, error) {
 			fmt.Println("started")
 			<-ctx.Done()

@@ -13,8 +13,8 @@ use lanebreak_grpc::{ROLE_KEY, Server};
 
 use super::lines;
 use crate::arguments::{lb_bytes, required, text};
-use crate::endpoint::{Event, Queue, lb_endpoint};
-use crate::error::{self, Result, guard, invalid, lb_error};
+use crate::endpoint::{Event, Owner, Queue, lb_endpoint};
+use crate::error::{Result, guard, invalid, lb_error};
 use crate::requests::Watch;
 
 /// With the setting "grpc", lb_poll gives this token once for each request that lb_grpc_take has.
@@ -40,6 +40,7 @@ struct Taken {
     view: lb_grpc_request,
     _viewed: ([CString; 3], [Vec<u8>; 2]),
     responder: Responder,
+    owner: Owner,
 }
 
 /// An endpoint's gRPC server, and the requests that C has yet to take.
@@ -77,13 +78,14 @@ impl Taken {
         let [headers, message] = bytes.each_ref().map(|bytes| lb_bytes::of(bytes));
         let view =
             lb_grpc_request { method, headers, message, peer, role, time_left_us: time_left_us.unwrap_or(0) };
-        Some(Box::new(Self { view, _viewed: (texts, bytes), responder }))
+        Some(Box::new(Self { view, _viewed: (texts, bytes), responder, owner: Owner::this_process() }))
     }
 }
 
 unsafe fn responder<'a>(request: *mut lb_grpc_request) -> Result<&'a mut Responder> {
     // SAFETY: the caller's pointer is null, or comes from `lb_grpc_take`.
-    Ok(&mut required(unsafe { request.cast::<Taken>().as_mut() }, "request")?.responder)
+    let taken = required(unsafe { request.cast::<Taken>().as_mut() }, "request")?;
+    taken.owner.check().map(|()| &mut taken.responder)
 }
 
 /// Gives the next request. NULL if there is none, or its caller has given up. lb_poll gives `token` if the caller gives up
@@ -151,6 +153,7 @@ pub unsafe extern "C" fn lb_grpc_refuse(
 pub unsafe extern "C" fn lb_grpc_free(request: *mut lb_grpc_request) {
     if !request.is_null() {
         // SAFETY: the caller's pointer comes from `lb_grpc_take`.
-        error::free(unsafe { Box::from_raw(request.cast::<Taken>()) });
+        let taken = unsafe { Box::from_raw(request.cast::<Taken>()) };
+        taken.owner.free(taken);
     }
 }

@@ -165,6 +165,11 @@ impl Responder {
         self.cancellation.is_set()
     }
 
+    /// Whether this is a one-way message, whose sender has been told that it runs and waits no more.
+    pub fn is_one_way(&self) -> bool {
+        self.is_one_way
+    }
+
     /// Ready once the caller has cancelled or given up.
     pub fn poll_cancelled(&mut self, context: &mut Context<'_>) -> Poll<()> {
         self.cancellation.waker.register(context.waker());
