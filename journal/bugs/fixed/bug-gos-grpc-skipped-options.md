@@ -1,0 +1,27 @@
+# Go's gRPC calls skipped a limit on headers, and mishandled credentials and four other options
+
+Found as: an independent review, clients-12 and clients-14 (and part of the warning C19)
+
+## How it showed
+
+Per-call credentials got no `RequestInfo`, and their status was replaced. `WithPerRPCCredentials` and `MaxHeaderListSize` had no effect. A compressed response ended `INTERNAL`, and `SetSendCompressor` failed.
+`UnknownServiceHandler` was never reached, and a header that had been sent was lost at a deadline.
+
+## Cause
+
+grpc-go does all of these in its HTTP/2 transport, which neither `ServeHTTP` nor a last interceptor passes through.
+
+## Fix
+
+`lbgrpc` does each as that transport does. Credentials that need security travel only on an endpoint with keys.
+Sending `grpc-accept-encoding` was not enough, since `ServeHTTP` ignores it, so an interceptor tells the server. grpc-go does not list its compressors, so a client offers only those of five usual names that it has.
+
+## Test
+
+`TestOptionsHaveTheSameEffectAsOverHTTP2` and `TestCredentialsThatNeedSecurityTravelOnlyWithKeys` in `go/lbgrpc/options_test.go`:
+
+    scripts/test languages
+
+## Cost
+
+A client that gives the same credentials to both its connection and its call now sends them twice, as on HTTP/2.
