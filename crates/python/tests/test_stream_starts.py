@@ -1,4 +1,4 @@
-"""A generator starts only while its client waits, and a stream whose generator never started does not say that it did."""
+"""A generator starts only while its client waits, and a stream that never started does not say that it did."""
 
 import signal
 import subprocess
