@@ -171,9 +171,13 @@ def test_a_server_that_wakes_from_a_pause_runs_no_call_of_a_key_that_was_removed
 
 
 BUSY_SERVER = """
-import lanebreak, sys, time
+import lanebreak, os, sys, time
 note = lambda request: print(request.role)
-handlers = {"hold": lambda _: time.sleep(1), "call": note, "long_call": lanebreak.long_running(note)}
+def until_rewritten(_):
+    while open(os.environ["LANEBREAK_KEY_FILE"]).read() == first:
+        time.sleep(0.01)
+first = open(os.environ["LANEBREAK_KEY_FILE"]).read()
+handlers = {"hold": until_rewritten, "call": note, "long_call": lanebreak.long_running(note)}
 with lanebreak.Endpoint("127.0.0.1:0", handlers, handler_threads=1) as server:
     print(server.address, flush=True)
     sys.stdin.read()
@@ -194,6 +198,7 @@ def test_a_request_that_waited_through_a_pause_does_not_start_if_its_key_was_rem
         call = pool.submit(getattr(reader, way), address, way)
         time.sleep(0.05)
         server.send_signal(signal.SIGSTOP)
+        os.waitpid(server.pid, os.WUNTRACED)
         rewrite(keys["writer"])
         time.sleep(1.2)
         server.send_signal(signal.SIGCONT)

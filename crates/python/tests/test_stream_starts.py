@@ -96,7 +96,12 @@ def test_closing_a_client_cancels_its_long_call_that_waits_for_a_thread(client, 
 
 PAUSED_SERVER = """
 import lanebreak, sys, time
-handlers = {"hold": lambda _: time.sleep(2), "note": lanebreak.long_running(lambda _: print("ran"))}
+def until_paused(_):
+    before = time.monotonic()
+    while (now := time.monotonic()) < before + 2:
+        before = now
+        time.sleep(0.01)
+handlers = {"hold": until_paused, "note": lanebreak.long_running(lambda _: print("ran"))}
 with lanebreak.Endpoint("127.0.0.1:0", handlers | {"last": lambda _: b""}, handler_threads=1) as server:
     print(server.address, flush=True)
     sys.stdin.read()
