@@ -30,3 +30,6 @@ A long call that waited for a thread ran after Ctrl-C had closed its client, and
 
 An independent review still saw a third of the waiting streams start after `close` (guards-8). The first test had passed by chance. The `Close` now left, but the endpoint's close cancelled it like any call, and a server that read both together never started it.
 An urgent call now runs though it has been cancelled. The test closes twelve clients, and failed before that.
+
+The test of the pause then failed 4 runs of 12 on a loaded machine. The first guess was that its handler had stopped waiting before the pause. It had not: the client's `Close` lay in the socket, and counted as news of a live client until the stream's task had run.
+A `Close` now renews nothing.

@@ -269,7 +269,7 @@ fn answer_heartbeat(table: &Table, call: &Request) -> Result<Bytes, HandlerError
     table.note_key(client, call.access());
     let find = |id| table.find(Key { client, id }, heard_at);
     if ask == Ask::Close {
-        find(id)?.close();
+        table.close(Key { client, id })?;
         return Ok(Bytes::new());
     }
     let forgotten = Vec::from_iter(wire::pinged(call.body()).filter(|&id| find(id).is_err()));

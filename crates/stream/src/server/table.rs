@@ -114,6 +114,13 @@ impl Table {
         Ok(stream)
     }
 
+    /// Its client has gone, so this renews nothing. Otherwise its work could start before its task has ended it.
+    pub fn close(&self, key: Key) -> Result<(), Refused> {
+        let clients = self.clients();
+        let stream = clients.get(&key.client).and_then(|client| client.streams.get(&key.id));
+        stream.map(|stream| stream.close()).ok_or(Refused::Forgotten)
+    }
+
     /// Ties the streams of a client to the key that it has shown.
     pub fn note_key(&self, client: ClientId, access: &Access) {
         if let Some(client) = self.clients().get_mut(&client) {
