@@ -232,7 +232,7 @@ impl Draft {
 
     fn is_in_place(&self, stamps: &Stamps) -> Result<(), TransferError> {
         // A program that was removing the draft goes on under its new name.
-        if let Some(path) = self.check().missing(&stamps) {
+        if let Some(path) = self.check().missing(stamps) {
             return Err(TransferError::Displaced {
                 reason: format!("{path:?} was removed from it just then"),
             });
