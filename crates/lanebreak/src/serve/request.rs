@@ -167,7 +167,7 @@ impl Responder {
 
     /// Whether this is a one-way message, whose sender has been told that it runs and waits no more.
     pub fn is_one_way(&self) -> bool {
-        self.is_one_way
+        self.receipt.is_some()
     }
 
     /// Ready once the caller has cancelled or given up.
