@@ -13,6 +13,7 @@ A survey skipped every name with a draft's prefix.
 ## Fix
 
 It skips only those that go on with a draft's hash. Any other fails the copy with an error that names the file, since no served name may have that prefix.
+The first fix asked for 32 digits. A review pointed out that 0.1.0 could leave a name with 16: `drafts_of_every_release_are_left_out`.
 
 ## Test
 

@@ -63,3 +63,13 @@ fn a_file_whose_name_only_begins_like_a_drafts_is_refused_and_not_left_out() {
     let error = finish(client.push(&server, "model", "copy")).unwrap_err();
     assert!(error.to_string().contains("notes.txt\" is reserved"), "{error}");
 }
+
+#[test]
+fn drafts_of_every_release_are_left_out() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    for digits in [16, 32] {
+        write(client.path(&format!("model/.lanebreak-draft-{}", "f".repeat(digits))), 10);
+    }
+    finish(client.push(&server, "model", "copy")).unwrap();
+    assert!(names(&server.path("copy")).is_empty());
+}
