@@ -5,9 +5,10 @@ import os
 import time
 from pathlib import Path
 
-import lanebreak
 import pytest
 from hosts import Host, use_new_key
+
+import lanebreak
 
 SERVER = "127.0.0.1:7400"
 

@@ -402,7 +402,8 @@ static void *signal_a_spinner(void *poller) {
         clock_gettime(clock, &now);
     } while ((now.tv_sec - began.tv_sec) * 1000000000 + now.tv_nsec - began.tv_nsec < 50000000);
     pthread_kill(*(pthread_t *)poller, SIGALRM);
-    for (time_t signalled = time(NULL); !has_polled; ping(lb_address(server))) assert(time(NULL) - signalled < PATIENCE_MS / 1000);
+    for (time_t signalled = time(NULL); !has_polled; ping(lb_address(server)))
+        assert(time(NULL) - signalled < PATIENCE_MS / 1000);
     return NULL;
 }
 
