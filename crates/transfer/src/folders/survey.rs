@@ -192,8 +192,10 @@ impl Tree {
                     let path = folder.strip_suffix('/').ok_or(io::ErrorKind::NotFound)?;
                     found.retain(|(entry, _): &(Entry, _)| entry.path != path);
                 }
-                if name.starts_with(DRAFT_PREFIX) {
-                    if is_a_drafts_name(&name) {
+                if let Some(rest) = name.strip_prefix(DRAFT_PREFIX) {
+                    // What 0.1.0 left has fewer digits.
+                    if is_a_drafts_name(&name) || rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 16
+                    {
                         continue;
                     }
                     return Err(io::Error::other(format!(
