@@ -225,3 +225,20 @@ fn blocks_are_taken_from_a_file_that_has_since_got_a_new_header_and_grown() {
     assert_eq!(finish(client.pull(&server, "model", "step-2")).unwrap().resumed_bytes, 5 * MIB as u64);
     assert!(client.has("step-2", &contents(&server.path("model"))));
 }
+
+#[test]
+fn a_folder_that_is_replaced_by_a_much_smaller_one_during_a_pull_arrives_as_that() {
+    let (client, server) = (Host::client(), Host::slow_server());
+    write(server.path("next/shard-0"), MIB);
+    let pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    let (here, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(here, server.path("model"), here, server.path("next"), swap).unwrap();
+    let result = finish(pull);
+    assert!(result.is_ok() || !client.path("copy").exists());
+    lanebreak_test_support::expect_failure("bug-a-pull-fails-if-its-folder-shrinks", "Changed", || {
+        assert!(!matches!(result, Err(TransferError::Changed)), "it ended as Changed");
+    });
+    finish(client.pull(&server, "model", "copy")).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
+}
