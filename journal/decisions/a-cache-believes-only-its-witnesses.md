@@ -20,8 +20,9 @@ A *view* lists the members' names, and the process that has each. Views have no 
 Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which knew of A's view. W entered the writer's view, and the writer waited.
 A reader's check of A is younger than that wait. If W answered it, A heard of the view, and forgot the key. If W was silent or had restarted, A went a lease without being told that it was a member, and hides the key.
 
-Three details follow from what a lookup may cost:
+Four details limit what a stray client or server may cost:
 
+- Each view inherits a *lineage* from the one before. Rules 1 to 3 do not follow a view of another lineage, so [two caches](../bugs/fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md) stay apart.
 - Only a store, delete or clear claims a view, or else a client that sees its own members change after the servers agreed with it. So a lookup with a wrong list removes nothing.
 - A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind, until a writer has delivered them.
 - Rule 4 does not apply to a server that fixed lists name by its address, since nothing can lead its clients elsewhere. If such a list is edited and edited back, it has only the other four rules.
@@ -67,6 +68,8 @@ The first random walks had too few faults to notice that rule 4 was gone. With m
 Three were a bug: a server that was cut off goes on in a view that the others have already heard of, so after the heal they kept keys that it had changed since. That added the second sentence of rule 2.
 In the other twelve the writer reached only a witness that had never learnt that it was one. That is history 1, and the model's excuse was widened to say so.
 
+One more walk of 200,000 had a client pause between hearing a witness and telling the server. Testimony now expires after a lease.
+
 Reading those traces showed another bug. A reader kept its floor after a writer had delivered the news, and so missed that server's older values for good.
 
 A wrong guess: that the servers are settled two seconds after the last fault. The model found that a client which alone knows of a former member delivers that news only once the servers are in its own view, which costs some values a second time.
@@ -83,5 +86,5 @@ Measured from Python on four shared cores, once each, so the times are rough.
 
 - A client has one more thread. Its work at each heartbeat grows with the square of the servers.
 - A fixed list now takes part too. A batch that needs a round may wait once for another server's silence: 0.25 s with a list of addresses, and otherwise `timeout`.
-- Clients need servers of this version. Older clients with a fixed list work as before.
+- Clients need servers of this version, and say so. Older clients with a fixed list work as before, but those with a service miss until they are upgraded. Serving both would mean keeping the epochs, old values and all.
 - Histories 2 and 3 lose values that were kept before.

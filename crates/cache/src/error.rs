@@ -16,7 +16,9 @@ pub enum Error {
     KeyTooLong(usize),
     #[error("an empty value cannot be cached: give at least one byte")]
     EmptyValue,
-    #[error("{0} does not answer as a cache does; check that `lanebreak cache` listens there")]
+    #[error(
+        "{0} does not answer as a cache does; check that `lanebreak cache` of this version listens there"
+    )]
     NotACache(String),
     #[error(
         "the key is moving, since the cache's servers have changed or its clients disagree on them; try again in two seconds"

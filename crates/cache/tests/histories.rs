@@ -281,7 +281,9 @@ fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_ol
     expect_failure("bug-caches-that-never-meet-keep-each-others-old-values", "old values came back", || {
         assert_eq!(User::new("engine", &[a]).count("old"), 0, "old values came back");
     });
-    assert_eq!(User::new("engine", &[a, b]).count("old"), 0);
+    let user = User::new("engine", &[a, b]);
+    user.store("last");
+    assert_eq!((user.count("last"), User::new("engine", &[a]).count("old")), (KEYS, 0));
 }
 
 #[test]
@@ -339,4 +341,42 @@ fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_t
     let kept = User::new("engine", &[a, b, c]).count("value");
     assert!(before < kept);
     eventually("the router found all that was kept", || router.count("value") == kept);
+}
+
+#[test]
+fn a_server_that_two_caches_take_for_their_own_costs_neither_the_values_of_its_others() {
+    let [a, of_a, b, of_b, successor] = &mut nodes();
+    let (first, second) = (User::new("engine", &[a, of_a]), User::new("engine", &[b, of_b]));
+    let on = |user: &User, node: &Node, keys: &mut dyn Iterator<Item = String>| {
+        Vec::from_iter(keys.filter(|key| user.0.server_of(key) == node.address.to_string()))
+    };
+    let use_server = |user: &User, node: &Node| {
+        let key = &on(user, node, &mut keys().map(|key| key + "'"))[0];
+        eventually("it could store there", || block_on(user.0.set([(key, "more")])) == [Ok(())]);
+    };
+    first.store("first");
+    second.store("second");
+    let before = [a.keys(), b.keys()];
+
+    // A server of the second restarts at an address that the first still lists.
+    of_a.restart();
+    second.follow(&[b, of_a]);
+    [&first, &second, &first, &second].into_iter().for_each(|user| use_server(user, of_a));
+    first.follow(&[a, successor]);
+    for _ in 0..2 {
+        use_server(&first, successor);
+        use_server(&second, of_a);
+    }
+    assert_eq!([a.keys(), b.keys()], before);
+    assert!(first.count("first") > 0 && second.count("second") > 0);
+}
+
+#[test]
+fn a_server_of_an_earlier_version_is_called_that() {
+    let [a] = &mut nodes();
+    a.silence();
+    let refuse = Handler::inline(|_| Err("this cache has no such method or ticket".into()));
+    a.endpoint = Some(as_role("engine").handle_others(refuse).bind(a.address).unwrap());
+    let error = block_on(User::new("engine", &[a]).0.exists(["key"])).remove(0).unwrap_err();
+    assert!(error.to_string().contains("of this version"), "{error}");
 }

@@ -68,9 +68,13 @@ impl Remote {
 
     /// Succeeds if a cache answers. Like any short call, it waits for a restart and remembers an outage.
     pub async fn greet(&self) -> Result<(), Error> {
-        let response =
-            self.persist(|| self.short_call(wire::CONFER, wire::encode(&Query::default()))).await?;
-        wire::decode::<Reply>(&response).map(drop).ok_or_else(|| self.not_a_cache())
+        match self.persist(|| self.short_call(wire::CONFER, wire::encode(&Query::default()))).await {
+            Ok(response) if wire::decode::<Reply>(&response).is_some() => Ok(()),
+            Ok(_) | Err(CallError { failure: Failure::Executed(Fault::Handler(_)), .. }) => {
+                Err(self.not_a_cache())
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// The short call about a `list` of keys. It gives [`Error::Moving`] if the permit is out of date.

@@ -83,6 +83,7 @@ impl Ledger {
             }
             if let Some(Testimony { as_of, present, update }) = query.testimony
                 && (may_change || update.is_none())
+                && now.saturating_sub(as_of) < LEASE
             {
                 let as_of = as_of.min(now);
                 self.call_the_roll(&present, as_of, stamp, now);
@@ -147,6 +148,11 @@ impl Ledger {
             *known = (known.0.max(term), stamp);
         }
         if let Some(view) = enter {
+            let is_another_cache =
+                |ours: &View| ours.lineage != view.lineage && !ours.members().eq(view.members());
+            if self.views.last().is_some_and(|(ours, _)| is_another_cache(ours)) {
+                self.floor = stamp;
+            }
             self.cut(&view, stamp);
             self.views.push((view, now));
             self.version.term += 1;
@@ -161,7 +167,7 @@ impl Ledger {
         // Whoever could not reach this server has changed none of its keys.
         let held = |member| self.views.last().and_then(|(ours, _)| ours.seat(member)?.run());
         let (ours, theirs): (Vec<_>, Vec<_>) = view
-            .0
+            .seats
             .iter()
             .partition(|seat| seat.run().or_else(|| held(seat.member)) == Some(self.version.run));
         let members = |seats: Vec<&Seat>| Vec::from_iter(seats.iter().map(|seat| seat.member));
@@ -182,7 +188,8 @@ impl Ledger {
     }
 
     fn trim(&mut self) {
-        let seats = |views: &[(View, Duration)]| views.iter().map(|(view, _)| view.0.len()).sum::<usize>();
+        let seats =
+            |views: &[(View, Duration)]| views.iter().map(|(view, _)| view.seats.len()).sum::<usize>();
         while self.views.len() > MAX_VIEWS || self.views.len() > 2 && seats(&self.views) > MAX_SEATS_IN_VIEWS
         {
             self.views.remove(0);

@@ -29,7 +29,7 @@ impl Query {
     pub fn is_within_limits(&self) -> bool {
         self.testimony.iter().flat_map(|it| &it.update).all(|Update { news, enter, .. }| {
             news.views.len() <= MAX_VIEWS
-                && news.views.iter().chain(enter).all(|view| view.0.len() <= MAX_SERVERS)
+                && news.views.iter().chain(enter).all(|view| view.seats.len() <= MAX_SERVERS)
         })
     }
 }
@@ -37,7 +37,7 @@ impl Query {
 /// What a client has found at the other servers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimony {
-    /// None of it is older.
+    /// None of it is older. After a lease it counts for nothing.
     pub as_of: Duration,
     /// They answered, and have entered no view that this server will not have heard of after the `update`.
     pub present: BTreeSet<Run>,

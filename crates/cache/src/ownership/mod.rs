@@ -12,6 +12,8 @@
 //!    member, it hides what it holds until each witness has been heard. One that a fixed list names by its address need not.
 //! 5. **Wait.** A key whose last owner cannot be reached is changed only after a [`HANDOVER`]. By then rule 3 or 4 covers it.
 //!
+//! Rules 1 to 3 stop at the edge of a cache, which a view's lineage marks. So a server that passes from one cache to another costs only its own keys.
+//!
 //! `ledger` is a server's part, and `survey` a client's. journal/decisions/a-cache-believes-only-its-witnesses.md has the reasons.
 
 mod agreement;

@@ -48,20 +48,31 @@ impl PartialEq for Seat {
     }
 }
 
-/// Its seats are in the order of the members' names.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct View(pub Vec<Seat>);
+/// Tells one cache from another that has the same key. Each view inherits it from the one before, and the first takes a run's number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(pub Run);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub lineage: Lineage,
+    /// In the order of the members' names.
+    pub seats: Vec<Seat>,
+}
 
 impl View {
     pub fn owner(&self, key: &[u8]) -> Option<&Seat> {
-        self.0.iter().max_by_key(|seat| seat.member.bid(key))
+        self.seats.iter().max_by_key(|seat| seat.member.bid(key))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        self.seats.iter().map(|seat| seat.member)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {
-        self.0.iter().filter_map(Seat::run)
+        self.seats.iter().filter_map(Seat::run)
     }
 
     pub fn seat(&self, member: Member) -> Option<&Seat> {
-        self.0.iter().find(|seat| seat.member == member)
+        self.seats.iter().find(|seat| seat.member == member)
     }
 }

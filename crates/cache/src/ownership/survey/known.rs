@@ -78,16 +78,26 @@ impl Known {
         let unheard = other.term().saturating_sub(self.heard_of(other));
         let is_back = answers(other.run()) && self.record.left_behind.contains(&other.run());
         let count = other.term().min(unheard + Term::from(is_back)) as usize;
-        let latest = |count| {
-            let views = other.record.views.iter().rev().take(count).map(|(view, _)| view);
-            views.filter(|&view| Some(view) != self.view())
+        let seats = |view: &View, run| view.runs().any(|it| it == run);
+        let theirs = || other.record.views.iter().rev().map(|(view, _)| view);
+        let is_about_us = |view: &&View| {
+            seats(view, self.run()) || self.view().is_some_and(|it| it.members().eq(view.members()))
         };
+        let ours = Vec::from_iter(theirs().filter(is_about_us).chain(self.view()).map(|view| view.lineage));
+        let latest = |count| {
+            theirs().take(count).filter(|&view| ours.contains(&view.lineage) && Some(view) != self.view())
+        };
+        let is_witness = |run| self.view().is_some_and(|view| seats(view, run));
         // A silent stranger in a new view may have entered later ones.
-        let is_witness = |run| self.view().is_some_and(|ours| ours.runs().any(|it| it == run));
         let has_stranger =
             latest(unheard as usize).flat_map(View::runs).any(|run| !answers(run) && !is_witness(run));
+        // Another cache's views take no keys, but a witness that has been in one can no more vouch than one that has restarted.
+        let is_needed =
+            self.status.has_lapsed && is_witness(other.run()) || self.record.awaited.contains(&other.run());
+        let has_strayed =
+            is_needed && theirs().take(unheard as usize).any(|view| !ours.contains(&view.lineage));
         News {
-            has_gaps: count > other.record.views.len() || has_stranger,
+            has_gaps: count > other.record.views.len() || has_stranger || has_strayed,
             views: latest(count).cloned().collect(),
         }
     }

@@ -11,8 +11,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::known::Known;
-use super::messages::{News, Term, Testimony, Update};
-use super::view::Seat;
+use super::messages::{News, Record, Term, Testimony, Update};
+use super::view::{Lineage, Seat};
 use super::{Agreement, LEASE, Member, Query, Reply, Run, View};
 
 /// Only other clients' claims can make a round this long.
@@ -86,7 +86,7 @@ impl Survey {
             answering,
             confirmed: BTreeSet::new(),
             entered: BTreeSet::new(),
-            view: View(Vec::new()),
+            view: View::default(),
             first_pass: self.passes,
             pass_began: now,
         };
@@ -97,13 +97,23 @@ impl Survey {
 
     /// Takes the replies to a pass. Whoever gave none is not asked again in this round.
     pub fn hear(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> Step {
-        let has_changed = self.note(round, replies);
+        self.passes += 1;
         if self.passes - round.first_pass > MAX_PASSES {
             return Step::Done(Agreement::default());
         }
-        let view = self.view(round);
-        if view != round.view {
-            (round.view, round.entered) = (view, BTreeSet::new());
+        round.answering.clear();
+        let (members, mut others): (Vec<_>, _) =
+            replies.into_iter().partition(|(at, _)| round.parties[at].is_none());
+        let mut has_changed = self.note(round, members);
+        let lineage = self.lineage(round);
+        let earlier = std::mem::take(&mut round.view);
+        round.view = self.view(round, lineage);
+        others.retain(|(address, reply)| self.counts(round, *address, reply));
+        has_changed |= self.note(round, others);
+        // Those may know who has a silent member's name.
+        round.view = self.view(round, lineage);
+        if round.view != earlier {
+            round.entered.clear();
         }
         let tidings = BTreeMap::from_iter(self.present().map(|it| (it.run(), self.tidings_for(it))));
         for (run, known) in self.known.iter_mut().filter(|(run, _)| tidings.contains_key(run)) {
@@ -132,13 +142,8 @@ impl Survey {
     /// Returns whether there is a new server, or a new term.
     fn note(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>) -> bool {
         let mut has_changed = false;
-        self.passes += 1;
-        round.answering.clear();
         for (address, Reply { status, record }) in replies {
             let run = status.version.run;
-            if round.parties[&address].is_some_and(|expected| expected != run) {
-                continue;
-            }
             round.answering.insert(address, run);
             if self.known.get(&run).is_none_or(|known| known.term() != status.version.term) {
                 round.confirmed.remove(&run);
@@ -156,22 +161,52 @@ impl Survey {
         has_changed
     }
 
+    /// Whether a view is of this client's cache.
+    fn is_kin(&self, round: &Round, view: &View) -> bool {
+        self.claimed.iter().chain([&round.view]).any(|ours| ours.lineage == view.lineage)
+            || view.members().eq(round.view.members())
+    }
+
+    /// Whether a server that is no member is the one that was looked for, and has not gone to another cache.
+    fn counts(&self, round: &Round, address: SocketAddr, Reply { status, record }: &Reply) -> bool {
+        let record = record.as_ref().or(self.known.get(&status.version.run).map(|it| &it.record));
+        round.parties[&address] == Some(status.version.run)
+            && record.and_then(Record::view).is_none_or(|view| self.is_kin(round, view))
+    }
+
+    /// That of a view with just the client's members, or else its own so far, or else that of the view with most of them.
+    /// The oldest server breaks a tie, since one that has just started is the likeliest to have another cache's old address.
+    fn lineage(&self, round: &Round) -> Lineage {
+        let members = BTreeSet::from_iter(round.listed.iter().map(|it| it.member));
+        let ranked = self.present().filter_map(|it| {
+            let shared = it.view()?.members().filter(|member| members.contains(member)).count();
+            let is_same = shared == members.len().max(it.view()?.seats.len());
+            Some(((is_same, shared, it.status.now), it.view()?.lineage))
+        });
+        let own = self.claimed.as_ref().map(|view| ((false, usize::MAX, Duration::ZERO), view.lineage));
+        let first = Lineage(self.present().map(Known::run).min().unwrap_or_default());
+        ranked.chain(own).max_by_key(|&(rank, _)| rank).map_or(first, |(_, lineage)| lineage)
+    }
+
     /// The client's own view. A silent member keeps the run that the others last knew, so its death alone changes nothing.
-    fn view(&self, round: &Round) -> View {
+    fn view(&self, round: &Round, lineage: Lineage) -> View {
         let hearsay = |member| {
             let told = self.present().filter_map(|it| Some((it.age()?, it.view()?.seat(member)?.holder?)));
             told.min().map(|(_, holder)| holder).or_else(|| self.claimed.as_ref()?.seat(member)?.holder)
         };
         let seat =
             |it: &Listed| Seat { member: it.member, holder: round.holder(it).or_else(|| hearsay(it.member)) };
-        View(round.listed.iter().map(seat).collect())
+        View { lineage, seats: round.listed.iter().map(seat).collect() }
     }
 
     /// Adds the servers of the others' views that have not been asked, and returns their addresses.
     fn meet_witnesses(&self, round: &mut Round) -> Vec<SocketAddr> {
         let views =
             self.present().flat_map(|it| it.views_just_left().filter_map(|(view, _)| view).chain(it.view()));
-        let holders = views.flat_map(|view| &view.0).filter_map(|seat| seat.holder);
+        let holders = views
+            .filter(|view| self.is_kin(round, view))
+            .flat_map(|view| &view.seats)
+            .filter_map(|seat| seat.holder);
         let unasked =
             holders.filter(|(run, address)| !self.answers(*run) && !round.parties.contains_key(address));
         let unasked = Parties::from_iter(unasked.map(|(run, address)| (address, Some(run))));
@@ -277,12 +312,12 @@ impl Round {
     /// Whether each of the server's names still leads to it, and the members include no newcomer.
     fn leaves_its_keys_to(&self, server: &Known) -> bool {
         let Some(view) = server.view() else { return false };
-        let seated = BTreeSet::from_iter(view.0.iter().map(|seat| seat.member));
+        let seated = BTreeSet::from_iter(view.members());
         let still_leads = |seat: &Seat| {
             let listed = self.listed.iter().find(|it| it.member == seat.member);
             listed.and_then(|it| self.holder(it)).is_some_and(|(run, _)| run == server.run())
         };
         self.listed.iter().all(|it| seated.contains(&it.member))
-            && view.0.iter().filter(|seat| seat.run() == Some(server.run())).all(still_leads)
+            && view.seats.iter().filter(|seat| seat.run() == Some(server.run())).all(still_leads)
     }
 }

@@ -54,12 +54,13 @@ impl Survey {
     fn agreement(&self, round: &Round, now: Duration) -> Agreement {
         let standings = round.listed.iter().filter_map(|listed| {
             let known = &self.known[&round.holder(listed)?.0];
+            let is_foreign = known.view().is_some_and(|view| !self.is_kin(round, view));
             Some(Standing {
                 member: listed.member,
                 permit: Permit {
                     run: known.run(),
                     checked_at: known.status.stamp,
-                    floor: known.distrust.floor,
+                    floor: if is_foreign { known.status.stamp } else { known.distrust.floor },
                 },
                 is_informed: known.view().is_some() && !known.is_behind,
                 may_change: known.status.may_change,
@@ -97,7 +98,7 @@ impl Survey {
         }
         let holds = left.into_iter().map(|(view, remaining)| Hold {
             until: now + remaining,
-            absent: view.map(|view| (view.clone(), view.0.iter().filter(is_absent).copied().collect())),
+            absent: view.map(|view| (view.clone(), view.seats.iter().filter(is_absent).copied().collect())),
         });
         holds.filter(|hold| hold.absent.as_ref().is_none_or(|(_, seats)| !seats.is_empty())).collect()
     }
