@@ -70,7 +70,11 @@ In the other twelve the writer reached only a witness that had never learnt that
 
 One more walk of 200,000 had a client pause between hearing a witness and telling the server. Testimony now expires after a lease.
 
-Reading those traces showed another bug. A reader kept its floor after a writer had delivered the news, and so missed that server's older values for good.
+With lineages the excuse was widened once more: a client of another lineage is another cache's. That also covers clients that begin one cache at the same moment with different lists, for as long as they disagree.
+
+The model missed [a stale hit](../bugs/fixed/bug-a-batch-stored-on-a-keys-former-owner.md) that a review found, since it placed each key by the members of the moment.
+
+Reading the traces showed another bug. A reader kept its floor after a writer had delivered the news, and so missed that server's older values for good.
 
 A wrong guess: that the servers are settled two seconds after the last fault. The model found that a client which alone knows of a former member delivers that news only once the servers are in its own view, which costs some values a second time.
 

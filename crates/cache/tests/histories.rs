@@ -380,3 +380,15 @@ fn a_server_of_an_earlier_version_is_called_that() {
     let error = block_on(User::new("engine", &[a]).0.exists(["key"])).remove(0).unwrap_err();
     assert!(error.to_string().contains("of this version"), "{error}");
 }
+
+#[test]
+fn a_batch_that_began_before_a_server_joined_leaves_no_value_with_a_keys_former_owner() {
+    let [a, b] = &nodes();
+    let user = User::new("engine", &[a]);
+    user.store("old");
+    // A batch takes the members before its keys.
+    block_on(user.0.set(keys().inspect(|_| user.follow(&[a, b])).map(|key| (key, "old"))));
+    user.store("new");
+    user.follow(&[a]);
+    assert_eq!(user.count("old"), 0);
+}

@@ -161,3 +161,26 @@ fn a_name_whose_two_families_are_two_servers_gives_no_old_value() {
         assert_ne!(block_on(client_of(&["::1"]).load(["key"])).remove(0).unwrap(), Some("old".into()));
     });
 }
+
+#[test]
+fn an_idle_client_does_not_take_a_stranger_at_a_names_old_address_for_its_server() {
+    in_own_network(|| {
+        let (hosts, [first, _stays]) = (Hosts::mount(), ["127.0.0.2", "127.0.0.4"].map(server));
+        let keys = || (0..50).map(|key| key.to_string());
+        let fill_with = |ip| {
+            hosts.set(&[ip]);
+            let options = Options { timeout: Duration::from_secs(1), streams: Some(1) };
+            let client = Client::new(&[NAME, "127.0.0.4:7400"], options, builder).unwrap();
+            assert_eq!(block_on(client.set(keys().map(|key| (key, "value")))), vec![Ok(()); 50]);
+            client
+        };
+        let (_idle, moved) = (fill_with("127.0.0.2"), Server::new(1 << 20));
+        drop(first);
+        let _endpoint = moved.serve(builder(), Some(1)).bind("127.0.0.3:7400").unwrap();
+        let (_busy, held) = (fill_with("127.0.0.3"), moved.stats().keys);
+
+        let _stranger = server("127.0.0.2");
+        std::thread::sleep(Duration::from_secs(3));
+        assert!(held > 0 && moved.stats().keys == held);
+    });
+}

@@ -1,17 +1,20 @@
 # Two caches emptied each other when a server of one got an old address of the other
 
-Found as: an independent review, pools-1. The error for an older server is pools-2
+Found as: an independent review, pools-1 and pools-9. The error for an older server is pools-2
 
 ## How it showed
 
 Two caches shared a key. A server of each restarted, and one got the other's old address. The servers that never restarted kept 0 of 109 and 0 of 104 values.
 With a service of names the epochs had this too. For `dns:` and fixed lists, [the five rules](../../decisions/a-cache-believes-only-its-witnesses.md) brought it.
+Within one cache, an idle client likewise emptied a member when another got its old address.
 
 ## Cause
 
-Both caches' clients claimed the new server. Each followed its view to the other's servers, took those for members that had left, and had them forget everything.
+Heartbeats go by address, so no name was looked up again, and both caches' clients claimed the new server. Each followed its view to the other's servers, took those for members that had left, and had them forget everything.
 
 ## Fix
+
+A new process at a member's address counts only once a call by that member's name has reached it too. But the resolver itself may be late, so that is not enough.
 
 A view has a lineage, which it inherits. A client follows no view of another lineage, and such a view takes no keys from a server that it never seated. So only the disputed server loses its values.
 
@@ -22,8 +25,8 @@ A client that meets a server of an earlier version now says so, where it used to
 
 ## Test
 
-`a_server_that_two_caches_take_for_their_own_costs_neither_the_values_of_its_others` and `a_server_of_an_earlier_version_is_called_that` in `crates/cache/tests/histories.rs`. Both failed without the fix. The model passes with no new excuse.
+`a_server_that_two_caches_take_for_their_own_costs_neither_the_values_of_its_others` and `a_server_of_an_earlier_version_is_called_that` in `crates/cache/tests/histories.rs`. Both failed without the fix. So did `an_idle_client_does_not_take_a_stranger_at_a_names_old_address_for_its_server` in `names.rs`.
 
 ## Cost
 
-A lookup over two sets of servers that have never met no longer makes them forget each other's keys. A store does.
+One more round trip as a client first meets a server. A lookup over two sets of servers that have never met no longer makes them forget each other's keys. A store does.

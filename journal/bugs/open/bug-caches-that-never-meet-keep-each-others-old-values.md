@@ -8,7 +8,7 @@ Users see: A cache can give a value that was replaced or deleted, if the client 
 
 ## How it showed
 
-A client stores on the members {A}, and closes. Another stores on {B}, and closes. A third finds the old values on {A}. A partition does the same, if the clients on its two sides have different members and share no server.
+A client stores on the members {A}, and closes. Another stores on {B}, and closes. A third finds the old values on {A}. A partition does the same, if the clients on its two sides have different members and share no server. So do clients that begin a cache at the same moment with different lists, which count as two caches until the lists agree.
 
 ## Cause
 

@@ -114,6 +114,10 @@ impl Keeper {
             let is_running = lock(&self.state).agreement.as_ref().is_some_and(|(_, it)| it.holds_at(began));
             let is_hasty = awaited.is_empty() && (is_running || !has_leases);
 
+            let named = listed.iter().zip(&*remotes).filter(|(it, _)| it.is_replaceable);
+            messenger.follow(
+                named.filter_map(|(it, remote)| Some((*it.addresses.first()?, remote.choice.clone()))),
+            );
             let (mut round, mut step) =
                 survey.begin(listed, waiting.iter().any(|(it, _)| it.wants_claim), began);
             let agreement = loop {

@@ -1,4 +1,7 @@
 //! The calls of a survey's passes. A server that has been silent is only probed, and not waited for until it has answered.
+//!
+//! They go by address, so that an idle client does not have the service avoid a member. But an address may have passed to another
+//! server, so each new run counts only once a call by the member's name has reached it too.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -8,16 +11,18 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use lanebreak::{Call, Endpoint};
+use lanebreak::{Call, Choice, Endpoint, Target};
 
 use super::remote::means_restarted;
-use crate::ownership::{HEARTBEAT, LEASE, Query, Reply};
+use crate::ownership::{HEARTBEAT, LEASE, Query, Reply, Run};
 use crate::wire;
 
 pub(super) struct Messenger {
     endpoint: Endpoint,
     /// Each with the last time at which its address was wanted.
     probes: HashMap<SocketAddr, (Call, Instant)>,
+    /// The members by their addresses, each with the run that its name last led to.
+    named: HashMap<SocketAddr, (Choice, Option<Run>)>,
     waker: Waker,
 }
 
@@ -32,7 +37,12 @@ impl Wake for Unpark {
 impl Messenger {
     /// For this thread.
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, probes: HashMap::new(), waker: Arc::new(Unpark(thread::current())).into() }
+        Self {
+            endpoint,
+            probes: HashMap::new(),
+            named: HashMap::new(),
+            waker: Arc::new(Unpark(thread::current())).into(),
+        }
     }
 
     pub fn is_probing(&self) -> bool {
@@ -44,44 +54,71 @@ impl Messenger {
         self.probes.remove(&address);
     }
 
+    pub fn follow(&mut self, members: impl Iterator<Item = (SocketAddr, Choice)>) {
+        let led_to = |address| self.named.get(&address).and_then(|&(_, run)| run);
+        self.named = members.map(|(address, choice)| (address, (choice, led_to(address)))).collect();
+    }
+
     /// The replies that come within the client's timeout, or if it `is_hasty`, within a heartbeat.
     pub fn ask(&mut self, queries: Vec<(SocketAddr, Query)>, is_hasty: bool) -> Vec<(SocketAddr, Reply)> {
-        let (began, mut open, mut replies) = (Instant::now(), Vec::new(), Vec::new());
         // What was found before a pause, or before the address was last a member's, says nothing.
-        self.probes.retain(|_, (_, wanted_at)| began - *wanted_at < LEASE);
-        for (address, query) in &queries {
-            if self.may_answer(*address) {
-                open.push((*address, self.call(*address, query), Some(query)));
-            }
-        }
+        self.probes.retain(|_, (_, wanted_at)| wanted_at.elapsed() < LEASE);
         let patience = if is_hasty { HEARTBEAT } else { Duration::MAX };
+        let asked = Vec::from_iter(queries.iter().filter(|(address, _)| self.may_answer(*address)));
+        let replies = self.exchange(asked, |(address, query)| self.call(*address, query), patience);
+        let mut replies = Vec::from_iter(replies.into_iter().map(|(&(address, _), reply)| (address, reply)));
+
+        let unproven =
+            Vec::from_iter(replies.iter().filter(|it| !self.is_proven(it)).map(|&(address, _)| address));
+        let by_name = |address: &SocketAddr| self.call(&self.named[address].0, &Query::default());
+        for (address, reply) in self.exchange(unproven, by_name, patience) {
+            self.named.entry(address).and_modify(|(_, run)| *run = Some(reply.status.version.run));
+        }
+        replies.retain(|it| self.is_proven(it));
+
+        for &(address, _) in queries.iter().filter(|(asked, _)| replies.iter().all(|(it, _)| it != asked)) {
+            let probe = self.probes.remove(&address).map_or_else(|| self.probe(address), |(probe, _)| probe);
+            self.probes.insert(address, (probe, Instant::now()));
+        }
+        replies
+    }
+
+    fn is_proven(&self, (address, reply): &(SocketAddr, Reply)) -> bool {
+        self.named.get(address).is_none_or(|&(_, run)| run == Some(reply.status.version.run))
+    }
+
+    /// Makes a `call` for each, all at once, and once more for a server that has restarted.
+    fn exchange<T: Copy>(
+        &self,
+        each: Vec<T>,
+        call: impl Fn(&T) -> Call,
+        patience: Duration,
+    ) -> Vec<(T, Reply)> {
+        let (began, mut replies) = (Instant::now(), Vec::new());
+        let mut open = Vec::from_iter(each.into_iter().map(|it| (it, call(&it), true)));
         loop {
             let time_left = patience.saturating_sub(began.elapsed());
-            open.retain_mut(|(address, call, retry)| {
+            open.retain_mut(|(it, attempt, is_first)| {
                 loop {
-                    match call.poll_unpin(&mut Context::from_waker(&self.waker)) {
+                    match attempt.poll_unpin(&mut Context::from_waker(&self.waker)) {
                         Poll::Pending => break true,
-                        Poll::Ready(Err(error)) => match retry.take().filter(|_| means_restarted(&error)) {
-                            Some(query) => *call = self.call(*address, query),
-                            None => break false,
-                        },
-                        Poll::Ready(Ok(response)) => {
-                            replies.extend(wire::decode(&response).map(|reply| (*address, reply)));
+                        Poll::Ready(Err(error)) if *is_first && means_restarted(&error) => {
+                            (*attempt, *is_first) = (call(it), false)
+                        }
+                        Poll::Ready(result) => {
+                            replies.extend(
+                                result.ok().and_then(|response| Some((*it, wire::decode(&response)?))),
+                            );
                             break false;
                         }
                     }
                 }
             });
             if open.is_empty() || time_left.is_zero() {
-                break;
+                return replies;
             }
             thread::park_timeout(time_left);
         }
-        for &(address, _) in queries.iter().filter(|(asked, _)| replies.iter().all(|(it, _)| it != asked)) {
-            let probe = self.probes.remove(&address).map_or_else(|| self.probe(address), |(probe, _)| probe);
-            self.probes.insert(address, (probe, Instant::now()));
-        }
-        replies
     }
 
     /// Also renews a probe that has failed.
@@ -101,7 +138,7 @@ impl Messenger {
         self.call(address, &Query::default())
     }
 
-    fn call(&self, address: SocketAddr, query: &Query) -> Call {
-        self.endpoint.call(address, wire::CONFER, wire::encode(query))
+    fn call(&self, server: impl Target, query: &Query) -> Call {
+        self.endpoint.call(server, wire::CONFER, wire::encode(query))
     }
 }

@@ -156,7 +156,9 @@ impl Client {
         let clears = remotes.iter().map(|remote| async {
             remote.cleared(&open(&self.keeper, remote, wire::CLEAR, &[None]).await?.0)
         });
-        join_all(clears).await.into_iter().collect()
+        join_all(clears).await.into_iter().collect::<Result<(), _>>()?;
+        // A server that has joined meanwhile was not asked.
+        if Arc::ptr_eq(&remotes, &self.servers.now()) { Ok(()) } else { Err(Error::Moving) }
     }
 
     /// Each server's name and stats.

@@ -44,7 +44,7 @@ pub(super) struct Opening {
 pub(super) struct Remote {
     pub name: String,
     pub member: Member,
-    choice: Choice,
+    pub choice: Choice,
     transport: Arc<Transport>,
     /// Once a call has found the server gone, others fail at once, until it answers the service's probe.
     outage: Mutex<Option<CallError>>,

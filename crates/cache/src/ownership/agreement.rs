@@ -16,7 +16,7 @@ pub enum Use {
 pub enum Obstacle {
     /// Its server did not answer.
     Silent,
-    /// Rule 1: some server is in a view that gives it to another.
+    /// Rule 1: the client's view, or some server's, gives it to another.
     Disputed,
     /// Rule 5.
     HeldUntil(Duration),
@@ -28,8 +28,8 @@ pub struct Agreement {
     pub(super) asked_at: Duration,
     /// The members that answered.
     pub(super) standings: Vec<Standing>,
-    /// Each view other than the client's that some server is in.
-    pub(super) rival_views: Vec<View>,
+    /// The client's view, and each that some server is in.
+    pub(super) views: Vec<View>,
     pub(super) holds: Vec<Hold>,
     /// From when a round would claim the client's view, if asked to. `None` if every server is in it.
     pub(super) claimable_at: Option<Duration>,
@@ -80,8 +80,11 @@ impl Agreement {
             // The server's policy gives the better reason.
             return Ok(Permit::default());
         }
-        let disputes = |view: &View| key.and_then(|key| view.owner(key)?.run()) != Some(standing.permit.run);
-        if !standing.is_informed || self.rival_views.iter().any(disputes) {
+        let disputes = |view: &View| match key {
+            Some(key) => view.owner(key).and_then(Seat::run) != Some(standing.permit.run),
+            None => self.views.len() > 1,
+        };
+        if !standing.is_informed || self.views.iter().any(disputes) {
             return Err(Obstacle::Disputed);
         }
         let covers = |hold: &&Hold| match (key, &hold.absent) {

@@ -62,7 +62,8 @@ impl Ledger {
 
     /// Whether the holder of `permit` may change `key`, or with none, every key.
     pub fn allows(&self, permit: Permit, key: Option<&[u8]>) -> bool {
-        self.is_meant_by(permit) && self.has_kept(key, permit.checked_at)
+        let owns = |key| self.views.last().and_then(|(view, _)| view.owner(key)?.run()) == Some(permit.run);
+        self.is_meant_by(permit) && key.is_none_or(owns) && self.has_kept(key, permit.checked_at)
     }
 
     pub fn believes(&self, key: &[u8], stored: Stamp) -> bool {

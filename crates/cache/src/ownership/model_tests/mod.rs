@@ -1,6 +1,7 @@
 //! The rules, checked on the code that carries them out: every short history, and long ones at random.
 //!
-//! No hit may be stale, unless its value was replaced by a client that reached neither its server nor any witness that had heard of its view.
+//! No hit may be stale, unless its value was replaced by a client of another lineage, or by one that reached neither its server
+//! nor any witness that was with that when it was stored.
 //! Nothing can cure that, and `tests/histories.rs` has it as an open bug.
 
 mod world;

@@ -36,8 +36,19 @@ pub fn rosters() -> Vec<Roster> {
 struct Value {
     version: u32,
     stamp: Stamp,
-    /// It was replaced by a client that reached neither this server nor any witness that had heard of its view.
-    is_beyond_help: bool,
+    /// Its server, and the witnesses that were in that one's view when it was stored.
+    guardians: [Option<Run>; SERVERS],
+    /// Whom the client that replaced it had reached.
+    told: Told,
+}
+
+#[derive(Clone, Copy)]
+enum Told {
+    Guardian,
+    /// A witness that was across a partition when the value was stored. Only a reader that reaches it too can know.
+    Estranged(Run),
+    /// Or the client was of another lineage, and so of another cache.
+    Nobody,
 }
 
 #[derive(Clone)]
@@ -162,12 +173,22 @@ impl World {
         agreement.as_ref().filter(|(about, it)| about == roster && it.holds_at(self.now)).map(|(_, it)| it)
     }
 
+    fn reached(&self, client: usize) -> Vec<Run> {
+        self.agreement(client).iter().flat_map(|it| &it.standings).map(|it| it.permit.run).collect()
+    }
+
     fn admit(&self, client: usize, key: usize, usage: Use) -> Result<(usize, Permit), Obstacle> {
         let members = NAMES.into_iter().zip(self.clients[client].roster);
-        let members = members.filter_map(|(member, server)| Some((member, server?)));
-        let (member, server) = members.max_by_key(|(member, _)| member.bid(&KEYS[key])).unwrap();
-        let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
-        Ok((server, agreement.ok_or(Obstacle::Silent)?.admit(member, Some(&KEYS[key]), usage, self.now)?))
+        let mut members = Vec::from_iter(members.filter_map(|(member, server)| Some((member, server?))));
+        members.sort_by_key(|(member, _)| member.bid(&KEYS[key]));
+        let at = |(member, server): (Member, usize)| {
+            let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
+            Ok((server, agreement.ok_or(Obstacle::Silent)?.admit(member, Some(&KEYS[key]), usage, self.now)?))
+        };
+        let owner = members.pop().unwrap();
+        // A batch may have placed its keys by earlier members.
+        let mut elsewhere = members.into_iter().filter(|_| usage == Use::Change).map(at);
+        elsewhere.find(Result::is_ok).unwrap_or_else(|| at(owner))
     }
 
     /// Whether `key` is a hit, by the agreement that the client has. An error if the hit is stale.
@@ -175,8 +196,13 @@ impl World {
         let Ok((index, permit)) = self.admit(client, key, Use::Read) else { return Ok(false) };
         let Server { ledger, values, .. } = &self.servers[index];
         let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(&KEYS[key], it.stamp);
+        let could_know = |value: Value| match value.told {
+            Told::Guardian => true,
+            Told::Estranged(run) => self.reached(client).contains(&run),
+            Told::Nobody => false,
+        };
         match values[key].filter(|value| ledger.is_meant_by(permit) && counts(value)) {
-            Some(value) if value.version != self.versions[key] && !value.is_beyond_help => {
+            Some(value) if value.version != self.versions[key] && could_know(value) => {
                 Err(format!("server {index} gave client {client} a stale value of key {key}"))
             }
             value => Ok(value.is_some()),
@@ -189,26 +215,38 @@ impl World {
         if !self.servers[index].ledger.allows(permit, Some(&KEYS[key])) {
             return false;
         }
-        let reached =
-            Vec::from_iter(self.agreement(client).unwrap().standings.iter().map(|it| it.permit.run));
+        let reached = self.reached(client);
         let replies = self.servers.each_mut().map(|it| it.answer(Query::default(), false, self.now));
-        let records = replies.map(|reply| (reply.status.version, reply.record.unwrap()));
-        for (server, (version, record)) in self.servers.iter_mut().zip(&records) {
-            if let Some(value) = server.values[key].filter(|it| it.version == self.versions[key]) {
-                let is_beyond_help = !records.iter().any(|(other, theirs)| {
-                    let is_witness = record.view().unwrap().runs().any(|run| run == other.run);
-                    let knows = theirs.view() == record.view()
-                        || theirs.heard.get(&server.run) >= Some(&version.term);
-                    reached.contains(&other.run) && (other.run == server.run || is_witness && knows)
-                });
-                server.values[key] = Some(Value { is_beyond_help, ..value });
-            }
+        let views = replies.each_ref().map(|it| (it.status.version.run, it.record.as_ref().unwrap().view()));
+        let ours = views[index].1.unwrap();
+        for (server, (_, view)) in self.servers.iter_mut().zip(views) {
+            let Some(value) = server.values[key].as_mut().filter(|it| it.version == self.versions[key])
+            else {
+                continue;
+            };
+            value.told = if view.unwrap().lineage != ours.lineage && !reached.contains(&server.run) {
+                Told::Nobody
+            } else if view
+                .unwrap()
+                .runs()
+                .any(|run| reached.contains(&run) && value.guardians.contains(&Some(run)))
+            {
+                Told::Guardian
+            } else {
+                view.unwrap().runs().find(|run| reached.contains(run)).map_or(Told::Nobody, Told::Estranged)
+            };
         }
+        let guardians =
+            views.map(|(run, view)| ours.runs().find(|&seated| seated == run && view == Some(ours)));
         let server = &mut self.servers[index];
         self.versions[key] += 1;
         server.stamp += 1;
-        server.values[key] =
-            Some(Value { version: self.versions[key], stamp: Stamp(server.stamp), is_beyond_help: false });
+        server.values[key] = Some(Value {
+            version: self.versions[key],
+            stamp: Stamp(server.stamp),
+            guardians,
+            told: Told::Nobody,
+        });
         true
     }
 

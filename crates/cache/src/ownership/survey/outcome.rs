@@ -66,16 +66,16 @@ impl Survey {
                 may_change: known.status.may_change,
             })
         });
-        let mut rival_views = Vec::new();
+        let mut views = vec![round.view.clone()];
         for view in self.present().filter_map(Known::view) {
-            if *view != round.view && !rival_views.contains(view) {
-                rival_views.push(view.clone());
+            if !views.contains(view) {
+                views.push(view.clone());
             }
         }
         Agreement {
             asked_at: round.pass_began,
             standings: standings.collect(),
-            rival_views,
+            views,
             holds: self.holds(round, now),
             claimable_at: self.time_to_claim(round).map(|wait| now + wait),
             is_unclaimed: self.claimed.as_ref() != Some(&round.view),
