@@ -22,6 +22,8 @@ A fixed limit would cut off a call that has no deadline, whose client would then
 
     cargo test -p lanebreak-grpc --test proxies -- past_its_deadline an_idle_connection
 
+The review's script now sees an exit after 1.1 s. It was given `--server-checks-uploads`, since its server has no interceptor.
+
 ## Cost
 
 Three more system calls for each write that follows the end of a call.
