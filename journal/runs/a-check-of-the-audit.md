@@ -74,7 +74,7 @@ These were changed after a failure, and another review has checked them and the 
 | `quarters` | A new member's handlers each read 64 MB of test data, so calls timed out | The record showed handlers of up to 1.37 s | They compute their bytes, and take 0.2 s at most |
 | `cases` | A process gave up root before it had opened its record | The harness raised `PermissionError` | It opens the record first |
 
-That review rejected a third change, which was undone. `cases` had stopped expecting jumbo frames to a loopback address, where the library keeps to 1,500 bytes on purpose. But P135 has no such exception, so it is [a bug](../bugs/open/bug-loopback-gets-no-jumbo-frames.md).
+That review rejected a third change, which was undone. `cases` had stopped expecting jumbo frames to a loopback address, where the library keeps to 1,500 bytes on purpose. But P135 has no such exception, so it is [a bug](../bugs/fixed/bug-loopback-gets-no-jumbo-frames.md).
 
 ## Tests that reviews had called less strict
 

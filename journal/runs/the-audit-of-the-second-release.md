@@ -32,7 +32,7 @@ Its 66 scenes take nine or ten minutes on a shared 32-core VM. One more mend of 
 | P4 | `gather` | Calls to the flooded host had a P99 of 13.1 times their unloaded median. TCP's beside them were as slow, and the port dropped nothing | [Open](../bugs/open/bug-an-incast-misses-fast.md) |
 | P23 | The relay's three floods | 24 of 30 finished under 85% of what the relay had gauged. `library/overload`, whose port has a fixed rate, held | [Open](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) |
 | P28 | `heirs` | 338 calls ended unknown after crashes that lost the watermarks. **694d3396 repeated the handshake there** | [Open](../bugs/open/bug-a-successor-without-watermarks-costs-a-call.md) |
-| P135 | `cases` | A session to a loopback address did not grow | [Open](../bugs/open/bug-loopback-gets-no-jumbo-frames.md) |
+| P135 | `cases` | A session to a loopback address did not grow | [Open](../bugs/fixed/bug-loopback-gets-no-jumbo-frames.md) |
 | P5, P21 | `tuned-named` | The relay saw a gap of 1.57 s in one response. But that response had arrived whole, and its call had succeeded, before the gap. It was sent again, probably for a packet that the relay had held | None: the rule cannot tell a second copy from a stall. It was left as it is |
 
 ## What was broken at 4369d5ff

@@ -88,7 +88,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P46 | Items whole and in order | Held | Audit: `stream.order`. [By hand](the-last-audit.md#by-hand) |
 | P47 | A cut never looks complete | Held | Audit: `stream.complete` |
 | P48 | It ends at its timeout | Held | Audit: `stream.timeout` |
-| P49 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | Audit: `stream.needless`. Programs: `exchange.needless` |
+| P49 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | Audit: `stream.needless`. Programs: `exchange.needless` |
 | P50 | Silence ends it in 2 s | Held | Audit: `stream.silence` |
 | P51 | An overload only slows it | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.moves`, `exchange.needless` |
 | P52 | A reader holds back its writer | Held | Audit: `stream.needless`. Test: `a_reader_that_stops_holds_back_its_handler_and_loses_nothing` |
@@ -135,7 +135,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P78 | Messages whole and in order | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.order`. Programs: `exchange.order`. The bug's 16 false bytes |
 | P79 | A cut never looks complete | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.complete`. Programs: `exchange.complete`, `exchange.upload` |
 | P80 | It ends at its deadline | Held | Audit: `grpc.timeout`. Programs: `exchange.timeout` |
-| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
+| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
 | P82 | Silence ends it in 2 s | Held | Audit: `grpc.silence`. Programs: `exchange.silence`, `exchange.dropped` |
 | P83 | Four kinds, with metadata | **Broken**: [an upload's deadline](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.cancel`. Programs: `check.metadata`. Only behind `proxy out`, where the handler is told of 1.2 s too much |
 | P84 | A reader holds back its writer | **Broken**: [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |

@@ -74,7 +74,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [A congested caller loses a call to a server that restarted seconds before](../bugs/fixed/bug-restart-costs-a-congested-caller-a-call.md) | Mended in part. Handshakes for all calls add to the bottleneck |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) | Mended in part. A reset lost the status, and each other way breaks another promise |
 | [Short of descriptors, calls through `proxy out` can stall each other](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) | Refusing to share was built, and fails calls that could be served |
-| [A long call fails if its handler begins by blocking its runtime's only thread](../bugs/open/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | A cure was built, and doubles the calls of every quick one |
+| [A long call fails if its handler begins by blocking its runtime's only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | A cure was built, and doubles the calls of every quick one |
 | [The child of a killed process can keep its draft locked](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. A lock that only a memory map holds was built and undone: on an overlay it let two writers share a draft |
 | [A resume on a network file system copies its draft, and without room for that begins anew](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Caused by the fix for hosts that share no locks. Resuming in place lets copies of a machine commit a mix. Moving the draft piece by piece needs no room, but is still a copy, and loses a part if it is killed |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](../bugs/fixed/bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |

@@ -22,9 +22,9 @@ pub(crate) fn assumed_at(local: IpAddr) -> Link {
     }
 }
 
-/// The MTU of the route to `peer`. Loopback gains nothing by large packets, and the lab's switches there model Ethernet.
+/// The MTU of the route to `peer`.
 pub(crate) fn route_mtu(peer: SocketAddr, local: Option<IpAddr>) -> Option<usize> {
-    (!peer.ip().is_loopback()).then(|| lanebreak_udp::route_mtu(peer, local).ok())?
+    lanebreak_udp::route_mtu(peer, local).ok()
 }
 
 /// The smallest MTU, and a rate only if there is one link. Several of one rate carry more together.

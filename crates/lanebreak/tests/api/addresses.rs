@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 
 use lanebreak::{Failure, Lane, Refusal};
-use lanebreak_test_support::{expect_failure, in_own_network};
+use lanebreak_test_support::in_own_network;
 use rustix::net::{self, AddressFamily, SendFlags, SocketType, ipproto};
 
 use super::*;
@@ -85,8 +85,5 @@ fn a_session_to_a_loopback_address_grows_to_jumbo_frames() {
     for _ in 0..3 {
         client.call(server.address(), "echo", vec![0; 3_000_000]).wait().unwrap();
     }
-    let raised = client.stats().counters.mtu_raised;
-    expect_failure("bug-loopback-gets-no-jumbo-frames", "never grew", || {
-        assert!(raised > 0, "it never grew")
-    });
+    eventually("it grows", || client.stats().counters.mtu_raised > 0);
 }

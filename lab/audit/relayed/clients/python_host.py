@@ -178,10 +178,10 @@ def copy_in_place(rng):
 
 
 async def open_async_endpoint():
-    return lanebreak.AsyncEndpoint(address(HOST, 17440))
+    return lanebreak.AsyncEndpoint(address(HOST, 17440), mtu=1500)
 
 
-endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)])
+endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)], mtu=1500)
 endpoint.serve_folder(os.environ["AUDIT_FOLDER"])
 loop = asyncio.new_event_loop()
 awaited = loop.run_until_complete(open_async_endpoint())

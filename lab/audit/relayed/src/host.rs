@@ -33,6 +33,7 @@ pub fn run() -> anyhow::Result<()> {
         if me % 2 == 0 { Handler::tokio(serve_on_tokio) } else { Handler::blocking(serve_blocking) };
     let builder = Endpoint::builder()
         .alias(relayed_address(me))
+        .mtu(1_500) // The relay stands for Ethernet.
         .handle_others(handler)
         .serve(Folder::open(setting::<String>("FOLDER"))?);
     let builder = match (setting::<String>("LAYER").as_str(), me) {

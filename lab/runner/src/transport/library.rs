@@ -15,7 +15,7 @@ use lanebreak_workload::{Host, Outcome, Row};
 
 use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
-use crate::{HostPlan, Seat, Server, Tuned, Waiting};
+use crate::{HostPlan, Network, Seat, Server, Tuned, Waiting};
 
 const ETHERNET_MTU: u32 = 1_500;
 
@@ -34,7 +34,10 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         let mut builder =
             aliases.into_iter().fold(Endpoint::builder(), Builder::alias).keys(Key::from(plan.secret));
         // The library asks the interface, but loopback does not know the rack behind it.
-        if let Some(fabric) = plan.network.fabric().filter(|fabric| fabric.mtu < ETHERNET_MTU) {
+        let is_on_loopback = matches!(plan.network, Network::Racks(_));
+        if let Some(fabric) =
+            plan.network.fabric().filter(|fabric| fabric.mtu < ETHERNET_MTU || is_on_loopback)
+        {
             builder = builder.mtu(fabric.mtu as usize);
         }
         if let Some(fabric) = plan.network.fabric().filter(|_| plan.link_rate_known || plan.tuned.is_some()) {
