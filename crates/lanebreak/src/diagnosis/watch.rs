@@ -14,6 +14,8 @@ use rustc_hash::FxBuildHasher;
 use crate::Lane;
 
 const NOBODY: u64 = 0;
+/// A longer packet of the bulk lane is a chunk.
+const MAX_CONTROL_BYTES: usize = 256;
 
 const SLOTS: usize = u64::BITS as usize;
 /// An inspection that has lasted this long has lost its inspector.
@@ -87,18 +89,21 @@ struct Slot {
     sockets: [Mutex<ByPath>; 2],
 }
 
-/// Any other port of the peer's IP address may be a neighbour's, so those count only if nothing came from the peer's own.
+/// Any other port of the peer's IP address may be a neighbour's, so those count only if nothing, or no chunk, came from the peer's own.
 #[derive(Default)]
 struct ByPath {
     /// What arrived before this and is only read now may come from an earlier endpoint at the peer's address.
     since: Option<SystemTime>,
     first: SocketView,
     others: SocketView,
+    /// For each of those two. Chunks may have left the path by which grants still come.
+    has_chunks: [bool; 2],
 }
 
 impl ByPath {
     fn best(self) -> SocketView {
-        if self.first.dscps == 0 { self.others } else { self.first }
+        let is_elsewhere = self.has_chunks == [false, true];
+        if self.first.dscps == 0 || is_elsewhere { self.others } else { self.first }
     }
 }
 
@@ -113,6 +118,8 @@ impl Slot {
             && let Ok(mut seen) = self.sockets[lane as usize].try_lock()
             && batch.arrived.is_none_or(|arrived| Some(arrived) >= seen.since)
         {
+            seen.has_chunks[usize::from(from != watched)] |=
+                lane == Lane::Bulk && batch.segment_bytes.min(batch.bytes.len()) > MAX_CONTROL_BYTES;
             let socket_view = if from == watched { &mut seen.first } else { &mut seen.others };
             socket_view.add(socket, batch);
         }

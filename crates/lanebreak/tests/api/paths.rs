@@ -84,3 +84,11 @@ fn a_new_session_does_not_wait_a_second_for_a_bulk_port_that_leads_to_an_old_ser
         }
     });
 }
+
+#[test]
+fn an_inspection_sees_chunks_by_another_path_though_grants_come_by_the_first() {
+    let (caller, server) = (bind(keeping_to(0)), bind(keeping_to(3)));
+    let echo = || caller.call(server.address(), "echo", payload(50_000)).wait().map(drop);
+    let seen = lanebreak::diagnosis::inspect(&caller, server.address(), echo).unwrap();
+    assert!(seen.theirs.bulk.largest_payload > 1_000, "{:?}", seen.theirs.bulk);
+}
