@@ -27,4 +27,4 @@ A reader does not read ahead while 32 peers or more take turns, since no few of 
 
 ## Cost
 
-A flood from 32 addresses delays other callers, as it did in 694d3396.
+A flood from 32 addresses delays other callers, as it did in 694d3396. [That was mended later](bug-a-flood-from-32-addresses-delayed-other-callers.md).

@@ -15,6 +15,8 @@ use lanebreak_proto::pop_and_rewind;
 const FIFO_ITEMS: usize = 128;
 /// With so many peers taking turns, no few of them have caused the backlog.
 const CROWD_PEERS: usize = 32;
+/// Unless they have so many each. Turns then shorten a newcomer's wait as many times.
+const CROWD_ITEMS_A_PEER: usize = 3;
 /// The room for peers that is kept after a backlog has gone.
 const KEPT_PEERS: usize = 256;
 
@@ -54,7 +56,8 @@ impl<T> FairQueue<T> {
 
     /// Whether the backlog is a crowd's, so that turns would do little for the requests behind it.
     pub fn is_crowded(&self) -> bool {
-        self.lines().turns.len() >= CROWD_PEERS
+        let peers = self.lines().turns.len();
+        peers >= CROWD_PEERS && self.len() < CROWD_ITEMS_A_PEER * peers
     }
 
     pub fn push(&self, peer: SocketAddr, item: T) {

@@ -41,12 +41,14 @@ fn every_request_comes_out_once_and_in_its_peers_order() {
 }
 
 #[test]
-fn a_backlog_is_a_crowds_only_while_many_peers_take_turns() {
+fn a_backlog_is_a_crowds_only_while_many_peers_have_few_requests_each() {
     let queue = FairQueue::default();
-    (0..10_000).for_each(|nth| queue.push(peer(nth % 8), ()));
+    (0..200).for_each(|nth| queue.push(peer(nth % 8), ()));
     assert!(!queue.is_crowded());
     (100..400).for_each(|port| queue.push(peer(port), ()));
     assert!(queue.is_crowded());
-    (0..1_000).for_each(|_| _ = queue.pop());
+    (0..400).for_each(|_| _ = queue.pop());
+    assert!(!queue.is_crowded());
+    (0..10_000).for_each(|nth| queue.push(peer(nth % 300), ()));
     assert!(!queue.is_crowded());
 }

@@ -8,6 +8,12 @@ use std::time::Duration;
 
 use lanebreak::{Bytes, Endpoint, Handler, Key};
 
+fn keep_to_one_core() {
+    let mut one_core = rustix::thread::CpuSet::new();
+    one_core.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &one_core).unwrap();
+}
+
 #[test]
 fn new_callers_are_served_while_a_runtime_reads_a_flood_of_slow_inline_requests() {
     let builder = || Endpoint::builder().keys(Key::from([7; 32]));
@@ -58,9 +64,7 @@ fn requests_that_run_out_of_time_behind_slow_inline_ones_are_not_executed() {
 #[test]
 fn a_peer_that_mixes_quick_requests_with_slow_ones_does_not_keep_the_reader() {
     static SLOW_RUNS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-    let mut one_core = rustix::thread::CpuSet::new();
-    one_core.set(rustix::thread::sched_getcpu());
-    rustix::thread::sched_setaffinity(None, &one_core).unwrap();
+    keep_to_one_core();
     let moody = Handler::inline(|request| {
         if request.body() == "slow" {
             thread::sleep(Duration::from_millis(2));
@@ -78,4 +82,50 @@ fn a_peer_that_mixes_quick_requests_with_slow_ones_does_not_keep_the_reader() {
         let (before, _, after) = (SLOW_RUNS.load(Relaxed), call(&other), SLOW_RUNS.load(Relaxed));
         assert!(after - before < 200, "{} slow requests went first", after - before);
     }
+}
+
+/// The wait is counted in requests, so that a slow host does not lengthen it.
+#[test]
+fn a_flood_from_many_addresses_delays_another_caller_by_few_requests() {
+    static RUNS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+    const ADDRESSES: usize = 40;
+    let builder = || Endpoint::builder().keys(Key::from([7; 32])).lane_threads(1);
+    let slow = Handler::inline(|_| {
+        thread::sleep(Duration::from_millis(1));
+        RUNS.fetch_add(1, Relaxed);
+        Ok(Bytes::new())
+    });
+    // On one core it has one serving partition, which all of the addresses share.
+    let server = thread::spawn(move || {
+        keep_to_one_core();
+        builder().handle("slow", slow).bind("127.0.0.1:0").unwrap()
+    });
+    let server = server.join().unwrap();
+    let hogs = Vec::from_iter((0..ADDRESSES).map(|_| builder().bind("127.0.0.1:0").unwrap()));
+    let (other, is_over) = (builder().bind("127.0.0.1:0").unwrap(), AtomicBool::new(false));
+    let waits = thread::scope(|scope| {
+        for hog in &hogs {
+            scope.spawn(|| {
+                let call = || hog.call(server.address(), "slow", vec![0; 4_000]);
+                let mut open = VecDeque::from_iter((0..5_000 / ADDRESSES).map(|_| call()));
+                while !is_over.load(Relaxed) {
+                    if open.pop_front().unwrap().wait().is_err() {
+                        thread::sleep(Duration::from_millis(1));
+                    }
+                    open.push_back(call());
+                }
+            });
+        }
+        let waits = Vec::from_iter((0..15).map(|_| {
+            thread::sleep(Duration::from_millis(100));
+            let before = RUNS.load(Relaxed);
+            let result = other.call(server.address(), "slow", "").wait();
+            result.map(|_| RUNS.load(Relaxed) - before).map_err(|error| error.failure)
+        }));
+        is_over.store(true, Relaxed);
+        waits
+    });
+    // A few may be long because this thread lost its core.
+    let long = waits.iter().filter(|wait| !wait.as_ref().is_ok_and(|&wait| wait < 250));
+    assert!(long.count() <= 3, "{waits:?}");
 }
