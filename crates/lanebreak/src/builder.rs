@@ -203,7 +203,7 @@ impl Builder {
     /// Says that every Tokio runtime that uses the endpoint has I/O enabled, as that of `#[tokio::main]` has.
     ///
     /// Only a program with `panic = "abort"` needs this, since there it cannot be found out. Until it says so its tasks
-    /// read no sockets, which is slower. Any other finds out by swapping its panic hook for an instant, which this
+    /// read no sockets, which is slower. Any other finds out by a panic that is caught, which this
     /// spares it. If it is untrue, Tokio panics.
     #[cfg(feature = "tokio")]
     pub fn tokio_has_io(mut self) -> Self {

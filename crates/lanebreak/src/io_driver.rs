@@ -20,7 +20,7 @@ const MAX_RUNTIMES: usize = 256;
 
 /// The result of `register`, which is run inside `runtime`. If `has_io`, the application has said that there is a driver.
 pub(crate) fn try_with<T>(runtime: &Handle, has_io: bool, register: impl FnOnce() -> T) -> Option<T> {
-    try_if(runtime, || has_io, register)
+    try_if(runtime, || has_io || cfg!(panic = "unwind") && process_may_have_one(), register)
 }
 
 fn try_if<T>(runtime: &Handle, is_safe: impl FnOnce() -> bool, register: impl FnOnce() -> T) -> Option<T> {

@@ -2,7 +2,7 @@
 
 Found as: the cost of [an earlier fix](../fixed/bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md)
 
-Kind: Restarts, failover and the rest
+Kind: Crashes and hangs
 
 Users see: If a process has Tokio runtimes with and without I/O, its panic hook hears one panic when Lanebreak is first used on one without. A hook that exits then ends the process. Build that runtime with `enable_io`.
 
@@ -13,6 +13,10 @@ Tokio tells that a runtime has no I/O driver only by panicking. The library catc
 ## What was tried
 
 Tokio 1.55's source was searched again. Its handle's `Debug` output does not show the driver, and the methods that do are private. Swapping the hook for a moment can lose the application's.
+
+Never trying a runtime, unless `Builder::tokio_has_io` says so, was built and cures it. But every program that keeps the default then loses the relay, by which a call's end passes a runtime's backlog (P2).
+`a_call_that_ends_does_not_wait_behind_all_of_the_applications_tasks` and `a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow` both failed. That would harm ordinary programs to spare a rare one, so it was not kept.
+Trying the runtime in a forked child was not built: a fork of a large process takes long, and the child can hang on any lock.
 
 ## Test
 
