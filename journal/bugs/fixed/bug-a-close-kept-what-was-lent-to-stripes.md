@@ -1,6 +1,6 @@
 # Closing an endpoint hung its calls of 256 KiB or more
 
-Found as: an independent review, clients-16, grpc-16, grpc-17 and bindings-7
+Found as: an independent review, clients-16, grpc-16, grpc-17, mixed-17 and bindings-7
 
 ## How it showed
 
@@ -26,6 +26,8 @@ Emptying the registries after the last bulk thread has ended. That needs a count
     cargo test -p lanebreak --test api a_close_amid_stripes
 
 The last two tests of `crates/python/tests/test_lent.py` close a server amid `Lent` responses, and an endpoint and a cache amid long calls.
+
+mixed-17 closes an endpoint while 17 threads use it for calls, quorums, pushes and more. It had hung 17 operations in 188 closes, and hung none in 494.
 
 ## Cost
 

@@ -11,6 +11,8 @@ Users see: In simulation, a host whose packets take over half of its only core m
 Thirty hosts of one core all call all, at 56% of their time, and ten are paused for 1 s. Of some 20,000 calls that begin two seconds after that or later, 1,800 to 3,200 fail.
 TCP cannot be run on such hosts in the lab. [Among 200 VMs](../../runs/the-third-version-on-separate-machines.md), a like pause was over in 0.8 s.
 
+If the ten are killed for 1.8 s instead, up to 490 calls fail that begin 1.2 s after the restart or later (journal-56).
+
 ## Cause
 
 The background thread reads what the workers cannot, so requests wait for their handlers and not in the socket. Each such call then draws a probe, a WORKING, its polls and a notice: seven packets or more, for two.
@@ -22,6 +24,6 @@ A parked call holds no slot in a window, so no caller slows down. The library's 
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+Two expected failures in `lab/sim/tests/sim/fitting.rs`.
 
-    cargo test -p lanebreak-sim --test sim busy_hosts_catch_up
+    cargo test -p lanebreak-sim --test sim -- busy_hosts_catch_up polls_cost

@@ -6,6 +6,12 @@ Kind: Restarts, failover and the rest
 
 Users see: If a host crashes and its own IP address is served again within 9 s, after a reboot or by another machine, each caller's next call can end *unknown*, provided that it or the server has over 256 sessions. So can a congested caller's, also after a container has crashed.
 
+## How it showed
+
+An independent review killed a server with 400 quiet callers, and brought it back with an empty `/dev/shm` (record-5). Of 2,000 calls, 136 ended `SessionLost`. The first began 1.99 s after the server was back.
+
+The simulator's storms fail three more calls if their restarts lose the watermarks (journal-54). Those were not traced.
+
 ## Cause
 
 Such a caller sends without a handshake (rule S5), and only the watermarks could show that the old server never accepted the call. Without them the caller gets the same packets as if that server were alive, had run the call, and had then lost its address.

@@ -45,6 +45,8 @@ These, on seeds that the tests do not use. None was kept.
 No constant was fitted to the seed. The two tests keep their limits and seeds, and two more demand the promise on twenty seeds.
 Since [turns share sends](../fixed/bug-a-backlog-of-pages-feeds-itself.md) the first passes again, as much by luck as before, and is not marked.
 
+`senders_that_follow_each_other_do_not_lengthen_the_queue` was drafted with an aim of 3 ms, which it misses too: up to 807 of its 2,200 short calls take longer (journal-58).
+
 ## Test
 
 `lab/sim/tests/sim/stalls.rs`: `long_messages_that_short_calls_shut_out_do_not_clog_the_port` and `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing`, beside those that end in `on_any_seed`.

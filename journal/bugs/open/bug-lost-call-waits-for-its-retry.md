@@ -73,6 +73,8 @@ These are the calls that were answered over 500 ms after they had left, on seed 
 So in the first three a call's one retry waits in line, for the budget (rule R5) or the window. In the other two a few calls in millions are tried 7 to 13 times before one gets through the shallow buffer.
 No answer in the first came over 844 ms after its call had left, so its longest stall has a part that this does not explain.
 
+The shrunk `relapse` has a stall of 1.43 s, which is counted here but was not traced (journal-66).
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/fitting.rs`.

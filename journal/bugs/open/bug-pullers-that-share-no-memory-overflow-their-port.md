@@ -10,6 +10,8 @@ Users see: Eight processes behind one port, each with a `/dev/shm` of its own, l
 
 In [the table of congestion control](../../runs/controls-table-at-d6b6849f.md) they dropped 5.1% at 25 Gbit/s, and TCP 0.5%. Their steps were still quicker than TCP's. With shared memory they dropped 0.2%.
 
+An independent review showed it at a port of 2 Gbit/s and 1 MB (record-7). In five runs the port dropped 2.6 to 2.9%, and under 0.9% with TCP. With one `/dev/shm` it still dropped 0.3 to 0.6%.
+
 ## Cause
 
 Without the host's counters (rule B7), [each endpoint takes the others' queue for ambient delay](../../decisions/the-bulk-controller.md), so only loss slows it. This run was not traced, and nothing was tried.

@@ -11,6 +11,13 @@ Users see: Hosts that are short of cores can fail most of a steady flood of long
 `lanebreak lab starve` is at the edge of what the lab's switch carries. Up to 11% of its calls failed, and 50 to 82% with tuned hosts,
 where TCP failed none. Simulated, with one core for each host, 14,114 of 27,000 failed.
 
+An independent review showed it with no switch and no fault (record-4). Twenty callers pushed 100 KB for 5 s, and all shared two cores. TCP failed no call.
+
+| Gbit/s offered | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Calls | 6,240 | 12,500 | 25,000 | 50,000 |
+| Finished, in two runs | all | 9,571; 8,299 | 608; 659 | 28; 45 |
+
 ## Cause
 
 Once messages waited, each got a fairness grant every 47 ms, and the cap grew to many times the port. Both are more work for whatever is

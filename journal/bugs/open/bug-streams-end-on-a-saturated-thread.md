@@ -4,7 +4,7 @@ Found as: an independent review, second-10
 
 Kind: Calls that fail though their load fits
 
-Users see: Of 16,000 streams that are opened within a second with both ends on one core, some new ones can end *unknown*.
+Users see: Of 16,000 streams that are opened within a second with both ends on one core, over half can end *unknown*, and so can those that were open before.
 
 It is mended for the cases that were reported, on three cores. It is open for new streams, in a burst that keeps the answer to an `Open` from its task for over a second.
 
@@ -12,6 +12,8 @@ It is mended for the cases that were reported, on three cores. It is open for ne
 
 16,000 idle streams were opened within a second. With both ends on one thread, 5,400 to 10,500 ended "unknown", and in some runs the rest had not finished after 30 s. With a thread for each end, 700 to 2,000 ended.
 Opened at 6,000 a second, 241 to 6,000 did. All this is a test build, on three cores of a busy machine.
+
+On the slowed thread of its test, 9,500 to 10,500 end, and so do all of 100 that were open before the burst (journal-70).
 
 ## Cause
 

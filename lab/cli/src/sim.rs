@@ -55,6 +55,7 @@ impl Arguments {
             no_priorities: self.scenario.no_priorities,
             no_link_rate: self.no_link_rate,
             no_ecn: self.no_ecn,
+            no_watermarks: false,
             classic: self.transport == Transport::Classic,
             stand_ins: self.stand_ins,
         };

@@ -59,6 +59,8 @@ pub struct Options {
     pub no_link_rate: bool,
     /// Have no port mark packets, whatever the topology's threshold.
     pub no_ecn: bool,
+    /// Have a host that restarts find no watermarks, as after a reboot.
+    pub no_watermarks: bool,
     /// Use Homa's default settings.
     pub classic: bool,
     /// Use checksums in place of keys, and do not keep or compare the bytes of long messages. Packets keep their

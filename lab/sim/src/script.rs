@@ -162,8 +162,18 @@ impl<'a> Script<'a> {
 
     /// How the run is described in its report.
     pub fn setup(&self) -> Setup {
-        let Options { seed, hosts, warm, fail_fast, no_priorities, no_link_rate, no_ecn, classic, stand_ins } =
-            self.options;
+        let Options {
+            seed,
+            hosts,
+            warm,
+            fail_fast,
+            no_priorities,
+            no_link_rate,
+            no_ecn,
+            no_watermarks,
+            classic,
+            stand_ins,
+        } = self.options;
         let notes = [
             (true, "Simulated. A host's memory is the most that it held in messages at once."),
             (stand_ins, "Stand-ins: checksums in place of keys, and long messages compared by length alone."),
@@ -173,6 +183,7 @@ impl<'a> Script<'a> {
             ),
             (no_link_rate, "The endpoints were not told their link's rate."),
             (no_ecn, "No port marked packets."),
+            (no_watermarks, "Hosts that restarted had lost their watermarks."),
             (fail_fast, "Calls to suspects failed fast."),
         ];
         let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.into()).collect();

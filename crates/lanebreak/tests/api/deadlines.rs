@@ -408,8 +408,12 @@ fn the_handler_of_a_request_that_was_held_on_its_way_is_dropped_at_the_deadline_
     });
     let (server, client) = (bind(builder().alias(alias).handle("hang", hang)), bind(builder()));
     hold_a_request(relay, server.address(), Duration::from_millis(600));
+    // Its short sleeps add up every standstill of the host while the request is held.
+    let began = Instant::now();
+    let control = thread::spawn(move || ((0..70).for_each(|_| thread::sleep(SLACK / 10)), began.elapsed()).1);
     let _call = client.with_timeout(Duration::from_millis(900)).call(alias, "hang", payload(HELD_BYTES));
     let Ok((deadline, dropped)) = told.recv_timeout(MAX_TIMEOUT) else {
+        assert!(control.join().unwrap() > 8 * SLACK, "the handler never started, though the host kept time");
         return lanebreak_test_support::skip("the host stood still until the deadline");
     };
     // It is judged by a plain timer, so that a host that stands still fails nothing.

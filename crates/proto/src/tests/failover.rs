@@ -221,12 +221,14 @@ fn slowest_return_beside_dozens(dead: &'static [usize]) -> Duration {
 fn a_suspect_that_returns_behind_two_dead_paths_is_served_within_a_second_beside_dozens_of_others() {
     assert!(slowest_return_beside_dozens(&[0]) < 1_000 * MS, "CONTROL: one dead path is too many");
     assert!(slowest_return_beside_dozens(&[0, 4]) < 1_000 * MS, "CONTROL: these two are too many");
-    lanebreak_test_support::expect_failure("bug-one-of-many-suspects-returns-late", "it took", || {
-        for dead in [&[0, 1], &[0, 2], &[0, 3], &[0, 5], &[0, 6], &[0, 7]] {
-            let time = slowest_return_beside_dozens(dead);
-            assert!(time < 1_000 * MS, "it took {time:?}");
-        }
-    });
+    let pairs = [&[0, 1], &[0, 2], &[0, 3], &[0, 5], &[0, 6], &[0, 7]];
+    let slowest = pairs.into_iter().map(|dead| slowest_return_beside_dozens(dead)).max().unwrap();
+    lanebreak_test_support::expect_excess(
+        "bug-one-of-many-suspects-returns-late",
+        "ms",
+        slowest.as_millis(),
+        999..=1_300,
+    );
 }
 
 /// Rule F2.

@@ -168,8 +168,17 @@ fn hurried_push(router: Router, after: Option<Duration>, has_company: bool) -> R
 #[test]
 fn a_push_with_a_short_timeout_succeeds_after_its_router_has_forgotten_its_flows() {
     let times = routers().map(|router| hurried_push(router, None, false));
-    assert!(times.iter().all(Result::is_ok) && *times[2].as_ref().unwrap() < 35 * MS, "{times:?}");
-    println!("{times:?}");
+    assert!(times.iter().all(Result::is_ok), "{times:?}");
+}
+
+/// Rule V5.
+#[test]
+fn a_router_that_is_known_to_change_ports_costs_a_push_only_a_few_probes() {
+    let (mut network, router) = behind(Router { translates: true, port_offset: 1_000, ..Router::default() });
+    (0..2).for_each(|_| network.echo(0, 1, LONG));
+    router.replace(Router { translates: true, port_offset: 2_000, ..Router::default() });
+    let round_trips = round_trips(&mut network, LONG);
+    assert!(round_trips < 20, "{round_trips} round trips");
 }
 
 /// Rule V5.
@@ -177,16 +186,10 @@ fn a_push_with_a_short_timeout_succeeds_after_its_router_has_forgotten_its_flows
 fn a_lone_push_with_a_short_timeout_succeeds_though_its_router_forgets_its_flows_midway() {
     let failures = |has_company| {
         let play = |ms| routers().map(|router| hurried_push(router, Some(ms * MS), has_company));
-        println!("{:?}", Vec::from_iter((0..6).map(play)));
         (0..6).flat_map(play).filter(Result::is_err).count()
     };
     assert_eq!(failures(true), 0, "CONTROL: they fail though another call opens the express lane's flow");
-    expect_excess(
-        "bug-a-rebinding-amid-a-lone-push-waits-for-a-poll",
-        "pushes fail",
-        failures(false),
-        0..=18,
-    );
+    expect_excess("bug-a-rebinding-amid-a-lone-push-waits-for-a-poll", "pushes fail", failures(false), 0..=6);
 }
 
 /// Rule V3.

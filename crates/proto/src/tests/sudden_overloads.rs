@@ -4,19 +4,19 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 
 use super::network::*;
 use crate::*;
 
-/// Every `tick` for 9 s, host 0 calls the peer that `next_peer` names, if any. From `narrow_after` on, its requests pass a link
-/// that carries 2,000 a second, with this `buffer`.
-fn expect_many_unknown(
+/// Every `tick` for 9 s, host 0 makes the calls that `start` returns. From `narrow_after` on, its requests pass a link
+/// that carries 2,000 a second, with this `buffer`. Returns the outcomes of each tick's calls, with `None` for a success.
+fn overload(
     tick: Duration,
     narrow_after: Duration,
     buffer: Duration,
-    mut next_peer: impl FnMut() -> Option<usize>,
-) {
+    mut start: impl FnMut(&mut Network) -> Vec<usize>,
+) -> Vec<Vec<Option<Outcome>>> {
     let (mut network, mut calls) = (Network::new(13), Vec::new());
     let (began, free_at) = (network.now, Rc::new(Cell::new(network.now)));
     while network.now < began + 11_000 * MS {
@@ -29,35 +29,66 @@ fn expect_many_unknown(
                 vec![queue + MS / 2]
             }
         });
-        let peer = next_peer().filter(|_| now < began + 9_000 * MS);
-        calls.extend(peer.map(|peer| network.call(0, peer, ECHO, payload(1_000))));
+        calls.extend((now < began + 9_000 * MS).then(|| start(&mut network)));
         network.run(tick);
         network.sent.clear();
     }
-    let unknown =
-        calls.into_iter().filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_)))).count();
-    expect_failure("bug-sudden-overloads-leave-thousands-unknown", "ended unknown", || {
-        assert!(unknown < 1_000, "{unknown} calls ended unknown");
-    });
+    let mut outcome = |call| network.finish(call).err().map(|failure| failure.outcome());
+    calls.into_iter().map(|step| step.into_iter().map(&mut outcome).collect()).collect()
 }
 
-fn narrow_to_a_third(buffer: Duration) {
+fn expect_many_unknown(outcomes: &[Vec<Option<Outcome>>], ceiling: usize) {
+    let unknown = outcomes.iter().flatten().filter(|&&outcome| outcome == Some(Outcome::Unknown)).count();
+    expect_excess(
+        "bug-sudden-overloads-leave-thousands-unknown",
+        "calls ended unknown",
+        unknown,
+        999..=ceiling,
+    );
+}
+
+fn narrow_to_a_third(buffer: Duration) -> Vec<Vec<Option<Outcome>>> {
     let mut chance = fastrand::Rng::with_seed(77);
-    expect_many_unknown(100 * US, 3_000 * MS, buffer, || (chance.u8(..10) < 6).then_some(1));
+    overload(100 * US, 3_000 * MS, buffer, |network| {
+        Vec::from_iter((chance.u8(..10) < 6).then(|| network.call(0, 1, ECHO, payload(1_000))))
+    })
 }
 
 #[test]
 fn a_port_of_100_ms_that_narrows_leaves_few_calls_unknown() {
-    narrow_to_a_third(100 * MS);
+    expect_many_unknown(&narrow_to_a_third(100 * MS), 3_200);
 }
 
 #[test]
 fn a_port_of_3_s_that_narrows_leaves_few_calls_unknown() {
-    narrow_to_a_third(3_000 * MS);
+    expect_many_unknown(&narrow_to_a_third(3_000 * MS), 13_000);
 }
 
 #[test]
 fn an_evenly_paced_overload_of_many_peers_leaves_few_calls_unknown() {
     let mut peers = (1..=12).cycle();
-    expect_many_unknown(250 * US, Duration::ZERO, 25 * MS, || peers.next());
+    let call = |network: &mut Network| vec![network.call(0, peers.next().unwrap(), ECHO, payload(1_000))];
+    expect_many_unknown(&overload(250 * US, Duration::ZERO, 25 * MS, call), 4_500);
+}
+
+/// How many steps of this `width` have both a call that succeeds and one that is not executed, at a port that narrows to a third.
+fn steps_shed_in_part(width: u32, peers: usize, buffer: Duration) -> usize {
+    let steps = overload(width * MS / 6, 3_000 * MS, buffer, |network| {
+        let peers = (1..=peers).cycle().take(width as usize);
+        let calls = peers.map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
+        network.start_step(0, calls)
+    });
+    let shed = Vec::from_iter(steps.iter().filter(|step| step.contains(&Some(Outcome::NotExecuted))));
+    assert!(shed.len() > 10, "CONTROL: only {} steps were shed", shed.len());
+    shed.iter().filter(|step| step.contains(&None)).count()
+}
+
+#[test]
+fn a_step_is_shed_whole_or_not_at_all() {
+    assert_eq!(steps_shed_in_part(12, 12, 100 * MS), 0);
+}
+
+#[test]
+fn a_step_to_one_peer_is_shed_whole_or_not_at_all() {
+    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(12, 1, 100 * MS), 0..=30);
 }

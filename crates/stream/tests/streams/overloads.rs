@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use futures_util::FutureExt;
 use lanebreak_test_support::expect_failure;
 
 use crate::*;
@@ -84,24 +85,30 @@ async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part
 /// The thread has both ends of every stream, and cannot make all their calls in time.
 #[test]
 fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live() {
-    expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
-        const STREAMS: u32 = 16_000;
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
-            let until = tokio::time::Instant::now() + Duration::from_secs(5);
-            let streams = (0..STREAMS).map(|nth| {
-                let client = client.clone();
-                tokio::spawn(tokio::time::timeout_at(until, async move {
-                    sleep(Duration::from_secs(1) * nth / STREAMS).await;
-                    // This stands in for a slow core, so that the thread falls behind on any machine.
-                    std::thread::sleep(Duration::from_micros(150));
-                    client.call("").await.unwrap_err().outcome()
-                }))
-            });
-            let endings = join_all(streams).await;
-            let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
-            assert!(ended == 0, "{ended} of {STREAMS} streams ended");
-        })
+    const STREAMS: u32 = 16_000;
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
+        let open = join_all((0..100).map(|_| client.stream(""))).await;
+        let until = tokio::time::Instant::now() + Duration::from_secs(5);
+        let streams = (0..STREAMS).map(|nth| {
+            let client = client.clone();
+            tokio::spawn(tokio::time::timeout_at(until, async move {
+                sleep(Duration::from_secs(1) * nth / STREAMS).await;
+                // This stands in for a slow core, so that the thread falls behind on any machine.
+                std::thread::sleep(Duration::from_micros(150));
+                client.call("").await.unwrap_err().outcome()
+            }))
+        });
+        let endings = join_all(streams).await;
+        let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
+        let of_open = open.into_iter().filter_map(|stream| stream.unwrap().recv().now_or_never());
+        let of_open = Vec::from_iter(of_open.map(|end| end.unwrap_err().outcome()));
+        // How many end depends on the machine, so only their outcomes are judged outside the mark.
+        assert!(endings.iter().all(Result::is_ok), "a stream ended well, though its handler never does");
+        assert!(!of_open.contains(&Outcome::NotExecuted));
+        expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
+            assert!(ended + of_open.len() == 0, "{ended} new and {} open streams ended", of_open.len());
+        });
     });
 }
 

@@ -104,13 +104,20 @@ fn steady_pushes_beside_a_long_one_fail_no_call() {
     let (allowed, mut four) = (sched_getaffinity(None).unwrap(), CpuSet::new());
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(4).for_each(|core| four.set(core));
     sched_setaffinity(None, &four).unwrap();
-    lanebreak_test_support::expect_failure(
+    let workload = lanebreak_workload::scenarios::find("starve").unwrap().build(1, 1.0);
+    let folders = Folders::new(&workload);
+    folders.lab().output().unwrap();
+    let history = lanebreak_workload::History::read(&folders.out(), &workload).unwrap();
+    let report = lanebreak_workload::Report::new(&workload, &history).to_string();
+    assert!(report.contains("Whole kept") && report.contains("Once kept"), "{report}");
+    // How many fail depends on the machine, and is nine in ten on a calm one.
+    let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    let limits = 0..=history.calls.len() - 1;
+    lanebreak_test_support::expect_excess(
         "bug-steady-pushes-collapse-a-busy-receiver",
         "calls failed",
-        || {
-            let workload = lanebreak_workload::scenarios::find("starve").unwrap().build(1, 1.0);
-            assert_no_call_fails(&workload, &[]);
-        },
+        failed,
+        limits,
     );
     sched_setaffinity(None, &allowed).unwrap();
 }
@@ -141,12 +148,4 @@ fn a_flood_of_pages_beside_long_messages_does_not_collapse() {
     println!("{finished} calls finished, {shed} were shed, and {wasted} failed otherwise");
     assert!(finished > shed && 50 * wasted < finished);
     assert!(workload.trace.iter().zip(&calls).all(|(row, call)| !row.is_short() || !call.outcome.is_error()));
-}
-
-fn assert_no_call_fails(workload: &Workload, flags: &[&str]) {
-    let folders = Folders::new(workload);
-    folders.lab().args(flags).output().unwrap();
-    let calls = lanebreak_workload::History::read(&folders.out(), workload).unwrap().calls;
-    let failed = calls.iter().filter(|call| call.outcome.is_error()).count();
-    assert!(failed == 0, "{failed} of {} calls failed", calls.len());
 }

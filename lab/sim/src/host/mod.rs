@@ -144,6 +144,9 @@ impl Machine {
             self.process.take().inspect(|process| process.add_counters(&mut self.past_counters));
         } else if self.process.is_none() {
             self.incarnation += 1;
+            if script.options.no_watermarks {
+                self.memory = Arc::default();
+            }
             self.process = Some(Process::new(self.host, self.incarnation, self.memory.clone(), script));
         }
     }

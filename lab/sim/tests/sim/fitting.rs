@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use lanebreak_sim::scoreboard::Card;
+use lanebreak_sim::scoreboard::{Card, Name};
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery, scenarios};
 use rayon::prelude::*;
 
 use crate::loads::{
     COLD, Load, Steps, WARM, assert_each, assert_each_on, assert_no_errors, assert_none, distant, errors,
-    rack, stall,
+    failed, rack, stall, stall_ms,
 };
 
 /// Each server is at most 40% full, so the calls that were made during its pause need about 0.3 s more at most.
@@ -235,11 +235,9 @@ fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
 
 #[test]
 fn a_third_of_a_second_of_jitter_each_way_sheds_no_call_on_any_seed() {
-    expect_failure("bug-rare-loss-or-jitter-shuts-the-shared-window", "calls failed", || {
-        assert_each_on(7_003..7_004, &[a_third_of_a_second_of_jitter()], |load, workload, history| {
-            errors(workload, history, load.is_owed)
-        });
-    });
+    let (workload, history) = a_third_of_a_second_of_jitter().run(7_003);
+    let failed = failed(&workload, &history, |_| true);
+    expect_excess("bug-rare-loss-or-jitter-shuts-the-shared-window", "calls failed", failed, 0..=300);
 }
 
 /// Host 0 calls three others on idle links. Its jitter begins at 1 s, and one host is paused 0.1 s later.
@@ -559,35 +557,57 @@ fn sessions_that_begin_behind_a_deep_queue_leave_few_calls_unknown() {
 /// A call that has left, and was lost in an overload or an outage, is sent again within half a second.
 #[test]
 fn a_lost_call_does_not_wait_half_a_second_for_its_retry() {
-    expect_failure("bug-lost-call-waits-for-its-retry", "stalled for", || {
-        let runs = [("overload-deep-5", 0.1), ("shallow-400", 1.0), ("deep-400", 1.0)];
-        assert_none(Vec::from_par_iter(runs.into_par_iter().filter_map(|(name, scale)| {
-            let case = recovery::build(name, 1, scale);
-            let history = simulate(&case.workload, Options { seed: 1, ..WARM }, |_| ()).unwrap();
-            stall(&history).map(|what| format!("{name}: {what}"))
-        })));
+    let runs = [("overload-deep-5", 0.1), ("shallow-400", 1.0), ("deep-400", 1.0)];
+    let stalls_ms = runs.into_par_iter().map(|(name, scale)| {
+        let case = recovery::build(name, 1, scale);
+        stall_ms(&simulate(&case.workload, Options { seed: 1, ..WARM }, |_| ()).unwrap())
     });
+    expect_excess("bug-lost-call-waits-for-its-retry", "ms of stall", stalls_ms.max().unwrap(), 499..=1_950);
 }
 
 /// The link needs 0.73 s for these.
 #[test]
 fn thousands_of_messages_at_one_instant_all_keep_moving() {
-    expect_failure("bug-burst-of-short-messages-waits", "stalled for", || {
-        let steps = Steps { request_bytes: 6_000, ..Steps::new(0..1, 14_000 * SECOND / MS, 1..80, 0..1) };
-        assert_each(&[Load::new("burst", Topology::new(2, 40, 1.0, 10.0), steps)], |_, _, history| {
-            stall(history)
-        });
-    });
+    let steps = Steps { request_bytes: 6_000, ..Steps::new(0..1, 14_000 * SECOND / MS, 1..80, 0..1) };
+    let longest_ms =
+        Load::new("burst", Topology::new(2, 40, 1.0, 10.0), steps).worst(|_, history| stall_ms(history));
+    expect_excess("bug-burst-of-short-messages-waits", "ms of stall", longest_ms, 499..=1_000);
 }
 
 /// Host 4 restarts at 1.1 s and is next called at 5 s, by a caller whose calls to host 3 overload that.
-#[test]
-fn a_restart_costs_no_call_that_begins_seconds_later() {
+fn restart_beside_an_overload(options: Options) -> Load {
     let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(5) };
     let steps = Steps { request_bytes: 2_048, ..Steps::new(1_000..6_000, 4_000, 0..3, 3..4) };
     let mut load = Load::new("restart", topology, steps).with(Action::Kill, 4..5, 1_000..1_100, 0.0);
     load.steps.extend([400, 5_000].map(|ms| Steps::new(ms..ms + 1, 1_000, 0..1, 4..5)));
-    assert_no_errors(&[Load { is_owed: |row| row.dst == Host(4), ..load }]);
+    Load { options, is_owed: |row| row.dst == Host(4), ..load }
+}
+
+#[test]
+fn a_restart_costs_no_call_that_begins_seconds_later() {
+    assert_no_errors(&[restart_beside_an_overload(WARM)]);
+}
+
+#[test]
+fn a_restart_without_watermarks_costs_no_call_that_begins_seconds_later() {
+    assert_no_errors(&[restart_beside_an_overload(Options { no_watermarks: true, ..WARM })]);
+}
+
+/// The loads with restarts that other tests play with watermarks.
+#[test]
+fn restarts_without_watermarks_break_no_promise_and_cost_no_call_that_is_owed() {
+    let storms = (0..40).flat_map(|seed| ["storms", "mixed-storms"].map(|family| format!("{family}:{seed}")));
+    let names = Vec::from_iter(storms.chain(["outages:737".into()]));
+    let failed = names.into_par_iter().filter_map(|name| {
+        let name: Name = name.parse().unwrap();
+        let mut load = name.load();
+        load.workload.faults.iter().find(|fault| fault.action == Action::Kill)?;
+        load.options.no_watermarks = true;
+        let card = Card::new(&name, &load, &load.play().unwrap());
+        assert!(!card.is_broken, "{name}: {card}");
+        Some(card.errors + card.bystanders)
+    });
+    expect_excess("bug-a-successor-without-watermarks-costs-a-call", "calls failed", failed.sum(), 0..=30);
 }
 
 /// 14,000 calls a second on idle links.
@@ -729,27 +749,41 @@ fn busy_fleet(name: &'static str, action: Action, out_ms: u64) -> Load {
 
 /// Rule R3. Every call to a host that is behind is parked. With a poll every 80 ms, over 1,400 calls fail on each seed.
 #[test]
-fn polls_cost_restarted_hosts_few_calls() {
-    assert_each(&[busy_fleet("restarted-fleet", Action::Kill, 1_800)], |load, workload, history| {
-        let owed = workload.trace.iter().zip(&history.calls).filter(|(row, _)| (load.is_owed)(row));
-        let failed = owed.filter(|(_, call)| call.outcome.is_error()).count();
-        (failed > 1_000).then(|| format!("{failed} calls failed"))
-    });
+fn polls_cost_restarted_hosts_no_calls() {
+    let failed = busy_fleet("restarted-fleet", Action::Kill, 1_800).most_failed();
+    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=1_000);
 }
 
 #[test]
 fn busy_hosts_catch_up_after_a_pause() {
-    expect_failure("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", || {
-        assert_no_errors(&[busy_fleet("paused-fleet", Action::Pause, 1_000)]);
-    });
+    let failed = busy_fleet("paused-fleet", Action::Pause, 1_000).most_failed();
+    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=4_500);
+}
+
+/// Host 0's one core is nearly full with calls to and from 255 others, of which a third are cut off for 1.5 s.
+#[test]
+fn a_nearly_full_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
+    let topology = Topology { host_cores: 1, packet_cost_ns: 179 * US, ..rack(256) };
+    let mut load = Load::new("healed-star", topology, Steps::new(0..7_000, 1_000, 0..1, 1..256).of(12));
+    load.steps.push(Steps::new(0..7_000, 1_000, 1..256, 0..1));
+    load.is_owed = |row| row.src.0.max(row.dst.0) < 171;
+    assert_eq!(load.most_failed(), 0, "CONTROL: calls fail with no partition");
+    let failed = load.with(Action::Isolate, 171..256, 2_000..3_500, 0.0).most_failed();
+    expect_excess(
+        "bug-a-nearly-full-host-sheds-calls-when-a-partition-heals",
+        "calls failed",
+        failed,
+        0..=1_200,
+    );
 }
 
 /// One rack's switch is down for 0.8 s, and the uplinks are busy.
 #[test]
 fn a_busy_mesh_repairs_all_that_an_outage_has_lost() {
-    expect_failure("bug-a-busy-mesh-repairs-an-outage-too-slowly", "errors", || {
-        assert_no_owed_call_fails(["meshes:733".into()]);
-    });
+    let card = Card::play(&"meshes:733".parse().unwrap());
+    assert!(!card.is_broken, "{card}");
+    let failed = card.errors + card.bystanders;
+    expect_excess("bug-a-busy-mesh-repairs-an-outage-too-slowly", "calls failed", failed, 0..=300);
 }
 
 /// Rule R6. Their handshakes overflow an uplink, and jitter then keeps every round trip far over the tight target.

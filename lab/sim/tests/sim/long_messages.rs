@@ -1,11 +1,13 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{
     Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios,
 };
 use rayon::prelude::*;
 
+const SLOW_SENDERS: &str = "bug-slow-senders-keep-a-fast-one-out";
 const MB: u32 = 1_000_000;
 
 fn run(workload: &Workload, seed: u64) -> History {
@@ -160,7 +162,11 @@ fn beside_a_long_backlog(gbps: f64, bytes: u32, near: u32, port_buffer_bytes: u6
 /// The last case also needs the probing flow to keep its own queue short.
 #[test]
 fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
-    judge(&[(0.1, 100_000, 1), (0.05, 300_000, 1), (0.02, 300_000, 1)], |&case| cost_of_a_scout(case, 1));
+    judge(&[(0.1, 100_000, 1), (0.05, 300_000, 1), (0.02, 300_000, 1)], |&case| {
+        let (failed, drops) = cost_of_a_scout(case, 1);
+        (failed > 0 || drops > 0)
+            .then(|| format!("{failed} failed behind {} Gbit/s, with {drops} drops", case.0))
+    });
 }
 
 /// Rules A2 and B6. About one run in six fails a few calls.
@@ -168,29 +174,29 @@ fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
 fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls_on_any_seed() {
     let cases = [(0.1, 100_000, 1), (0.1, 100_000, 8), (0.05, 300_000, 1), (0.02, 300_000, 1)];
     let runs = Vec::from_iter((1..9).flat_map(|seed| cases.map(|case| (case, seed))));
-    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "failed behind", || {
-        judge(&runs, |&(case, seed)| cost_of_a_scout(case, seed));
-    });
+    let (failed, drops): (Vec<_>, Vec<_>) =
+        runs.into_par_iter().map(|(case, seed)| cost_of_a_scout(case, seed)).unzip();
+    expect_excess(SLOW_SENDERS, "calls failed", failed.iter().sum::<usize>(), 0..=250);
+    expect_excess(SLOW_SENDERS, "drops", drops.iter().sum::<u64>(), 0..=60_000);
 }
 
-fn cost_of_a_scout((gbps, bytes, near): (f64, u32, u32), seed: u64) -> Option<String> {
+/// The calls that fail, and the packets that are dropped.
+fn cost_of_a_scout((gbps, bytes, near): (f64, u32, u32), seed: u64) -> (usize, u64) {
     let history = run(&beside_a_long_backlog(gbps, bytes, near, 1_000_000), seed);
-    let (failed, drops) = (errors(&history), history.counters.switch_drops);
-    (failed > 0 || drops > 0).then(|| format!("{failed} failed behind {gbps} Gbit/s, with {drops} drops"))
+    (errors(&history), history.counters.switch_drops)
 }
 
 /// Rule B6.
 #[test]
 fn several_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls() {
-    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "calls failed", || {
-        judge(&[100_000, 250_000, 1_000_000], |&port_buffer_bytes| {
-            let mut workload = beside_a_long_backlog(0.05, 100_000, 8, port_buffer_bytes);
-            let failed = errors(&run(&workload, 1));
-            workload.trace.retain(|row| row.size() < MB);
-            assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: they fail even alone");
-            (failed > 0).then(|| format!("{failed} calls failed"))
-        });
+    let failed = [100_000, 250_000, 1_000_000].into_par_iter().map(|port_buffer_bytes| {
+        let mut workload = beside_a_long_backlog(0.05, 100_000, 8, port_buffer_bytes);
+        let failed = errors(&run(&workload, 1));
+        workload.trace.retain(|row| row.size() < MB);
+        assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: they fail even alone");
+        failed
     });
+    expect_excess(SLOW_SENDERS, "calls failed", failed.sum::<usize>(), 0..=100);
 }
 
 /// Rules B2 and G6. The first sender's jitter is longer than the smaller port, which holds 1.6 ms.
@@ -202,17 +208,11 @@ fn a_sender_with_jitter_keeps_moving_beside_one_without() {
         workload.trace.extend((0..400).map(|_| call(0, 1, 165_000, false)));
         workload.trace.push(call(300 * MS, 2, 55 * MB, false));
         workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 1, 3 * SECOND) });
-        let stall_ms = run(&workload, seed).counters.longest_stall_ms.unwrap();
-        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms"))
+        crate::loads::stall_ms(&run(&workload, seed))
     };
-    assert_eq!(wait(4_000_000, 1), None, "CONTROL: it waits at a deep port too");
-    lanebreak_test_support::expect_failure(
-        "bug-a-full-port-shuts-out-a-sender-with-jitter",
-        "a wait of",
-        || {
-            judge(&[1, 2, 3], |&seed| wait(100_000, seed));
-        },
-    );
+    assert!(wait(4_000_000, 1) < 500, "CONTROL: it waits at a deep port too");
+    let longest_ms = [1, 2, 3].into_par_iter().map(|seed| wait(100_000, seed)).max().unwrap();
+    expect_excess("bug-a-full-port-shuts-out-a-sender-with-jitter", "ms of stall", longest_ms, 499..=1_400);
 }
 
 fn assert_generated_load_has_no_errors(seed: u64) {
@@ -297,17 +297,16 @@ fn a_message_that_cannot_fit_does_not_take_the_link_from_senders_with_jitter() {
 /// Rule B6. The jitter at the receiver's port is longer than the slow link's queue.
 #[test]
 fn senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss() {
-    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "calls failed", || {
-        judge(&[(0.05, MB), (0.1, MB), (1.0, MB), (1.0, 300_000)], |&(gbps, bytes)| {
-            let mut workload = beside_a_slow_uplink(gbps, 16, bytes, 200 * MB, true);
-            let lasting = |(action, value)| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
-            workload.faults.extend([(Action::Loss, 1.0), (Action::Jitter, 2_000.0)].map(lasting));
-            let failed = errors(&run(&workload, 1));
-            workload.trace.retain(|row| row.size() > MB);
-            assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: it does not come even alone");
-            (failed > 0).then(|| format!("{failed} calls failed behind {gbps} Gbit/s"))
-        });
+    let failed = [(0.05, MB), (0.1, MB), (1.0, MB), (1.0, 300_000)].into_par_iter().map(|(gbps, bytes)| {
+        let mut workload = beside_a_slow_uplink(gbps, 16, bytes, 200 * MB, true);
+        let lasting = |(action, value)| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
+        workload.faults.extend([(Action::Loss, 1.0), (Action::Jitter, 2_000.0)].map(lasting));
+        let failed = errors(&run(&workload, 1));
+        workload.trace.retain(|row| row.size() > MB);
+        assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: it does not come even alone");
+        failed
     });
+    expect_excess(SLOW_SENDERS, "calls failed", failed.sum::<usize>(), 0..=4);
 }
 
 /// The link of 10 Gbit/s carries them all in 0.86 s.

@@ -1,7 +1,7 @@
 //! An overloaded endpoint finishes about as much with several bulk threads as with one (rule A3).
 
 use lanebreak_sim::{Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{Host, MS, Row, Topology, Workload};
 use rayon::prelude::*;
 
@@ -34,9 +34,12 @@ fn four_threads_finish_most_of_the_few_shards_that_fit() {
 /// The black box asks for 85%.
 #[test]
 fn a_receiver_with_no_stated_rate_finishes_what_fits() {
-    expect_failure("bug-an-overloaded-receiver-finishes-less-than-fits", "finished too few", || {
-        let floods = Vec::from_par_iter((1..=40_u64).into_par_iter().map(flood));
-        let short = Vec::from_iter(floods.iter().filter(|(finished, fitting)| 100 * finished < 85 * fitting));
-        assert!(short.is_empty(), "these finished too few of those that fit: {short:?}");
-    });
+    let floods = (1..=40_u64).into_par_iter().map(flood);
+    let short = floods.filter(|(finished, fitting)| 100 * finished < 85 * fitting).count();
+    expect_excess(
+        "bug-an-overloaded-receiver-finishes-less-than-fits",
+        "floods finished too few",
+        short,
+        0..=10,
+    );
 }

@@ -3,12 +3,13 @@
 use std::sync::LazyLock;
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{
     Action, Fault, History, Host, MS, Outcome, Row, SECOND, Target, Topology, US, Workload, scenarios,
 };
 use rayon::prelude::*;
 
+const PAGES_WAIT: &str = "bug-pages-wait-at-a-caller-that-is-behind";
 const PAGE_BYTES: u32 = 20_000;
 
 /// For 3 s, host 0 asks so many `stores`, from `first` on, for `gbps` of pages: a `shard` of them at a time, within
@@ -118,18 +119,14 @@ fn a_caller_that_cannot_carry_its_pages_sheds_them_unsent_and_finishes_as_many_a
 #[test]
 fn no_page_waits_half_a_second_at_a_caller_that_is_behind() {
     let stall_ms = errors_and_stall_ms(&FLOOD.1).1;
-    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "a stall of", || {
-        assert!(stall_ms < 500, "a stall of {stall_ms} ms");
-    });
+    expect_excess(PAGES_WAIT, "ms of stall", stall_ms, 499..=1_500);
 }
 
 /// A call of over 2 KB has the pages' method.
 #[test]
 fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
     let errors = errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0;
-    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "calls failed", || {
-        assert!(errors == 0, "{errors} calls failed");
-    });
+    expect_excess(PAGES_WAIT, "calls failed", errors, 0..=38_000);
 }
 
 /// Rule R8. The slow peer needs 160 pulls out, and five others bring bursts that crowd the caller.
@@ -165,9 +162,7 @@ fn a_server_that_cannot_carry_the_pages_pushed_to_it_finishes_as_many_as_before(
         let history = run(&workload, Options { hosts: Hosts::Plain, ..Options::default() });
         history.calls.len() - errors_and_stall_ms(&history).0
     });
-    expect_failure("bug-pages-wait-at-a-caller-that-is-behind", "calls finished", || {
-        assert!(overloaded >= usual, "{overloaded} calls finished, and {usual} of a third of that load");
-    });
+    expect_excess(PAGES_WAIT, "fewer calls finished", usual.saturating_sub(overloaded), 0..=30_000);
 }
 
 /// Rules B5, G6 and R3. Fairness grants and polls are work that only a backlog brings. This one lasts a second.
@@ -227,13 +222,20 @@ fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
 }
 
 /// Pages for 80% of a link of 3 Gbit/s with a port of 500 KB, and two messages of 48 MB that have to pass them.
-fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>, seed: u64) -> History {
+fn pages_and_long_messages(host_cores: u64, delay_ns: Option<u64>) -> Workload {
     let topology =
         Topology { host_cores, delay_ns, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
     let mut workload = pages(topology, (1, 5), 2.4, 800);
     workload.trace.extend([400, 2_100].map(|ms| Row::new(ms * MS, Host(0), Host(11), 100, 48_000_000)));
     workload.trace.sort_by_key(|row| row.start_ns);
-    run(&workload, Options { hosts: Hosts::Plain, seed, ..Options::default() })
+    workload
+}
+
+fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>, seed: u64) -> History {
+    run(
+        &pages_and_long_messages(host_cores, delay_ns),
+        Options { hosts: Hosts::Plain, seed, ..Options::default() },
+    )
 }
 
 /// Rule B4. The one core is often late, so the cap is many times the port. The load is 640,000 chunks.
@@ -249,10 +251,22 @@ fn a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants() {
 fn grants_do_not_overflow_a_port_that_is_smaller_than_the_path() {
     let histories = [1, 2, 3, 4].map(|seed| beside_long_messages(4, Some(500 * US), seed));
     assert_eq!(histories.each_ref().map(|history| errors_and_stall_ms(history).0), [0; 4]);
-    expect_failure("bug-grants-overflow-the-port", "drops", || {
-        let drops = histories.each_ref().map(|history| history.counters.switch_drops);
-        assert!(drops.iter().all(|&drops| drops < 400), "{drops:?} drops");
-    });
+    let drops = histories.iter().map(|history| history.counters.switch_drops).max().unwrap();
+    expect_excess("bug-grants-overflow-the-port", "drops", drops, 399..=1_000);
+}
+
+/// The load of the lab's `a_flood_of_pages_beside_long_messages_does_not_collapse`, on hosts that can surely carry it.
+#[test]
+fn a_flood_of_pages_beside_long_messages_fails_no_call() {
+    let mut workload = pages_and_long_messages(4, None);
+    workload.trace.retain(|row| !row.is_short());
+    for step in 0..375 {
+        let short = |nth: u32| Row::new(step as u64 * 8 * MS, Host(0), Host(1 + nth % 11), 100, 1_000);
+        workload.trace.extend((0..30).map(|nth| Row { step: Some(step), ..short(nth) }));
+    }
+    workload.trace.sort_by_key(|row| row.start_ns);
+    let history = run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() });
+    assert_eq!(errors_and_stall_ms(&history).0, 0);
 }
 
 /// With one core the receiver is at the edge of what it can take, as the lab's switch is on real processes.

@@ -1,9 +1,9 @@
 //! Hosts that have less processor time than their calls need.
 
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{Action, Topology};
 
-use crate::loads::{Load, Steps, assert_each, assert_no_errors, rack};
+use crate::loads::{Load, Steps, assert_no_errors, rack};
 
 const BUG: &str = "bug-a-host-short-of-processor-time-collapses";
 const SECONDS: u64 = 6;
@@ -19,17 +19,16 @@ fn mesh(name: &'static str, calls_per_s: u64, throttled: u32) -> Load {
 /// On real processes TCP carries this load.
 #[test]
 fn a_mesh_with_one_throttled_host_fails_no_call() {
-    expect_failure(BUG, "calls failed", || assert_no_errors(&[mesh("quota", 24_000, 1)]));
+    expect_excess(BUG, "calls failed", mesh("quota", 24_000, 1).most_failed(), 0..=75_000);
 }
 
 #[test]
 fn throttled_hosts_that_are_offered_too_much_still_carry_what_fits() {
     const FITTING_PER_S: u64 = 8_000;
     assert_no_errors(&[mesh("quotas-fitting", FITTING_PER_S, 4)]);
-    expect_failure(BUG, "calls a second succeeded", || {
-        assert_each(&[mesh("quotas-overloaded", 3 * FITTING_PER_S, 4)], |_, _, history| {
-            let per_s = history.calls.iter().filter(|call| !call.outcome.is_error()).count() as u64 / SECONDS;
-            (per_s < FITTING_PER_S).then(|| format!("only {per_s} calls a second succeeded"))
-        });
+    let shortfall = mesh("quotas-overloaded", 3 * FITTING_PER_S, 4).worst(|_, history| {
+        let succeeded = history.calls.iter().filter(|call| !call.outcome.is_error()).count() as u64;
+        FITTING_PER_S.saturating_sub(succeeded / SECONDS)
     });
+    expect_excess(BUG, "calls a second too few succeeded", shortfall, 0..=6_000);
 }

@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::figures::Group;
 use lanebreak_workload::scenarios::{self, Scenario};
 use lanebreak_workload::{History, MS, Report, Workload};
@@ -71,11 +71,16 @@ fn the_built_in_scenarios_keep_their_promises_and_their_figures() {
 
 #[test]
 fn a_shrunk_relapse_fails_no_call() {
-    expect_failure("bug-a-shrunk-relapse-sheds-steps", "No errors BROKEN", || {
-        let (workload, history) = play(scenarios::find("relapse").unwrap(), 1);
-        let report = Report::new(&workload, &history);
-        assert_eq!(report.exit_code(), 0, "{report}");
-    });
+    let (workload, history) = play(scenarios::find("relapse").unwrap(), 1);
+    let report = Report::new(&workload, &history).to_string();
+    expect_excess("bug-a-shrunk-relapse-sheds-steps", "calls failed", errors(&history), 0..=342);
+    assert!(!report.replace("No errors BROKEN", "").contains("BROKEN"), "{report}");
+    expect_excess(
+        "bug-lost-call-waits-for-its-retry",
+        "ms of stall",
+        crate::loads::stall_ms(&history),
+        499..=1_800,
+    );
 }
 
 /// How many calls fail on each of twenty seeds, all of which keep the other promises.
@@ -114,31 +119,35 @@ fn neighbours_without_ecn_drop_little_even_after_an_unlucky_start() {
 }
 
 /// Plays `incast` at its full rates, up to 0.3 s into its first wave. So short a run may be fast by chance, and has four draws.
-fn assert_an_incast_is_fast(options: Options) {
+/// Returns how many times slower short calls are than on an idle network, at worst.
+fn slowdown_in_an_incast(options: Options) -> f64 {
     let mut workload = scenarios::find("incast").unwrap().build(1, 1.0);
     workload.trace.retain(|row| row.start_ns < 1_800 * MS);
-    for seed in 1..=4 {
+    let slowdowns = (1..=4).map(|seed| {
         let history = simulate(&workload, Options { seed, stand_ins: true, ..options }, |_| ()).unwrap();
-        let report = Report::new(&workload, &history).to_string();
-        assert!(report.contains("Fast kept"), "{report}");
-    }
+        Report::new(&workload, &history).figures.worst_short_calls().unwrap().1
+    });
+    slowdowns.fold(0.0, f64::max)
 }
+
+/// The most that keeps the promise Fast.
+const FAST: f64 = 10_f64.next_down();
 
 #[test]
 fn short_calls_stay_fast_in_an_incast_at_tuned_hosts() {
-    assert_an_incast_is_fast(Options::default());
+    let slowdown = slowdown_in_an_incast(Options::default());
+    assert!(slowdown <= FAST, "{slowdown} times slower");
 }
 
 #[test]
 fn short_calls_stay_fast_in_an_incast_at_plain_hosts() {
-    expect_failure("bug-an-incast-misses-fast", "Fast missed", || {
-        assert_an_incast_is_fast(Options { hosts: Hosts::Plain, ..Options::default() });
-    });
+    let slowdown = slowdown_in_an_incast(Options { hosts: Hosts::Plain, ..Options::default() });
+    expect_excess("bug-an-incast-misses-fast", "times slower", slowdown, FAST..=15.0);
 }
 
 #[test]
 fn short_calls_stay_fast_in_an_incast_at_plain_hosts_without_priorities() {
-    expect_failure("bug-an-incast-misses-fast", "Fast missed", || {
-        assert_an_incast_is_fast(Options { hosts: Hosts::Plain, no_priorities: true, ..Options::default() });
-    });
+    let slowdown =
+        slowdown_in_an_incast(Options { hosts: Hosts::Plain, no_priorities: true, ..Options::default() });
+    expect_excess("bug-an-incast-misses-fast", "times slower", slowdown, FAST..=22.0);
 }

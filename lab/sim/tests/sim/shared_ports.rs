@@ -1,6 +1,7 @@
 //! Eight processes of one machine pull shards through one port that has no priorities and no ECN (rule B7).
 
 use lanebreak_sim::{Hosts, Options, simulate};
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
 use rayon::prelude::*;
 
@@ -69,13 +70,22 @@ fn senders_that_follow_each_other_do_not_lengthen_the_queue() {
     workload.trace.extend((500..2_700).map(|ms| Row::new(ms * MS, Host(51), Host(0), 500, 500)));
     workload.trace.sort_by_key(|row| row.start_ns);
     workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 0, 200 * MS) });
-    (1..=4_u64).into_par_iter().for_each(|seed| {
+    let over_3_ms = (1..=4_u64).into_par_iter().map(|seed| {
         let options = Options { seed, no_priorities: true, no_ecn: true, ..crate::loads::COLD };
         let calls = simulate(&workload, options, |_| ()).unwrap().calls.into_iter().zip(&workload.trace);
         let short = calls.filter(|(_, row)| row.src == Host(51));
-        let slow = short.filter(|(call, row)| call.ended_ns.unwrap() > row.start_ns + 5 * MS).count();
+        let times_ns = Vec::from_iter(short.map(|(call, row)| call.ended_ns.unwrap() - row.start_ns));
+        let [over_3_ms, slow] =
+            [3, 5].map(|ms| times_ns.iter().filter(|&&time_ns| time_ns > ms * MS).count());
         assert!(slow < 44, "{slow} of 2,200 short calls took over 5 ms with seed {seed}");
+        over_3_ms
     });
+    expect_excess(
+        "bug-crowded-links-miss-their-aims",
+        "calls took over 3 ms",
+        over_3_ms.max().unwrap(),
+        43..=1_100,
+    );
 }
 
 /// Real TCP drops about 0.5% at such a port, which would be 1,350 of these chunks.
@@ -88,11 +98,5 @@ fn pullers_that_share_no_memory_drop_no_more_than_tcp_at_a_fast_port() {
     let history = run(&workload, 1);
     assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
     let drops = history.counters.switch_drops;
-    lanebreak_test_support::expect_failure(
-        "bug-pullers-that-share-no-memory-overflow-their-port",
-        "drops",
-        || {
-            assert!(drops < 1_350, "{drops} drops");
-        },
-    );
+    expect_excess("bug-pullers-that-share-no-memory-overflow-their-port", "drops", drops, 1_349..=3_500);
 }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use lanebreak_sim::{Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 use lanebreak_workload::{Action, Fault, History, Host, Row, SECOND, Topology, US, Workload, scenarios};
 use rayon::prelude::*;
 
@@ -195,10 +195,9 @@ fn sixty_receivers_behind_one_slow_uplink_lose_under_a_tenth_of_their_chunks() {
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_stall_no_longer_than_they_once_did() {
-    let stalls_ms = SIXTY_RECEIVERS_STALLS.0;
-    expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
-        assert_stalls_up_to([52.1, 235.1], stalls_ms)
-    });
+    let [first_ms, second_ms] = SIXTY_RECEIVERS_STALLS.0;
+    let excess_ms = (first_ms - 52.1).max(second_ms - 235.1);
+    expect_excess("bug-crowded-links-miss-their-aims", "ms more of stall", excess_ms, 0.0..=150.0);
 }
 
 /// It lasts over a second, and a packet for each message every 50 ms would take under a fifth of the link.
@@ -220,7 +219,6 @@ fn a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms() {
 fn a_message_behind_a_lasting_backlog_at_a_busy_host_gets_a_packet_about_every_50_ms() {
     let mut workload = backlog(750);
     workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 2 * SECOND) });
-    expect_failure("bug-turns-are-rare-behind-a-lasting-backlog", "ms with seed", || {
-        run_without_stalls(&workload, 1);
-    });
+    let stall_ms = run_with_stalls_up_to(PROMISED_MS, &workload, 1).counters.longest_stall_ms.unwrap();
+    expect_excess("bug-turns-are-rare-behind-a-lasting-backlog", "ms of stall", stall_ms, 100.0..=400.0);
 }

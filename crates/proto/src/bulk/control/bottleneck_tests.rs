@@ -148,4 +148,5 @@ fn a_pressed_hosts_own_absences_do_not_pass_for_a_slow_link() {
         });
     }
     assert!(belief.pace(Duration::ZERO) >= Some(link), "{:?}", belief.pace(Duration::ZERO));
+    assert!(belief.pace(delay) >= Some(link), "{:?}", belief.pace(delay));
 }

@@ -1,0 +1,33 @@
+# A nearly full host sheds calls to healthy peers when a partition heals
+
+Found as: an independent review, stress-2
+
+Kind: Calls that fail though their load fits
+
+Users see: If a host's only core is nearly full, and dozens of its peers come back from a partition, it can shed over a thousand calls to healthy peers in the next seconds. TCP fails none.
+
+## How it showed
+
+Host 0 makes 1,000 calls a second to 255 others, and serves as many. Firewall rules make each of its sends dear. A third of the others are cut off for 1.5 s. These calls failed between hosts that never were (P22):
+
+| A send costs | At 44806875 | With reads bounded by time | With no partition | Over TCP |
+|---|---|---|---|---|
+| 0.45 ms | 239 to 1,609, in three runs | None, in three runs | None | None |
+| 0.52 ms | Not run | 1,435 | 8 | None |
+
+TCP was judged by a timeout of 1.9 s.
+
+## Cause
+
+Not proven. The partition costs host 0 about 1,800 more hellos, probes, retries and retransmits, for which its core has no room. A step is then shed whole, with its calls to healthy peers.
+It may be [the bug of hosts that stay behind](bug-a-host-that-is-short-of-time-stays-behind.md), but here no host is paused.
+
+## What was tried
+
+Bounding a read by time only raises the load at which it shows. Keeping a silent peer's old losses out of the shared window was not tried.
+
+## Test
+
+An expected failure in `lab/sim/tests/sim/fitting.rs`, in which up to 753 calls fail.
+
+    cargo test -p lanebreak-sim --test sim when_a_partition_heals
