@@ -28,6 +28,9 @@ The calls travel on `crates/stream` and `crates/grpc`, and the tickets are delet
 The first version sometimes gave `CANCELLED` at a deadline, in 5 runs of 20 of the tests on crowded cores. `ServeHTTP` cancels its own context when the request's ends, and could do so before the deadline had reached it.
 A handler's context now always blames a deadline that has passed (`TestEveryCallThatRunsOutOfTimeSaysSo`).
 
+The move alone did not mend grpc-14, though its test passed. In the review's own scene, 45 and 49 of the 50 calls still failed: 20,000 new calls a second queued at the client's one thread, ahead of the heartbeats.
+A new call now waits aside while over 1,024 tasks are ready there, and all 50 succeeded in 3 runs of 3 (`a_call_that_has_begun_outlasts_a_flood_of_new_calls_at_its_client` in `crates/grpc/tests/unary.rs`).
+
 ## Test
 
 Those above:

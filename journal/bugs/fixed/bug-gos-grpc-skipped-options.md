@@ -15,6 +15,7 @@ grpc-go does all of these in its HTTP/2 transport, which neither `ServeHTTP` nor
 
 `lbgrpc` does each as that transport does. Credentials that need security travel only on an endpoint with keys.
 Sending `grpc-accept-encoding` was not enough, since `ServeHTTP` ignores it, so an interceptor tells the server. grpc-go does not list its compressors, so a client offers only those of five usual names that it has.
+The review's scene sends 20 MB of metadata and wants `INTERNAL`. That is refused sooner, as `RESOURCE_EXHAUSTED`, by the limit of 1 MiB that every gRPC call has.
 
 ## Test
 

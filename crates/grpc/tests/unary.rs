@@ -1,0 +1,47 @@
+//! Unary calls for other languages. The tests of `go/lbgrpc` run this code too.
+
+use std::net::SocketAddr;
+use std::sync::mpsc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use http::HeaderMap;
+use lanebreak::{Bytes, Endpoint, Key, Peer, ToPeer};
+use lanebreak_grpc::unary::{self, Call};
+use tokio::runtime::Builder;
+
+/// Makes each new call cost its thread a millisecond, so that a flood saturates it on any machine.
+struct Costly(SocketAddr);
+
+impl ToPeer for Costly {
+    fn to_peer(&self) -> Peer<'_> {
+        sleep(Duration::from_millis(1));
+        Peer::Address(self.0)
+    }
+}
+
+#[test]
+fn a_call_that_has_begun_outlasts_a_flood_of_new_calls_at_its_client() {
+    let [serving, calling] =
+        [(); 2].map(|()| Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap());
+    let (arrive, arrivals) = mpsc::channel();
+    let server = unary::serve(1 << 20, move |request| _ = arrive.send(request));
+    let builder = || Endpoint::builder().keys(Key::from([7; 32]));
+    let server = builder().handle(unary::METHOD, server.handler_on(serving.handle().clone()));
+    let (server, client) = (server.bind("127.0.0.1:0").unwrap(), builder().bind("127.0.0.1:0").unwrap());
+    let start = || {
+        let (client, peer) = (client.clone(), Costly(server.address()));
+        let (method, message) = ("/a.B/C".parse().unwrap(), Bytes::from_static(&[0; 5]));
+        let call = Call { method, headers: HeaderMap::new(), message, deadline: None };
+        calling.spawn(async move { call.make(&client, &peer).await })
+    };
+
+    let (first, mut request) = (start(), arrivals.recv().unwrap());
+    drop(arrivals);
+    (0..12_000).for_each(|_| drop(start()));
+    // That is longer than the server bears silence.
+    sleep(Duration::from_secs(6));
+    request.responder.respond(HeaderMap::new(), "late".into(), HeaderMap::new());
+    let answer = calling.block_on(first).unwrap();
+    assert_eq!(answer.message, ["late"], "{:?}", answer.trailers);
+}
