@@ -69,7 +69,7 @@ func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) {
 		response.fail(err, "")
 		return
 	}
-	response.record(b.server, (&http.Request{
+	response.record(b.server.Server, (&http.Request{
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: headerOf(admitted),
 		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
 	}).WithContext(admitted))

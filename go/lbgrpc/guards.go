@@ -2,6 +2,7 @@ package lbgrpc
 
 import (
 	"context"
+	"net/http"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -13,18 +14,35 @@ import (
 // The metadata in which a handler finds its caller's role.
 const roleHeader = "lanebreak-role"
 
+const lacksKey = "lbgrpc: a call by HTTP/2 has no key, and the server's AllowWithoutKey does not admit this method"
+
 // admitWithoutKey is the tap handle of the HTTP/2 listener, so it comes before all of the user's code.
 func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
-	isAllowed := s.Config.Allow == nil
-	if s.AllowWithoutKey != nil {
-		isAllowed = s.AllowWithoutKey(call.FullMethodName)
-	}
-	if !isAllowed {
-		return nil, status.Error(codes.PermissionDenied,
-			"lbgrpc: a call by HTTP/2 has no key, and the server's AllowWithoutKey does not admit this method")
+	if !s.allowsWithoutKey(call.FullMethodName) {
+		return nil, status.Error(codes.PermissionDenied, lacksKey)
 	}
 	delete(call.Header, roleHeader)
 	return s.admit(ctx, call)
+}
+
+// ServeHTTP is that of [grpc.Server], with the same rules for a caller that has no key as the HTTP/2 listener has.
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if !s.allowsWithoutKey(request.URL.Path) {
+		response.Header().Set("Content-Type", "application/grpc")
+		response.Header().Set("Grpc-Status", number(codes.PermissionDenied))
+		response.Header().Set("Grpc-Message", lacksKey)
+		return
+	}
+	request = request.Clone(request.Context())
+	request.Header.Del(roleHeader)
+	s.Server.ServeHTTP(response, request)
+}
+
+func (s *Server) allowsWithoutKey(method string) bool {
+	if s.AllowWithoutKey == nil {
+		return s.Config.Allow == nil
+	}
+	return s.AllowWithoutKey(method)
 }
 
 // admit asks the user's own tap handle, for either listener.

@@ -126,3 +126,21 @@ func TestARuleMayAllowAWholeService(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThroughNetHTTPHasNoKeyEither(t *testing.T) {
+	server := lbgrpc.NewServer()
+	server.Config.Allow = map[string][]string{"admin": {"*"}}
+	server.AllowWithoutKey = func(method string) bool { return method == pb.TestService_EmptyCall_FullMethodName }
+	pb.RegisterTestServiceServer(server, service{empty: tellRole})
+	front := httptest.NewUnstartedServer(server)
+	front.EnableHTTP2 = true
+	front.StartTLS()
+	defer front.Close()
+	conn := must(grpc.NewClient(front.Listener.Addr().String(), grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{InsecureSkipVerify: true}))))
+	defer conn.Close()
+	client := pb.NewTestServiceClient(conn)
+	hears(metadata.AppendToOutgoingContext(t.Context(), "lanebreak-role", "admin"), t, client, `[] "" false`)
+	if _, err := client.UnaryCall(t.Context(), nil); status.Code(err) != codes.PermissionDenied {
+		t.Error(err)
+	}
+}

@@ -81,6 +81,8 @@ func take(md metadata.MD, name string) string {
 	return strings.Join(md[name], ",")
 }
 
+func number(code codes.Code) string { return strconv.Itoa(int(code)) }
+
 // statusLines writes trailers that have only a status, without its details.
 func statusLines(code codes.Code, message string) []byte {
 	return fmt.Appendf(nil, "grpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))

@@ -74,10 +74,19 @@ func freeAddress(t *testing.T) string {
 	file := filepath.Join(t.TempDir(), "cluster.key")
 	must(0, os.WriteFile(file, []byte("tester "+strings.Repeat("5a", 32)), 0o600))
 	t.Setenv("LANEBREAK_KEY_FILE", file)
-	endpoint := must(lanebreak.Open("127.0.0.1:0", lanebreak.Config{}))
-	defer endpoint.Close()
-	return endpoint.Address()
+	// The port lies below those that the kernel gives to clients, and is free for both TCP and UDP.
+	for range 1000 {
+		address := fmt.Sprint("127.0.0.1:", 10_000+2*(ports.Add(1)+int64(os.Getpid()))%20_000)
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			if endpoint, err := lanebreak.Open(address, lanebreak.Config{}); err == nil && endpoint.Close() == nil {
+				return address
+			}
+		}
+	}
+	panic("no port is free")
 }
+
+var ports atomic.Int64
 
 func serve(t *testing.T, server *lbgrpc.Server, address string, empty func(context.Context) error) {
 	pb.RegisterTestServiceServer(server, service{empty: empty})

@@ -56,7 +56,7 @@ type observer struct{}
 // TagRPC makes the caller's address a [*net.TCPAddr] again, as programs assume that it is. ServeHTTP gives it a private type.
 func (observer) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	if r := runOf(ctx); r != nil {
-		return peer.NewContext(blamingDeadline(ctx), &r.peer)
+		return peer.NewContext(withConnection{blamingDeadline(ctx), &r.peer}, &r.peer)
 	}
 	return ctx
 }

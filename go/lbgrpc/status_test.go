@@ -3,7 +3,9 @@ package lbgrpc_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"testing"
+	_ "unsafe"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -76,4 +78,31 @@ func TestHandlersAndStatsHandlersSeeTheLocalAddress(t *testing.T) {
 	for _, dial := range transports {
 		hears(t.Context(), t, connect(t, dial, address), "*net.TCPAddr "+address+" "+address)
 	}
+}
+
+// The package authz calls this, and refuses every call for which it gives nil. To import that would add Envoy's modules.
+//
+//go:linkname getConnection google.golang.org/grpc/internal/transport.GetConnection
+func getConnection(context.Context) net.Conn
+
+func TestTheAuthorizationInterceptorFindsAConnection(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		if conn := getConnection(ctx); conn != nil {
+			return fmt.Errorf("%v", conn.LocalAddr())
+		}
+		return nil
+	})
+	for _, dial := range transports {
+		hears(t.Context(), t, connect(t, dial, address), address)
+	}
+}
+
+func TestAHandlersOwnStatusOutlastsTheTrailersOfAnotherCall(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		must(0, grpc.SetTrailer(ctx, metadata.Pairs(lbgrpc.OutcomeKey, "not-executed")))
+		return status.Error(codes.NotFound, "the handler's own")
+	})
+	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.NotFound, "")
 }

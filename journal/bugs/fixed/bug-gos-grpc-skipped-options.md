@@ -1,6 +1,6 @@
 # Go's gRPC calls skipped a limit on headers, and mishandled credentials and four other options
 
-Found as: an independent review, clients-12 and clients-14 (and part of the warning C19)
+Found as: an independent review, clients-12 and clients-14 (and part of the warning C19, and a lead on `authz`)
 
 ## How it showed
 
@@ -16,6 +16,8 @@ grpc-go does all of these in its HTTP/2 transport, which neither `ServeHTTP` nor
 `lbgrpc` does each as that transport does. Credentials that need security travel only on an endpoint with keys.
 Sending `grpc-accept-encoding` was not enough, since `ServeHTTP` ignores it, so an interceptor tells the server. grpc-go does not list its compressors, so a client offers only those of five usual names that it has.
 The review's scene sends 20 MB of metadata and wants `INTERNAL`. That is refused sooner, as `RESOURCE_EXHAUSTED`, by the limit of 1 MiB that every gRPC call has.
+
+By its code, grpc-go's `authz` interceptor refuses a call whose context has no connection, and a call by Lanebreak had none. It now has one, with its addresses (`TestTheAuthorizationInterceptorFindsAConnection`). `authz` itself was not run.
 
 ## Test
 
