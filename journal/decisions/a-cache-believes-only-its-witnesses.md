@@ -20,11 +20,12 @@ A *view* lists the members' names, and the process that has each. Views have no 
 Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which knew of A's view. W entered the writer's view, and the writer waited.
 A reader's check of A is younger than that wait. If W answered it, A heard of the view, and forgot the key. If W was silent or had restarted, A went a lease without being told that it was a member, and hides the key.
 
-Four details limit what a stray client or server may cost:
+Five details limit what a stray client or server may cost:
 
 - Each view inherits a *lineage* from the one before. Rules 1 to 3 do not follow a view of another lineage, so [two caches](../bugs/fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md) stay apart.
 - Only a store, delete or clear claims a view, or else a client that sees its own members change after the servers agreed with it. So a lookup with a wrong list removes nothing.
 - A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind, until a writer has delivered them.
+- A member that is silent to a writer for 0.75 s [loses its seat](../bugs/fixed/bug-a-pause-beside-a-dead-cache-server-cost-a-healthy-one-its-values.md), but not its keys. It is no witness until it is back.
 - Rule 4 does not apply to a server that fixed lists name by its address, since nothing can lead its clients elsewhere. If such a list is edited and edited back, it has only the other four rules.
 
 ## What no rule can do

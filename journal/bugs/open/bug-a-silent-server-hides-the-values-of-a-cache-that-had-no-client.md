@@ -1,10 +1,10 @@
 # One silent server hides the others' values, if the cache had no client for a second
 
-Found as: the price of [the fix for cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md), and an independent review, pools-7
+Found as: the price of [the fix for cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md)
 
 Kind: Restarts, failover and the rest
 
-Users see: If a cache's server hears from no client for a second, because none is open or one end is paused, its older values miss until every other server of a service or of a list of names has answered. They are lost if one has restarted or is dropped first. New values are kept as usual, until the next such second.
+Users see: If a cache's server hears from no client for a second, because none is open or one end is paused, its older values miss until every other server of a service or of a list of names that was up before has answered. They are lost if one has restarted or is dropped first. New values are kept as usual, until the next such second.
 
 ## How it showed
 
@@ -16,8 +16,8 @@ A sees just the same if it was cut off, left the service, had its keys changed o
 
 ## What was tried
 
-An open client, even an idle one, keeps the servers' leases running, so engines that stay up meet this only by two faults at once: one server is dead, and another or all clients are paused or cut off for 0.75 s or more.
-A client could vouch for the whole of a server's pause, since its own members never changed. But one that was cut off from DNS would say the same, and the price would be an old value. Values are hidden and not removed, so they return with a server that was only paused.
+An open client, even an idle one, keeps the servers' leases running, and one that may store [takes a silent server out of the view](../fixed/bug-a-pause-beside-a-dead-cache-server-cost-a-healthy-one-its-values.md).
+So engines that stay up meet this only if one server falls silent within about a second of a pause or cut of another, or of all clients. Values are hidden and not removed, so they return with a server that was only paused.
 A fixed list of addresses is exempt. [The decision](../../decisions/a-cache-believes-only-its-witnesses.md) says why a majority is not enough.
 
 ## Test

@@ -4,7 +4,7 @@ Found as: an independent review, what is left of cache-1, names-4 and C13
 
 Kind: Wrong answers
 
-Users see: A cache can give a value that was replaced or deleted, if the client that did so could reach neither the key's old server nor any other that knew of the old members. For instance, all the servers are replaced and put back while no client stays open.
+Users see: A cache can give a value that was replaced or deleted, if the client that did so could reach neither the key's old server nor any other that was last seen up beside it. For instance, all the servers are replaced and put back while no client stays open.
 
 ## How it showed
 

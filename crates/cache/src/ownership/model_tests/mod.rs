@@ -214,3 +214,19 @@ fn clients_that_disagree_on_all_members_but_one_never_get_a_stale_hit() {
 fn many_more_long_histories_give_no_stale_hit() {
     [false, true].into_iter().for_each(|is_anchored| check_walks(2_000..100_000, is_anchored));
 }
+
+#[test]
+fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_pause() {
+    let mut world = World::new(2, [Some(0), Some(1), None]);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    world.clients[0].cut[1] = true;
+    for _ in 0..4 {
+        world.now += HEARTBEAT;
+        world.round(0, false);
+    }
+    world.now += 10 * LEASE;
+    assert_eq!(world.read_all(0), Ok(KEY_COUNT / 2));
+    world.clients[0].cut[1] = false;
+    world.round(0, false);
+    assert_eq!(world.read_all(0), Ok(KEY_COUNT));
+}

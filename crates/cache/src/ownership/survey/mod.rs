@@ -13,10 +13,13 @@ use std::time::Duration;
 use self::known::Known;
 use super::messages::{News, Record, Term, Testimony, Update};
 use super::view::{Lineage, Seat};
-use super::{Agreement, LEASE, Member, Query, Reply, Run, View};
+use super::{Agreement, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
 
 /// Only other clients' claims can make a round this long.
 const MAX_PASSES: u64 = 16;
+
+/// A member that is silent for this long loses its seat, so that the others no longer need it as a witness.
+const UNSEAT_AFTER: Duration = HEARTBEAT.saturating_mul(3);
 
 /// A member, as the client's list or service has it.
 #[derive(Clone, Debug)]
@@ -39,6 +42,7 @@ pub struct Survey {
     parties: Parties,
     /// The last view that this client claimed, or found every server in.
     claimed: Option<View>,
+    silent_since: BTreeMap<Member, Duration>,
     passes: u64,
 }
 
@@ -105,6 +109,9 @@ impl Survey {
         let (members, mut others): (Vec<_>, _) =
             replies.into_iter().partition(|(at, _)| round.parties[at].is_none());
         let mut has_changed = self.note(round, members);
+        let silent = round.listed.iter().filter(|it| it.is_replaceable && round.holder(it).is_none());
+        let since = |member| self.silent_since.get(&member).copied().unwrap_or(round.pass_began);
+        self.silent_since = silent.map(|it| (it.member, since(it.member))).collect();
         let lineage = self.lineage(round);
         let earlier = std::mem::take(&mut round.view);
         round.view = self.view(round, lineage);
@@ -188,14 +195,23 @@ impl Survey {
         ranked.chain(own).max_by_key(|&(rank, _)| rank).map_or(first, |(_, lineage)| lineage)
     }
 
-    /// The client's own view. A silent member keeps the run that the others last knew, so its death alone changes nothing.
+    /// The client's own view. A silent member keeps the run that the others last knew, at first and while values depend on its word.
     fn view(&self, round: &Round, lineage: Lineage) -> View {
         let hearsay = |member| {
             let told = self.present().filter_map(|it| Some((it.age()?, it.view()?.seat(member)?.holder?)));
             told.min().map(|(_, holder)| holder).or_else(|| self.claimed.as_ref()?.seat(member)?.holder)
         };
-        let seat =
-            |it: &Listed| Seat { member: it.member, holder: round.holder(it).or_else(|| hearsay(it.member)) };
+        let stays_seated = |member, run| {
+            self.silent_since.get(&member).is_none_or(|&since| round.pass_began < since + UNSEAT_AFTER)
+                || self.answers(run)
+                || self.present().any(|it| it.status.has_lapsed || it.record.awaited.contains(&run))
+        };
+        let seat = |it: &Listed| Seat {
+            member: it.member,
+            holder: round
+                .holder(it)
+                .or_else(|| hearsay(it.member).filter(|&(run, _)| stays_seated(it.member, run))),
+        };
         View { lineage, seats: round.listed.iter().map(seat).collect() }
     }
 
