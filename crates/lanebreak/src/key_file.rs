@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
-use lanebreak_proto::{Keys, ParseKeyError, Time};
+use lanebreak_proto::{Damage, Keys, ParseKeyError, Time};
 
 use crate::BindError;
 use crate::express::{Lanes, Reload};
@@ -104,16 +104,22 @@ impl KeyFile {
             changing.push_back(Reading { file, identity, at: lanes.clock.now() });
             if changing.len() == GONE_AFTER_READINGS {
                 let is_being_written = changing.iter().all(|reading| reading.identity == identity);
-                drop_keys_gone_from(changing.iter().map(|reading| &reading.file), is_being_written, &lanes);
+                let damage = is_being_written.then_some(Damage::Unfinished);
+                let damage = damage.or_else(|| changing.iter().find_map(|reading| reading.file.damage()));
+                drop_keys_gone_from(changing.iter().map(|reading| &reading.file), damage, &lanes);
                 changing.pop_front().inspect(|first| freshness.confirm(first.at));
             }
         }
     }
 
+    fn damage(&self) -> Option<Damage> {
+        let has_ended = self.text.as_ref().is_ok_and(|text| text.ends_with(['\n', '\r']));
+        self.keys().is_err().then_some(if has_ended { Damage::BadLine } else { Damage::Unfinished })
+    }
+
     fn apply(&self, lanes: &Arc<Lanes>, reload: Option<Reload>) {
         let result = self.keys().map(|keys| lanes.set_keys(&keys));
-        let may_be_cut = self.text.as_ref().is_ok_and(|text| !text.ends_with(['\n', '\r']));
-        match (result.inspect_err(|_| drop_keys_gone_from([self], may_be_cut, lanes)), reload) {
+        match (result.inspect_err(|_| drop_keys_gone_from([self], self.damage(), lanes)), reload) {
             (result, Some(report)) => report(result),
             (Ok(()), None) => {
                 tracing::info!(endpoint = %lanes.address, "the key file has changed, and its keys are in use")
@@ -132,11 +138,11 @@ struct Reading {
 
 fn drop_keys_gone_from<'a>(
     readings: impl IntoIterator<Item = &'a KeyFile>,
-    may_be_cut: bool,
+    damage: Option<Damage>,
     lanes: &Arc<Lanes>,
 ) {
     let texts: Option<Vec<_>> = readings.into_iter().map(|file| file.text.as_deref().ok()).collect();
-    let left_by = |texts: Vec<_>| lanes.keyring.keys().less_those_gone_from(&texts.join("\n"), may_be_cut);
+    let left_by = |texts: Vec<_>| lanes.keyring.keys().less_those_gone_from(&texts.join("\n"), damage);
     if let Some(left) = texts.and_then(left_by) {
         lanes.set_keys(&left);
         tracing::warn!(

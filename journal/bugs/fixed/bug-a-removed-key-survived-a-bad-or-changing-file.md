@@ -43,3 +43,7 @@ An independent review showed that this cost was itself a bug against P122, and f
   A settled text is now always applied. A changing file that keeps its inode counts as unfinished.
 
 Three more tests failed before that. So a file's last key that is removed in place stays for as long as the file is then appended to without a pause of 100 ms. That cannot be told from a slow write.
+
+A second review found more (again-2): a cut file in which the last key had moved to the top, and one that ended with the fetcher's error. Both shut out the later roles.
+A key is now gone from a damaged text only if its old neighbours are there in order, or it alone is missing at one end. The test is `a_cut_file_removes_no_key_though_one_has_moved_up_or_an_error_follows`.
+An error that stands in the place of exactly one key still removes that key, since a mistyped replacement looks the same.

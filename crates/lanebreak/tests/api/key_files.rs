@@ -237,3 +237,16 @@ fn a_process_with_no_descriptor_left_follows_its_files_of_keys_and_of_members() 
         assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false]);
     });
 }
+
+#[test]
+fn a_cut_file_removes_no_key_though_one_has_moved_up_or_an_error_follows() {
+    let lines = |keys: &[u8]| String::from_iter(keys.iter().map(|&key| format!("role{key} {}\n", hex(key))));
+    let server = Server::with(&lines(&[1, 2, 3, 4, 5]));
+    for text in
+        [lines(&[5, 1, 2]) + "role3 03", lines(&[5]) + "ro", lines(&[1, 2]) + "Error: the vault is sealed\n"]
+    {
+        server.replace(&text);
+        server.reload();
+        assert!((1..=5).all(|key| server.accepts(key)), "{text:?}");
+    }
+}

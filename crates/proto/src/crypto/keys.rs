@@ -9,7 +9,7 @@ use aws_lc_rs::{constant_time, hmac};
 use derive_more::{From, Into};
 use hex::FromHex;
 use lanebreak_cipher::Width;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 use zerocopy::network_endian::U32;
 
@@ -152,16 +152,31 @@ impl Keys {
 
     /// These keys, less those whose lines are plainly gone from `text`, which need not be usable. `None` if none is gone.
     ///
-    /// A text that names none of them, not even in a comment, is what a failed write has left. One that `may_be_cut` says nothing
-    /// of the keys after the last that it names. If no key of the first key's role is left, calls use one that nobody holds.
+    /// A text that names none of them, not even in a comment, is what a failed write has left. One with `damage` may have
+    /// been cut, and may have another order. So a key is gone from it only if the keys on both sides of its place are there in order,
+    /// or it alone is missing at an end. If no key of the first key's role is left, calls use one that nobody holds.
     #[doc(hidden)]
-    pub fn less_those_gone_from(&self, text: &str, may_be_cut: bool) -> Option<Self> {
+    pub fn less_those_gone_from(&self, text: &str, damage: Option<Damage>) -> Option<Self> {
         const NOT_IN_THE_FILE: usize = usize::MAX;
-        let (is_named, has_line) = (finder_in([text].into_iter()), finder_in(lines_without_comments(text)));
-        let last_named = self.by_id.values().filter(|it| is_named(&it.key)).map(|it| it.position).max()?;
-        let unknown_from = if may_be_cut { last_named + 1 } else { NOT_IN_THE_FILE };
-        let left =
-            Vec::from_iter(self.by_id.values().filter(|it| it.position >= unknown_from || has_line(&it.key)));
+        let (place_of, line_of) = (finder_in([text].into_iter()), finder_in(lines_without_comments(text)));
+        let (mut left, mut listed): (Vec<_>, Vec<_>) =
+            self.by_id.values().partition(|it| it.position == NOT_IN_THE_FILE);
+        listed.sort_by_key(|it| it.position);
+        let (mut missing, mut before) = (Vec::new(), None);
+        for credential in listed {
+            let Some(place) = place_of(&credential.key) else {
+                missing.push(credential);
+                continue;
+            };
+            let are_gone = damage.is_none() || before.map_or(missing.len() == 1, |before| before < place);
+            left.extend(missing.drain(..).filter(|_| !are_gone));
+            left.extend(line_of(&credential.key).map(|_| credential));
+            before = Some(place);
+        }
+        before?;
+        if damage.is_some_and(|damage| damage == Damage::Unfinished || missing.len() > 1) {
+            left.append(&mut missing);
+        }
         (left.len() < self.by_id.len()).then_some(())?;
         let first = left
             .iter()
@@ -243,12 +258,22 @@ impl FromStr for Keys {
     }
 }
 
-/// Tells whether any of `texts` has a key, perhaps with a slip in it.
-fn finder_in<'a>(texts: impl Iterator<Item = &'a str>) -> impl Fn(&Key) -> bool {
+/// What is wrong with a text of keys.
+#[doc(hidden)]
+#[derive(Clone, Copy, PartialEq)]
+pub enum Damage {
+    BadLine,
+    Unfinished,
+}
+
+/// Tells where `texts` first have a key, perhaps with a slip in it.
+fn finder_in<'a>(texts: impl Iterator<Item = &'a str>) -> impl Fn(&Key) -> Option<usize> {
     let runs = texts.flat_map(|text| text.as_bytes().split(|byte| !byte.is_ascii_hexdigit()));
-    let parts: FxHashSet<_> =
-        runs.flat_map(|run| run.windows(KNOWN_BY_DIGITS)).map(<[u8]>::to_ascii_lowercase).collect();
-    move |key| key.to_hex().as_bytes().windows(KNOWN_BY_DIGITS).any(|part| parts.contains(part))
+    let mut places = FxHashMap::default();
+    for (place, part) in runs.flat_map(|run| run.windows(KNOWN_BY_DIGITS)).enumerate() {
+        places.entry(part.to_ascii_lowercase()).or_insert(place);
+    }
+    move |key| key.to_hex().as_bytes().windows(KNOWN_BY_DIGITS).find_map(|part| places.get(part).copied())
 }
 
 fn lines_without_comments(text: &str) -> impl Iterator<Item = &str> {

@@ -10,7 +10,7 @@ mod tokens;
 mod unguessable;
 
 pub(crate) use cipher::{Cipher, Purpose, Secret, TRAILER_BYTES, Trailer};
-pub use keys::{Key, KeyId, Keys, ParseKeyError, RoleId};
+pub use keys::{Damage, Key, KeyId, Keys, ParseKeyError, RoleId};
 pub(crate) use replay::ReplayWindow;
 pub(crate) use tokens::TokenKey;
 pub(crate) use unguessable::Unguessable;
