@@ -195,6 +195,11 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	}
 	c.headers, response = parseLines(response)
 	c.trailers, body = parseLines(response)
+	limit := *setting[*uint32](c.conn, "dopts", "copts", "MaxHeaderListSize")
+	if limit != nil && max(headerBytes(c.headers), headerBytes(c.trailers)) > *limit && c.trailers[OutcomeKey] == nil {
+		c.headers, c.trailers = nil, nil
+		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's metadata is over the client's limit of %d bytes", *limit)
+	}
 	if err := errors.Join(decodeBinary(c.headers), decodeBinary(c.trailers)); err != nil {
 		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's binary metadata is malformed: %v", err)
 	}

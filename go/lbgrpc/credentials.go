@@ -3,6 +3,7 @@ package lbgrpc
 import (
 	"context"
 	"path"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -18,7 +19,11 @@ func (keyInfo) AuthType() string { return "lanebreak" }
 
 // addCredentials adds the metadata of the connection's credentials, and then that of the call's own, if it has any.
 func (c *unaryCall) addCredentials(ctx context.Context, method string, own credentials.PerRPCCredentials) error {
-	for _, creds := range *setting[[]credentials.PerRPCCredentials](c.conn, "dopts", "copts", "PerRPCCredentials") {
+	all := *setting[[]credentials.PerRPCCredentials](c.conn, "dopts", "copts", "PerRPCCredentials")
+	if bundle := *setting[credentials.Bundle](c.conn, "dopts", "copts", "CredsBundle"); bundle != nil && bundle.PerRPCCredentials() != nil {
+		all = append(slices.Clip(all), bundle.PerRPCCredentials())
+	}
+	for _, creds := range all {
 		if err := c.ask(ctx, method, creds, codes.Unauthenticated); err != nil {
 			return err
 		}

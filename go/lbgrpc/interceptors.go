@@ -17,13 +17,13 @@ func surround(server *grpc.Server) {
 		} else {
 			response, err = usersUnary(ctx, request, info, handler)
 		}
-		return response, sendable(err)
+		return response, sendable(ctx, err)
 	}
 	*stream = func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if noteEncodings(stream.Context()); usersStream == nil {
-			return sendable(handler(service, stream))
+			return sendable(stream.Context(), handler(service, stream))
 		}
-		return sendable(usersStream(service, stream, info, handler))
+		return sendable(stream.Context(), usersStream(service, stream, info, handler))
 	}
 }
 

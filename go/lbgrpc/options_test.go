@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	_ "google.golang.org/grpc/encoding/gzip"
 	pb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
@@ -32,6 +34,25 @@ func (i issuer) RequireTransportSecurity() bool { return i.needsSecurity }
 func (i issuer) GetRequestMetadata(ctx context.Context, audience ...string) (map[string]string, error) {
 	info, _ := credentials.RequestInfoFromContext(ctx)
 	return map[string]string{"token": fmt.Sprint(audience, info.Method, info.AuthInfo != nil)}, i.err
+}
+
+type bundle struct{ credentials.Bundle }
+
+func (bundle) TransportCredentials() credentials.TransportCredentials {
+	return insecure.NewCredentials()
+}
+func (bundle) PerRPCCredentials() credentials.PerRPCCredentials { return token("bundled") }
+
+func TestABundlesTokenTravels(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
+		return fmt.Errorf("%v", metadata.ValueFromIncomingContext(ctx, "text"))
+	})
+	for _, dial := range transports {
+		conn := must(dial(address, grpc.WithCredentialsBundle(bundle{})))
+		hears(t.Context(), t, pb.NewTestServiceClient(conn), "[bundled]")
+		conn.Close()
+	}
 }
 
 func tellToken(ctx context.Context) error {
@@ -55,6 +76,7 @@ func TestOptionsHaveTheSameEffectAsOverHTTP2(t *testing.T) {
 	}{
 		"long headers":    {code: codes.Internal, server: grpc.MaxHeaderListSize(8192), pairs: []string{"big", strings.Repeat("x", 9000)}},
 		"short headers":   {server: grpc.MaxHeaderListSize(8192), pairs: []string{"big", strings.Repeat("x", 7000)}},
+		"long answer":     {code: codes.Internal, client: grpc.WithMaxHeaderListSize(500), handler: tellToken, pairs: slices.Repeat([]string{"token"}, 40)},
 		"compressor":      {server: grpc.RPCCompressor(grpc.NewGZIPCompressor())},
 		"send compressor": {handler: func(ctx context.Context) error { return grpc.SetSendCompressor(ctx, "gzip") }},
 		"gateway":         {server: gateway, suffix: "Unknown"},

@@ -99,11 +99,6 @@ func (r *recorder) takeLines() []byte {
 	lines := []byte{}
 	for name, values := range r.header {
 		name = inName.Replace(strings.TrimPrefix(name, http.TrailerPrefix))
-		// A handler may copy another call's trailers. The library would take its status for that call's, which is worth the doubt
-		// only for the code that clients retry.
-		if strings.EqualFold(name, OutcomeKey) && r.header.Get("Grpc-Status") != number(codes.Unavailable) {
-			continue
-		}
 		for _, value := range values {
 			lines = fmt.Appendf(lines, "%s:%s\n", name, inValue.Replace(value))
 		}

@@ -99,10 +99,15 @@ func TestTheAuthorizationInterceptorFindsAConnection(t *testing.T) {
 }
 
 func TestAHandlersOwnStatusOutlastsTheTrailersOfAnotherCall(t *testing.T) {
-	address := freeAddress(t)
+	address, returned := freeAddress(t), make(chan codes.Code, 1)
 	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
 		must(0, grpc.SetTrailer(ctx, metadata.Pairs(lbgrpc.OutcomeKey, "not-executed")))
-		return status.Error(codes.NotFound, "the handler's own")
+		return status.Error(<-returned, "the handler's own")
 	})
-	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.NotFound, "")
+	for _, dial := range transports {
+		returned <- codes.NotFound
+		expect(t.Context(), t, connect(t, dial, address), codes.NotFound, "")
+		returned <- codes.Unavailable
+		expect(t.Context(), t, connect(t, dial, address), codes.Unknown, "unknown")
+	}
 }

@@ -1,6 +1,6 @@
 # A handler that had run passed on another call's `UNAVAILABLE`, and was run again
 
-Found as: an independent review, clients-4 and bindings-1. A review of the fix found rpcs-2
+Found as: an independent review, clients-4 and bindings-1. A review of the fix found rpcs-2 and rpcs-5
 
 ## How it showed
 
@@ -18,7 +18,8 @@ A status that claims an outcome ends its text with `(lanebreak-CODE)`. A server 
 The first fix (b9c14c02) marked Go's statuses with a detail. It did not reach the proxies, and `status.Errorf(status.Code(err), "...: %v", err)` lost it.
 The `FAILED_PRECONDITION` about a missing interceptor has no room for a mark. No client retries that code.
 
-On streams, a Go handler that copied another call's trailers had even its own `NOT_FOUND` turned into `UNKNOWN` (rpcs-2). `lbgrpc` now drops that trailer unless the code is `UNAVAILABLE` (`TestAHandlersOwnStatusOutlastsTheTrailersOfAnotherCall`).
+On streams, a Go handler that copied another call's trailers had even its own `NOT_FOUND` turned into `UNKNOWN` (rpcs-2). By HTTP/2 the copied `not-executed` reached the client (rpcs-5).
+On both listeners `lbgrpc` now drops that trailer, or says `UNKNOWN` if the code is `UNAVAILABLE` (`TestAHandlersOwnStatusOutlastsTheTrailersOfAnotherCall`).
 
 ## Test
 

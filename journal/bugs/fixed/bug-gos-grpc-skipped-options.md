@@ -1,6 +1,6 @@
 # Go's gRPC calls skipped a limit on headers, and mishandled credentials and four other options
 
-Found as: an independent review, clients-12 and clients-14 (and part of the warning C19, and a lead on `authz`)
+Found as: an independent review, clients-12 and clients-14 (and part of the warning C19, and a lead on `authz`). A review of the fix found rpcs-6
 
 ## How it showed
 
@@ -18,6 +18,8 @@ Sending `grpc-accept-encoding` was not enough, since `ServeHTTP` ignores it, so 
 The review's scene sends 20 MB of metadata and wants `INTERNAL`. That is refused sooner, as `RESOURCE_EXHAUSTED`, by the limit of 1 MiB that every gRPC call has.
 
 By its code, grpc-go's `authz` interceptor refuses a call whose context has no connection, and a call by Lanebreak had none. It now has one, with its addresses (`TestTheAuthorizationInterceptorFindsAConnection`). `authz` itself was not run.
+
+The first fix missed the token of `WithCredentialsBundle`, and a client's `WithMaxHeaderListSize` (rpcs-6). It also left room in a full map of headers for one more, where the library adds two. That last change has no test.
 
 ## Test
 
