@@ -254,3 +254,27 @@ async fn the_cancellation_of_a_unary_call_waits_for_nothing() {
     let _ = soon(core.0.read_to_end(&mut Vec::new())).await;
     assert_eq!(core.next().await, None);
 }
+
+#[tokio::test]
+async fn a_tonic_server_is_given_calls_whatever_the_size_of_its_frames() {
+    let call = async |frame_bytes: u32| {
+        let (listener, address) = listener().await;
+        let server = tonic::transport::Server::builder().max_frame_size(frame_bytes);
+        let service =
+            lanebreak_grpc_testbed::talk_server::TalkServer::new(lanebreak_grpc_testbed::Witness::default());
+        tokio::spawn(
+            server.serve_with_incoming(service, tonic::transport::server::TcpIncoming::from(listener)),
+        );
+        soon(guarded(address).oneshot(unary())).await.err()
+    };
+    assert!(call(1 << 14).await.is_none());
+    let refusal = call(1 << 20).await;
+    assert!(refusal.iter().all(|it| verdict(it) == (Code::FailedPrecondition, "not-executed")));
+    lanebreak_test_support::expect_failure(
+        "bug-proxy-out-refuses-some-sound-servers",
+        "it was refused",
+        || {
+            assert!(refusal.is_none(), "it was refused");
+        },
+    );
+}
