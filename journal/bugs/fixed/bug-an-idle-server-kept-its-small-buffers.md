@@ -25,3 +25,8 @@ Every block of the pool is a mapping.
 ## Cost
 
 One system call for each block that the pool does not have already.
+
+## Review
+
+An independent review kept 300,000 responses of 9 KB, and dropped half at random (again-1). That used up `vm.max_map_count`, and the program could start no thread.
+Once a process has 16,384 mapped blocks, small ones come from `malloc` again, which may keep their pages. The test is `many_small_blocks_with_holes_between_them_leave_the_process_most_of_its_mappings`.

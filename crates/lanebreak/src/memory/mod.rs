@@ -5,17 +5,17 @@
 //! No huge pages are asked for. Under a hypervisor one can take 20 ms to fault in, and the process's other threads then
 //! queue behind it for the memory lock. Small pages spread the same cost over the packets that fill them.
 
+mod blocks;
 mod lent;
 mod pool;
 mod receive_buffer;
 
-use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::Bytes;
 use lanebreak_proto::{Buffer, Memory, Payload};
-use memmap2::MmapMut;
 
+use self::blocks::new_block;
 pub(crate) use self::lent::Lent;
 pub use self::pool::{Block, BufferPool, Pooled};
 pub use self::receive_buffer::{ReceiveBuffer, Scatter};
@@ -49,14 +49,6 @@ impl Memory for BulkMemory {
             self.workers.run(move || drop(message));
         }
     }
-}
-
-/// A mapping need not be cleared at once, and goes back to the system when it is freed. `malloc` would keep the pages.
-fn new_block(capacity: usize) -> Result<Block, Infallible> {
-    Ok(match MmapMut::map_anon(capacity) {
-        Ok(map) => Box::new(map),
-        Err(_) => Box::new(vec![0; capacity]),
-    })
 }
 
 impl Buffer for Pooled {

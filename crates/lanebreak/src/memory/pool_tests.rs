@@ -49,3 +49,13 @@ fn small_blocks_go_back_to_the_system_though_the_program_has_allocated_between_t
         std::hint::black_box(programs);
     });
 }
+
+#[test]
+fn many_small_blocks_with_holes_between_them_leave_the_process_most_of_its_mappings() {
+    lanebreak_test_support::in_own_process(|| {
+        let blocks = Vec::from_iter((0..80_000).map(|_| crate::memory::new_block(4_096)));
+        let _kept = Vec::from_iter(blocks.into_iter().step_by(2));
+        let mappings = std::fs::read_to_string("/proc/self/maps").unwrap().lines().count();
+        assert!(mappings < 20_000, "{mappings} mappings");
+    });
+}
