@@ -1,5 +1,12 @@
 # Runs
 
+## Since 44806875
+
+- [The frozen promises of 44806875](the-frozen-promises-of-44806875.md), with the conditions that its guides set
+- [An independent record of 44806875, judged against each promise](a-record-of-44806875-under-faults.md)
+- [The first searches and fixes](the-first-searches-and-fixes.md), with the tests that changed
+- [What the first fixes cost calls](what-the-first-fixes-cost-calls.md)
+
 ## The third version
 
 - [256 machines](256-machines.md)

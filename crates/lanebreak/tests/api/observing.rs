@@ -54,6 +54,11 @@ fn an_inspection_shows_how_each_end_sees_the_other() {
     );
     assert!(seen.ours.express.dscps & 1 << 56 != 0 && seen.theirs.bulk.receive_buffer_bytes > 0);
 
-    let rival = bind(builder());
-    inspect(&client, peer, || inspect(&rival, peer, || Ok(())).map(drop)).unwrap_err();
+    fn at_once(inspectors: &[Endpoint], peer: SocketAddr) -> Result<(), lanebreak::CallError> {
+        let Some((first, others)) = inspectors.split_first() else { return Ok(()) };
+        inspect(first, peer, || at_once(others, peer)).map(drop)
+    }
+    let rivals = Vec::from_iter((0..65).map(|_| bind(builder().lane_threads(1))));
+    at_once(&rivals[..64], peer).unwrap();
+    at_once(&rivals, peer).unwrap_err();
 }
