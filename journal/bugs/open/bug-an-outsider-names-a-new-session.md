@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Kind: Restarts, failover and the rest
+Kind: Security holes
 
 Users see: An outsider that sees a caller's packets and outruns them can have `Request::peer` show an IP address of its choice for the calls that a new session makes before its own address is validated.
 

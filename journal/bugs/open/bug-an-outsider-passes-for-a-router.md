@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Kind: Restarts, failover and the rest
+Kind: Security holes
 
 Users see: An outsider that sees a caller's packets and outruns them by 100 ms, or a quarter of a short timeout, can have a new session's responses sent to a third party.
 
