@@ -21,6 +21,9 @@ gRPC's C core shows a failed read as the end of the requests. Only Python has [a
 No proxy can do better: the server fails that read by itself, after bytes that it must be sent if its limit is higher. So such servers are [refused by default](../fixed/bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md).
 Removing the flag would shut out every C++ and Ruby server, sound or not.
 
+An independent review showed the case of another proxy (rpcs-7). Behind a forwarder in grpc-go, an unguarded grpcio took 53 and 37 of 400 cancelled uploads for whole, against 1 of 30 at 44806875.
+The forwarder is admitted by its settings, with no probe. Probing every server, and refusing grpcio's own "Method not found!", has not been tried.
+
 ## Test
 
 An expected failure in `crates/python/tests/test_proxies.py`:

@@ -268,13 +268,5 @@ async fn a_tonic_server_is_given_calls_whatever_the_size_of_its_frames() {
         soon(guarded(address).oneshot(unary())).await.err()
     };
     assert!(call(1 << 14).await.is_none());
-    let refusal = call(1 << 20).await;
-    assert!(refusal.iter().all(|it| verdict(it) == (Code::FailedPrecondition, "not-executed")));
-    lanebreak_test_support::expect_failure(
-        "bug-proxy-out-refuses-some-sound-servers",
-        "it was refused",
-        || {
-            assert!(refusal.is_none(), "it was refused");
-        },
-    );
+    assert!(call(1 << 20).await.is_none());
 }

@@ -13,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use h2::Reason;
-use http::{Request, Uri};
+use http::header::{DATE, SERVER};
+use http::{Request, StatusCode, Uri};
 use tokio::time::timeout;
 use tonic::{Code, Status};
 use tower::BoxError;
@@ -100,6 +101,12 @@ async fn probe(connection: &Connection, server: &Uri) -> Result<bool, NoAnswer> 
     let _ = stream.send_data(Bytes::from_static(PROBE_REQUEST), true);
 
     let ((head, mut body), mut answer) = (response.await?.into_parts(), Vec::new());
+    // hyper and Go's `net/http` date their answers, as the C core does not. nginx and Envoy do too, but name themselves.
+    let is_tonic_or_go =
+        head.headers.contains_key(DATE) && !head.headers.contains_key(SERVER) && !is_c_core(connection);
+    if head.status == StatusCode::NOT_FOUND {
+        return Ok(is_tonic_or_go);
+    }
     while let Some(data) = body.data().await.transpose()? {
         answer.extend_from_slice(&data);
         if !PROBE_ANSWER.starts_with(&answer) {
@@ -114,6 +121,9 @@ async fn probe(connection: &Connection, server: &Uri) -> Result<bool, NoAnswer> 
         }
         // A C core that says the same has passed the probe on to another server.
         Some(status) if SOUND_REFUSALS.contains(&status.message()) => Ok(!is_c_core(connection)),
+        Some(status) if status.code() == Code::Unimplemented && status.message().is_empty() => {
+            Ok(is_tonic_or_go)
+        }
         _ => Ok(answer == PROBE_ANSWER),
     }
 }
