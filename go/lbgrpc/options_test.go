@@ -125,3 +125,14 @@ func TestCredentialsThatNeedSecurityTravelOnlyWithKeys(t *testing.T) {
 	defer open.Close()
 	expect(t.Context(), t, connect(t, grpc.NewClient, address, lbgrpc.Over(open, lanebreak.At(address))), codes.Unauthenticated, "", secret)
 }
+
+func TestMoreKeysThanTheLibraryCanHoldAreRefused(t *testing.T) {
+	address, md := freeAddress(t), metadata.MD{}
+	serve(t, lbgrpc.NewServer(), address, context.Context.Err)
+	for key := range 24_572 {
+		md.Set(fmt.Sprint(key), "")
+	}
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(t.Context(), md), time.Minute)
+	defer cancel()
+	expect(ctx, t, connect(t, lbgrpc.NewClient, address), codes.Internal, "not-executed")
+}

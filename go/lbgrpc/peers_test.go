@@ -121,3 +121,17 @@ func TestAPlainHandlerOfTheSameNameIsNotRun(t *testing.T) {
 	defer plain.Close()
 	expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.Unimplemented, "not-executed")
 }
+
+func TestAHedgedCallMovesOnFromTwoMembersThatAreDown(t *testing.T) {
+	members := []string{freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t)}
+	for _, address := range members[:2] {
+		serve(t, lbgrpc.NewServer(), address, context.Context.Err)
+		expect(t.Context(), t, connect(t, lbgrpc.NewClient, address), codes.OK, "", grpc.WaitForReady(true))
+	}
+	client := over(t, must(lanebreak.NewService(strings.Join(members, ","))).Any().WithBackup())
+	var calls sync.WaitGroup
+	for range 100 {
+		calls.Go(func() { expect(t.Context(), t, client, codes.OK, "") })
+	}
+	calls.Wait()
+}

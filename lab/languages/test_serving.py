@@ -18,7 +18,9 @@ def test_a_server_whose_log_is_full_still_follows_its_key_file(language: str, tm
     os.mkfifo(tmp_path / "log")
     with open(tmp_path / "log", "r+b", buffering=0) as log:
         log.write(bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
-        with Host(language, SERVER, ["sh", "-c", 'LANEBREAK_LOG=warn exec "$@" 2>"$0"', str(tmp_path / "log")]):
+        with Host(
+            language, SERVER, ["sh", "-c", 'LANEBREAK_LOG=warn exec "$@" 2>"$0"', str(tmp_path / "log")]
+        ):
             # That draws a warning within a second.
             (tmp_path / "cluster.key").unlink()
             time.sleep(2)

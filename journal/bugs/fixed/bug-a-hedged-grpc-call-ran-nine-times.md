@@ -1,6 +1,6 @@
 # A hedged gRPC call in Go ran nine times on one server, and ended "not executed"
 
-Found as: an independent review, clients-1 (and the warning C20)
+Found as: an independent review, clients-1 (and the warning C20). A review of the fix found rpcs-8
 
 ## How it showed
 
@@ -17,6 +17,8 @@ A backup now suits handlers of any length. See [the decision](../../decisions/gr
 
 Hedging only a stream's `Open` was weighed and dropped: streams refuse in a response too, and a server that died after its `Open` would cost the call.
 The first version compared the peers' names, and its test showed that `127.0.0.1` with the backup `localhost` ran twice. Now a ping to each gives its address.
+
+It also tied a service's call to two members. With two of four down, up to 18 calls of 100 failed (rpcs-8). A call that neither has executed now moves on (`TestAHedgedCallMovesOnFromTwoMembersThatAreDown`).
 
 ## Test
 

@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use http::uri::PathAndQuery;
-use lanebreak::{Bytes, CallError, Doubt, Failure};
+use lanebreak::{Bytes, CallError, Doubt, Endpoint, Failure};
 use lanebreak_completion::{Loans, Operation};
-use lanebreak_grpc::unary::{self, Answer, Call, Peer};
+use lanebreak_grpc::unary::{self, Answer, Call};
 use tokio::task::JoinSet;
 
 use super::lines;
@@ -35,14 +36,9 @@ pub unsafe extern "C" fn lb_grpc_submit(
         let (this, call, result) =
             (lb_endpoint::checked(endpoint)?, required(call, "call")?, array(result, 1, "result")?);
         // SAFETY: the caller's pointers are null or valid.
-        let ((peer, backup), call) = unsafe { (peers(call.target()?), copy(call, deadline)?) };
+        let (target, call) = unsafe { (call.target()?, copy(call, deadline)?) };
         let (endpoint, method) = (this.endpoint.clone(), call.method.clone());
-        let answer = async move {
-            match backup {
-                Some(backup) => Box::pin(unary::hedge(&call, &endpoint, &*peer, &*backup)).await,
-                None => Box::pin(call.make(&endpoint, &*peer)).await,
-            }
-        };
+        let answer = make(call, endpoint, target);
         // Dropping the set cancels the call.
         let mut task = JoinSet::new();
         task.spawn_on(answer.map(join), &this.runtime.handle()?);
@@ -81,15 +77,17 @@ unsafe fn copy(call: &lb_call, deadline: Option<Instant>) -> Result<Call> {
     })
 }
 
-fn peers(target: Target) -> (Box<Peer>, Option<Box<Peer>>) {
+fn make(call: Call, endpoint: Endpoint, target: Target) -> BoxFuture<'static, Answer> {
     match target {
-        Target::Named(peer, backup) => {
-            (Box::new(peer.to_owned()), backup.map(|it| Box::new(it.to_owned()) as _))
-        }
-        Target::Member(choice) => (Box::new(choice), None),
-        Target::Members(members) => {
-            let (peer, backup) = members.members();
-            (Box::new(peer), backup.map(|it| Box::new(it) as _))
+        Target::Named(peer, backup) => match (peer.to_owned(), backup.map(str::to_owned)) {
+            (peer, Some(backup)) => {
+                async move { unary::hedge(&call, &endpoint, &peer, &backup).await }.boxed()
+            }
+            (peer, None) => async move { call.make(&endpoint, &peer).await }.boxed(),
+        },
+        Target::Member(choice) => async move { call.make(&endpoint, &choice).await }.boxed(),
+        Target::Members(service) => {
+            async move { unary::hedge_among(&call, &endpoint, &service).await }.boxed()
         }
     }
 }

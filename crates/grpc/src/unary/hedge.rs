@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use lanebreak::layers::HedgePolicy;
-use lanebreak::{Endpoint, Outcome};
+use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Call, Peer};
@@ -34,6 +34,27 @@ pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer)
         with_policy(endpoint, |policy| policy.sample(began.elapsed()));
     }
     answer
+}
+
+/// [`hedge`] between two members of a service. If neither has executed the call because they are away, it moves on to others.
+pub async fn hedge_among(call: &Call, endpoint: &Endpoint, service: &WithBackup) -> Answer {
+    let (began, mut members) = (Instant::now(), service.members());
+    while members.0.address().is_ok() && began.elapsed() < MAX_TIMEOUT {
+        let answer = try_on(call, &endpoint.fail_fast(), &members).await;
+        if outcome(&answer.trailers) != Some(Outcome::NotExecuted) || members.0.address().is_ok() {
+            return answer;
+        }
+        members = service.members();
+    }
+    // All are away, and this waits for one to return.
+    try_on(call, endpoint, &members).await
+}
+
+async fn try_on(call: &Call, endpoint: &Endpoint, (peer, backup): &(Choice, Option<Choice>)) -> Answer {
+    match backup {
+        Some(backup) => hedge(call, endpoint, peer, backup).await,
+        None => call.make(endpoint, peer).await,
+    }
 }
 
 fn is_handlers(answer: &Answer) -> bool {

@@ -9,7 +9,7 @@ mod server;
 use lanebreak::Method;
 
 pub use self::client::{Answer, Call, Peer};
-pub use self::hedge::hedge;
+pub use self::hedge::{hedge, hedge_among};
 pub use self::server::{Request, Responder, serve};
 
 /// The Lanebreak method that carries them. It is not tonic's, whose calls may stream.
