@@ -338,6 +338,10 @@ impl Endpoint {
         &self.inner.extensions
     }
 
+    pub(crate) fn names(&self) -> &Names {
+        &self.inner.names
+    }
+
     pub(crate) fn lanes(&self) -> &Arc<Lanes> {
         &self.inner.lanes
     }

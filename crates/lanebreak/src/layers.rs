@@ -9,6 +9,7 @@
 //! | Answer while a runtime is blocked | [`Request::respond_at`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
+//! | Pass on a refusal that came in a response | [`Endpoint::report_to_name`] and [`Choice::avoid`](crate::Choice::avoid) |
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
 //! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
@@ -81,6 +82,11 @@ impl Endpoint {
             Peer::Service(choice) => choice.role_of(self.lanes()).or(self.role),
         };
         endpoint
+    }
+
+    /// Moves `name` on to its next address, if it would have for a call that ended with this `error`.
+    pub fn report_to_name(&self, name: &str, error: &crate::CallError) {
+        self.names().report(name, error);
     }
 
     /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,

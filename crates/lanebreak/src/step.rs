@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tracing::Span;
 
-use crate::express::{self, Polls};
+use crate::express::{self, Command, Polls};
 use crate::{Arrivals, Call, CallError, Quorum, wait};
 
 /// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the
@@ -49,8 +49,11 @@ impl<T> Step<T> {
         Quorum::new(self.arrivals(), needed)
     }
 
-    /// The calls, to wait for one by one.
+    /// The calls, to wait for one by one. In an overload each then waits or is shed by itself, and not with the whole step.
     pub fn into_calls(mut self) -> Vec<Call<T>> {
+        if let Some(latch) = &self.latch {
+            latch.partition().submit(Command::Split(latch.slot.clone()));
+        }
         self.take_calls()
     }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
 
 use lanebreak_proto::{LastingMemory, VERSION, Watermarks};
 use lanebreak_udp::LastingFile;
@@ -30,6 +31,10 @@ impl InFile {
 impl LastingMemory for InFile {
     fn is_the_hosts(&self) -> bool {
         self.is_the_hosts
+    }
+
+    fn clock(&self) -> Option<Duration> {
+        UNIX_EPOCH.elapsed().ok()
     }
 
     fn words(&self) -> usize {

@@ -14,6 +14,8 @@ mod links;
 mod memory;
 #[path = "streams/overloads.rs"]
 mod overloads;
+#[path = "streams/refusals.rs"]
+mod refusals;
 #[path = "streams/restarts.rs"]
 mod restarts;
 #[path = "streams/roles.rs"]

@@ -19,7 +19,7 @@ use super::port::Arrival;
 use crate::meter::Meter;
 use crate::names::Check;
 use crate::serve::{Cancellation, Dispatcher, Responses};
-use crate::slot::{Ending, Slot};
+use crate::slot::{Cell, Ending, Slot};
 use crate::{Handler, Stats};
 
 /// Bounds a pass. What is left stays due.
@@ -29,6 +29,8 @@ const REFUSALS_PER_PASS: usize = 1_024;
 pub(crate) enum Command {
     Call(NewCall, Ending),
     Step(Vec<(NewCall, Ending)>),
+    /// By its latch, a step whose results are taken one by one.
+    Split(Slot),
     Connect(SocketAddr, Ending),
     Cancel(Slot),
     /// Where a held call goes.
@@ -86,6 +88,11 @@ impl State {
         match command {
             Command::Call(call, ending) => self.step(now, [(call, ending)]),
             Command::Step(calls) => self.step(now, calls),
+            Command::Split(latch) => latch
+                .calls()
+                .iter()
+                .filter_map(Cell::handle)
+                .for_each(|call| self.express.split_step(now, call)),
             Command::Connect(peer, ending) => {
                 let slot = ending.slot().clone();
                 let handle = self.express.connect_until(now, peer, slot.deadline(), ending);

@@ -29,7 +29,7 @@ use crate::CallError;
 use crate::error::unresolved;
 use crate::express::{Lanes, Partition};
 use crate::found::Found;
-use crate::slot::{Ending, Slot};
+use crate::slot::{Ending, Failover, Slot};
 
 /// A host's name with its last dot (RFC 1035), a colon and a port.
 const MAX_NAME_BYTES: usize = 254 + ":65535".len();
@@ -89,6 +89,13 @@ impl Names {
         let name = self.name(text).ok()?;
         let found = name.if_fresh()?;
         Some((name, found))
+    }
+
+    /// Tells a name that a call to one of its addresses has failed.
+    pub fn report(&self, text: &str, error: &CallError) {
+        if let (Ok(name), Some(peer)) = (self.name(text), error.peer) {
+            name.report(peer, &error.failure);
+        }
     }
 
     /// Looks a name up, and waits for that no longer than a call would.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lanebreak_proto::{Failure, NewCall, Refusal, Timing};
 
-use super::choice::{Choice, Destination, Obstacle, Overload};
+use super::choice::{Choice, Destination, Obstacle};
 use super::keeper::Probe;
 use super::returning_buffer::{self, Home};
 use crate::express::Partition;
@@ -26,8 +26,6 @@ pub(crate) struct Attempt {
     /// The index that the latest try's member had.
     member: usize,
     load: Option<Arc<()>>,
-    /// A call moves only once for an overload, lest it feed that.
-    overloaded: Option<Overload>,
 }
 
 /// What has become of a call that needed a member.
@@ -47,16 +45,7 @@ impl Attempt {
     ) -> Option<(NewCall, Ending)> {
         let buffer = call.into.take().map(|buffer| Arc::new(Home::new(Some(buffer))));
         let (ours, partition) = (choice.clone(), partition.clone());
-        match Box::new(Self {
-            choice: ours,
-            partition,
-            call,
-            buffer,
-            member: 0,
-            load: None,
-            overloaded: None,
-        })
-        .advance(ending)
+        match Box::new(Self { choice: ours, partition, call, buffer, member: 0, load: None }).advance(ending)
         {
             Progress::Ready(call, ending) => return Some((call, ending)),
             Progress::Waiting(attempt, ending) => choice.service.0.keeper.hold(attempt, ending),
@@ -72,15 +61,15 @@ impl Attempt {
         if let Err(failure) = self.choice.service.check_process() {
             return self.fail(ending, failure);
         }
+        self.choice.service.0.keeper.note_caller(&self.partition);
         let members = self.choice.service.read();
-        let obstacle =
-            match self.choice.choose(&members, Some(self.partition.lanes()), self.overloaded.as_ref()) {
-                Ok(destination) => {
-                    drop(members);
-                    return self.send_to(destination, ending);
-                }
-                Err(obstacle) => obstacle,
-            };
+        let obstacle = match self.choice.choose(&members, Some(self.partition.lanes())) {
+            Ok(destination) => {
+                drop(members);
+                return self.send_to(destination, ending);
+            }
+            Err(obstacle) => obstacle,
+        };
         let gives_up = !matches!(obstacle, Obstacle::Away(_)) || self.call.fail_fast || self.is_out_of_time();
         let error = gives_up.then(|| self.choice.error(&members, &obstacle));
         drop(members);
@@ -149,7 +138,7 @@ impl Retry for Attempt {
             }
             // A step that its own caller has shed must stay shed.
             Refusal::Overloaded { .. } if ending.slot().timeline.has_left() => {
-                self.choice.may_move() && self.overloaded.replace((peer, refusal.clone()).into()).is_none()
+                self.choice.move_from(peer, &refusal)
             }
             _ => false,
         };

@@ -24,6 +24,8 @@ pub struct Choice {
     pub(super) service: Service,
     rule: Rule,
     has_backup: bool,
+    /// The call does not go back to this one's member.
+    overload: Option<Overload>,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +64,7 @@ pub(super) type Overload = Box<(SocketAddr, Refusal)>;
 
 impl Choice {
     pub(super) fn new(service: &Service, rule: Rule) -> Self {
-        Self { service: service.clone(), rule, has_backup: false }
+        Self { service: service.clone(), rule, has_backup: false, overload: None }
     }
 
     /// Lets a call [by key](Service::by_key) move to the key's next member, instead of waiting for its owner. Use it where
@@ -103,7 +105,7 @@ impl Choice {
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
         self.service.check_process().map_err(|failure| CallError::new(None, failure))?;
         let members = self.service.read();
-        match self.choose(&members, caller, None) {
+        match self.choose(&members, caller) {
             Ok(destination) => Ok(destination.peer),
             Err(obstacle) => Err(self.error(&members, &obstacle)),
         }
@@ -131,17 +133,16 @@ impl Choice {
         );
     }
 
-    pub(super) fn may_move(&self) -> bool {
+    /// Leaves out the member at `peer`, which has refused a call as overloaded. Returns whether the call may go to another.
+    /// It moves only once, lest it feed the overload.
+    #[doc(hidden)]
+    pub fn move_from(&mut self, peer: SocketAddr, refusal: &Refusal) -> bool {
         matches!(self.rule, Rule::OwnerOrNext(_) | Rule::Any)
+            && self.overload.replace((peer, refusal.clone()).into()).is_none()
     }
 
-    /// The call does not go back to the member of an `overload`.
-    pub(super) fn choose(
-        &self,
-        members: &Members,
-        caller: Option<&Lanes>,
-        overload: Option<&Overload>,
-    ) -> Result<Destination, Obstacle> {
+    pub(super) fn choose(&self, members: &Members, caller: Option<&Lanes>) -> Result<Destination, Obstacle> {
+        let overload = self.overload.as_ref();
         let shunned = overload.map(|overload| overload.0);
         let address = |index: usize| {
             Some(members.all[index].usable_addresses()?.for_caller(caller)).filter(|&it| Some(it) != shunned)

@@ -1,12 +1,15 @@
 //! A service's own thread. It sends the calls that wait for a member, probes the members that are avoided, and starts the
 //! lookups of members' names. With none of that to do, it sleeps.
 //!
-//! What must stay true: every avoided address has a probe, and the thread waits for no lookup.
+//! What must stay true: every avoided address has a probe from each endpoint that calls, since one may lack the key or the
+//! route. And the thread waits for no lookup.
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
@@ -36,7 +39,13 @@ pub(super) struct Keeper {
     checks: Mutex<Vec<MembersCheck>>,
     /// Addresses that have begun to be avoided.
     to_probe: Mutex<HashMap<SocketAddr, Probe>>,
+    /// The endpoints that have made a call while any member was avoided.
+    callers: Mutex<Vec<Partition>>,
+    avoids_any: AtomicBool,
 }
+
+/// For each address, one from each endpoint.
+type Probes = HashMap<SocketAddr, Vec<Probe>>;
 
 pub(super) struct Probe {
     partition: Partition,
@@ -78,6 +87,16 @@ impl Keeper {
         }
     }
 
+    /// Has the endpoint of a call's `partition` probe the avoided members too.
+    pub fn note_caller(&self, partition: &Partition) {
+        if self.avoids_any.load(Relaxed) {
+            let mut callers = lock(&self.callers);
+            if !callers.iter().any(|known| Arc::ptr_eq(known.lanes(), partition.lanes())) {
+                callers.push(partition.clone());
+            }
+        }
+    }
+
     /// Keeps a held call's check until a lookup has ended.
     pub fn hold_check(&self, check: MembersCheck) {
         lock(&self.checks).push(check);
@@ -89,8 +108,7 @@ impl Keeper {
         // A server that says that it is draining has been reached.
         let other =
             other.filter(|&other| *reason != Refusal::Draining && probe.partition.lanes().can_reach(other));
-        let twin =
-            other.map(|other| (other, Probe { partition: probe.partition.clone(), ping: None, ..probe }));
+        let twin = other.map(|other| (other, probe.twin(&probe.partition)));
         lock(&self.to_probe).extend(twin.into_iter().chain([(address, probe)]));
         self.wake();
     }
@@ -123,16 +141,28 @@ impl Keeper {
         true
     }
 
-    fn probe(&self, service: &Service, probes: &mut HashMap<SocketAddr, Probe>, now: Instant) {
+    fn probe(&self, service: &Service, probes: &mut Probes, now: Instant) {
         for (address, probe) in lock(&self.to_probe).drain() {
-            probes
-                .entry(address)
-                .and_modify(|known| known.lasts = known.lasts.max(probe.lasts))
-                .or_insert(probe);
+            let known = probes.entry(address).or_default();
+            known.iter_mut().for_each(|known| known.lasts = known.lasts.max(probe.lasts));
+            known.extend(known.is_empty().then_some(probe));
         }
-        for (address, probe) in probes.extract_if(|&address, probe| !probe.goes_on(service, address, now)) {
-            service.write().restore(address, probe.is_answered);
+        let mut callers = lock(&self.callers);
+        callers.retain(|caller| !caller.lanes().is_closed());
+        for known in probes.values_mut() {
+            for caller in &*callers {
+                if !known.iter().any(|probe| Arc::ptr_eq(probe.partition.lanes(), caller.lanes())) {
+                    known.push(known[0].twin(caller));
+                }
+            }
         }
+        drop(callers);
+        probes.retain(|&address, known| {
+            let ended = known.iter_mut().position(|probe| !probe.goes_on(service, address, now));
+            ended.inspect(|&ended| service.write().restore(address, known[ended].is_answered)).is_none()
+        });
+        self.avoids_any.store(!probes.is_empty(), Relaxed);
+        lock(&self.callers).retain(|_| !probes.is_empty());
     }
 }
 
@@ -146,6 +176,10 @@ impl Probe {
     /// A probe for a failure that the application reported. It never expires, since the service might not notice that again.
     pub fn reported(partition: Partition) -> Self {
         Self { lasts: Duration::MAX, next_ping_at: Instant::now() + REPORTED_FOR, ..Self::new(partition) }
+    }
+
+    fn twin(&self, partition: &Partition) -> Self {
+        Self { partition: partition.clone(), ping: None, ..*self }
     }
 
     fn goes_on(&mut self, service: &Service, address: SocketAddr, now: Instant) -> bool {

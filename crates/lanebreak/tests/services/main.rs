@@ -9,6 +9,7 @@ mod lookups;
 mod name_server;
 mod reused_addresses;
 mod roles;
+mod sharing;
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};

@@ -19,10 +19,12 @@ const CHECK: usize = 1;
 const WATERMARK: usize = 2;
 /// How many processes have inherited the slot.
 const HEIRS: usize = 3;
+/// When the first of them did, in seconds of [`LastingMemory::clock`].
+const INHERITED_AT: usize = 4;
 
 /// How long inherited watermarks are kept. Callers forget a session sooner.
 const INHERITED_FOR: Duration = Duration::from_secs(60);
-/// The most processes that inherit a slot, so that slots do not pile up in a crash loop.
+/// So many processes inherit a slot whatever the clock says. More do only within that time, so that slots do not pile up.
 const MAX_HEIRS: u64 = 8;
 
 /// Memory that passes from a process to its successor.
@@ -32,6 +34,10 @@ const MAX_HEIRS: u64 = 8;
 pub trait LastingMemory: Send + Sync {
     /// Whether it outlives every restart short of the host's. A container's memory does not.
     fn is_the_hosts(&self) -> bool;
+    /// The time on a clock that all who have the memory share, if there is one.
+    fn clock(&self) -> Option<Duration> {
+        None
+    }
     /// How many words it has.
     fn words(&self) -> usize;
     /// Adds at least eight words of zero, if it can.
@@ -99,10 +105,19 @@ impl Slot {
 impl Watermarks {
     /// Takes over whatever earlier processes have left in `memory`.
     pub fn new(memory: Arc<dyn LastingMemory>) -> Arc<Self> {
+        Self::at(memory.clock().map(|time| time.as_secs()), memory)
+    }
+
+    fn at(seconds: Option<u64>, memory: Arc<dyn LastingMemory>) -> Arc<Self> {
         let mut slots = Slots::default();
         for slot in Slot::within(0..memory.words()) {
-            let [name, check, heirs] = [NAME, CHECK, HEIRS].map(|field| memory.load(slot.word(field)));
-            if name != 0 && heirs < MAX_HEIRS {
+            let [name, check, heirs, since] =
+                [NAME, CHECK, HEIRS, INHERITED_AT].map(|field| memory.load(slot.word(field)));
+            let is_recent = seconds.is_some_and(|now| now.abs_diff(since) < INHERITED_FOR.as_secs());
+            if name != 0 && (heirs < MAX_HEIRS || is_recent) {
+                if heirs == 0 {
+                    memory.store(slot.word(INHERITED_AT), seconds.unwrap_or(0));
+                }
                 memory.store(slot.word(HEIRS), heirs + 1);
                 slots.inherited.insert((SessionId(name), check), slot);
             } else {

@@ -32,3 +32,11 @@ fn processes_that_keep_crashing_pile_up_only_so_many_slots() {
     (2..100).for_each(|name| _ = Watermarks::new(memory.clone()).open(Time(0), SessionId(name), 5));
     assert_eq!(memory.words(), (MAX_HEIRS as usize + 1) * SLOT_WORDS);
 }
+
+#[test]
+fn a_crash_loop_keeps_a_watermark_for_a_minute_however_quick_it_is() {
+    let memory = with_a_session();
+    let start = |second: u64| Watermarks::at(Some(1_000 + second), memory.clone()).inherited(NAME_1, 5);
+    (0..600).for_each(|tenth| assert_eq!(start(tenth / 10), Some(Seq(9))));
+    assert_eq!(start(60), None);
+}

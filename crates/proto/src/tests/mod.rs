@@ -53,6 +53,8 @@ mod recovery;
 #[cfg(test)]
 mod restarts;
 #[cfg(test)]
+mod returns;
+#[cfg(test)]
 mod routers;
 #[cfg(test)]
 mod sessions;

@@ -215,11 +215,17 @@ impl Network {
     }
 
     pub fn start_step(&mut self, from: usize, calls: Vec<NewCall>) -> Vec<usize> {
+        self.start_step_with_handles(from, calls).into_iter().map(|(token, _)| token).collect()
+    }
+
+    pub fn start_step_with_handles(&mut self, from: usize, calls: Vec<NewCall>) -> Vec<(usize, CallHandle)> {
         let tokens = self.results.len()..self.results.len() + calls.len();
         self.results.resize(tokens.end, None);
-        let now = self.clock(from);
-        self.hosts[from].express.step(now, calls.into_iter().zip(tokens.clone()), |_, _| ());
-        tokens.collect()
+        let (now, mut started) = (self.clock(from), Vec::new());
+        self.hosts[from]
+            .express
+            .step(now, calls.into_iter().zip(tokens), |&token, handle| started.push((token, handle)));
+        started
     }
 
     pub fn call(&mut self, from: usize, to: usize, method: Method, body: Bytes) -> usize {

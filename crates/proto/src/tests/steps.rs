@@ -297,3 +297,36 @@ fn a_peer_that_hardly_answers_gets_no_call_to_another_refused() {
     }
     assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
 }
+
+/// Rule R7. Host 3's link carries a tenth of the calls.
+#[test]
+fn a_slow_peer_holds_up_no_other_call_of_a_step_that_is_split() {
+    for splits in [false, true] {
+        let (mut network, mut free_at, mut healthy) = (warm(4), Time(0), Vec::new());
+        let clock = std::rc::Rc::new(std::cell::Cell::new(network.now));
+        let now = clock.clone();
+        network.script = Box::new(move |packet| {
+            if packet.to != address(3) {
+                return on_time();
+            }
+            free_at = free_at.max(now.get()) + 10 * US * packet.bytes.len() as u32;
+            vec![free_at - now.get()]
+        });
+        for _ in 0..6_000 {
+            clock.set(network.now);
+            let calls = [1, 2, 3].map(|server| network.new_call(server, ECHO, payload(1_000)));
+            let calls = network.start_step_with_handles(0, calls.into());
+            if splits {
+                network.hosts[0].express.split_step(network.now, calls[0].1);
+            }
+            healthy.extend(calls[..2].iter().map(|&(call, _)| (network.now, call)));
+            network.run(MS);
+            network.hosts[0].express.cancel(network.now, calls[2].1);
+        }
+        let held_up = healthy.into_iter().filter(|&(began, call)| {
+            network.finish(call).is_err() || network.ended_at(call) > began + 100 * MS
+        });
+        let held_up = held_up.count();
+        assert_eq!(held_up == 0, splits, "{held_up} were held up");
+    }
+}

@@ -132,12 +132,13 @@ impl Client {
         };
         let (opened_at, unsent) = (Instant::now(), first.end.is_none().then_some(requests));
         let deadline = Deadline::after(self.timeout, opened_at);
-        let (mut stream, spare) = (Opened::new(self.clone()), Spare::of(self, &first));
+        let (mut stream, mut spare) = (Opened::new(self.clone()), Spare::of(self, &first));
         let (call, closed) = (stream.open(first), stream.error(Failure::Unknown(Doubt::Closed)));
+        let name = if let Target::Name(name) = &self.peer { Some(name.clone()) } else { None };
         // On a task, so that the stream is kept alive whether or not this future is polled.
         let opening = Task::spawn(async move {
             let mut answer = stream.first_answer(call).await?;
-            while let (Some(error), Some(spare)) = (refusal(&answer), &spare)
+            while let (Some(error), Some(spare)) = (refusal(&answer), &mut spare)
                 && opened_at.elapsed() < MAX_TIMEOUT
                 && let Some((next, call)) = spare.open_after(error, deadline)
             {
@@ -145,6 +146,9 @@ impl Client {
                 answer = stream.first_answer(call).await?;
             }
             if let Some(error) = refusal(&answer) {
+                if let Some(name) = &name {
+                    stream.client.endpoint.report_to_name(name, error);
+                }
                 return Err(error.clone());
             }
             let responses = Pipe::default();
@@ -158,7 +162,7 @@ impl Client {
     }
 }
 
-/// What it takes to open a service's stream again. A server of streams says that it is draining in a response, since its
+/// What it takes to open a service's stream again. A server of streams says that it is draining or full in a response, since its
 /// endpoint must go on serving the streams that it has. So the service cannot move the stream by itself.
 struct Spare {
     client: Client,
@@ -172,11 +176,17 @@ impl Spare {
         Some(Self { client: client.clone(), choice: choice.clone(), first: first.clone() })
     }
 
-    fn open_after(&self, error: &CallError, deadline: Deadline) -> Option<(Opened, Call)> {
-        (error.failure == Failure::NotExecuted(Refusal::Draining))
-            .then(|| self.choice.avoid(&self.client.endpoint, error))?;
+    fn open_after(&mut self, error: &CallError, deadline: Deadline) -> Option<(Opened, Call)> {
+        match &error.failure {
+            Failure::NotExecuted(Refusal::Draining) => self.choice.avoid(&self.client.endpoint, error),
+            Failure::NotExecuted(full @ Refusal::Overloaded { .. }) => {
+                self.choice.move_from(error.peer?, full).then_some(())?
+            }
+            _ => return None,
+        }
+        let peer = Target::Service(self.choice.clone());
         let timeout = self.client.timeout.map(|_| deadline.time_left());
-        let mut stream = Opened::new(Client { timeout, ..self.client.clone() });
+        let mut stream = Opened::new(Client { timeout, peer, ..self.client.clone() });
         let call = stream.open(self.first.clone());
         Some((stream, call))
     }

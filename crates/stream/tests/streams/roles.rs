@@ -1,22 +1,26 @@
 //! A stream keeps the role that it was opened in.
 
-use lanebreak::{Endpoint, Key, Keys, Service};
+use lanebreak::{Doubt, Endpoint, Failure, Key, Keys, Service};
 use lanebreak_stream::{Client, Exchange, Server, channel};
+use lanebreak_test_support::expect_failure;
 
-#[tokio::test]
-async fn a_stream_keeps_its_role_after_its_peers_address_has_lost_it() {
-    let echo = Server::new(async |Exchange { mut requests, mut responses, .. }| {
+fn echo() -> Server {
+    Server::new(async |Exchange { mut requests, mut responses, .. }| {
         while let Some(item) = requests.recv().await? {
             responses.send(item).await?;
         }
         responses.finish();
         Ok(())
-    });
+    })
+}
+
+#[tokio::test]
+async fn a_stream_keeps_its_role_after_its_peers_address_has_lost_it() {
     let (first, weights) = (("first", Key::generate()), ("weights", Key::generate()));
     let keys = Keys::named([first, weights.clone()]).unwrap();
     let caller = Endpoint::builder().keys(keys).bind("127.0.0.1:0").unwrap();
     let server =
-        Endpoint::builder().keys(weights.1).handle("echo", echo.handler()).bind("127.0.0.1:0").unwrap();
+        Endpoint::builder().keys(weights.1).handle("echo", echo().handler()).bind("127.0.0.1:0").unwrap();
     let service = Service::new([server.address()]).unwrap();
     service.call_as(&caller, "weights").unwrap();
     let (mut requests, receiver) = channel();
@@ -29,4 +33,23 @@ async fn a_stream_keeps_its_role_after_its_peers_address_has_lost_it() {
         requests.send("item").await.unwrap();
         assert_eq!(responses.recv().await, Ok(Some("item".into())));
     }
+}
+
+#[tokio::test]
+async fn a_stream_outlasts_its_callers_move_from_a_key_without_a_role_to_one_with() {
+    let (old, new) = (Key::generate(), Key::generate());
+    let both = Keys::named([("router", new)]).unwrap().also(old.clone());
+    let server =
+        Endpoint::builder().keys(both.clone()).handle("echo", echo().handler()).bind("127.0.0.1:0").unwrap();
+    let caller = Endpoint::builder().keys(old).bind("127.0.0.1:0").unwrap();
+    let (client, (mut requests, receiver)) = (Client::new(&caller, server.address(), "echo"), channel());
+    let mut responses = client.open(receiver).await.unwrap();
+    caller.set_keys(both);
+    let _ = requests.send("item").await;
+    let item = responses.recv().await.map_err(|error| error.failure);
+    assert!(matches!(item, Ok(Some(_)) | Err(Failure::Unknown(Doubt::SessionLost))), "{item:?}");
+    assert_eq!(client.call("new").await.unwrap(), "new");
+    expect_failure("bug-a-stream-ends-when-its-caller-changes-its-role", "SessionLost", || {
+        assert_eq!(item, Ok(Some("item".into())));
+    });
 }

@@ -56,6 +56,23 @@ impl<T> Caller<T> {
         self.dispatch(now, shared);
     }
 
+    /// Makes a step of each of the calls that wait with this one, unless they have been admitted.
+    pub fn split_step(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+        let Some(&Call { stage: Stage::Unsent(Unsent { step: Some(id), .. }), .. }) = self.calls.get(handle)
+        else {
+            return;
+        };
+        let Some(step) = self.backlog.take_step(id) else { return };
+        if let Gate::Peer(peer) = step.gate {
+            self.unblock(peer);
+        }
+        for call in step.calls {
+            if self.calls.contains_key(call) {
+                self.start(now, &[call], shared);
+            }
+        }
+    }
+
     /// Of the windows that hold up a step, the one whose queue has waited longest. A step that has `waited` is held up only
     /// by what has waited longer, and a new one by a full window too.
     fn slowest_gate(&self, now: Time, calls: &[CallHandle], waited: Option<Duration>) -> Option<Gate> {

@@ -73,6 +73,7 @@ impl<T> Caller<T> {
             unsent.has_asked = false;
         }
         self.peers[new].calls += 1;
+        self.peers[new].is_member |= self.peers[old].is_member;
         self.peers[old].calls -= 1;
         self.peers.tidy(old);
     }

@@ -1,0 +1,98 @@
+//! Peers that die and return, and the calls that should not suffer for that.
+
+use std::time::Duration;
+
+use super::network::*;
+use crate::*;
+
+fn hedged(network: &mut Network, [peer, backup]: [usize; 2], method: Method) -> usize {
+    let call = NewCall {
+        backup: Some(address(backup)),
+        movable: true,
+        ..network.new_call(peer, method, payload(10))
+    };
+    network.start(0, call).0
+}
+
+fn answer_the_last(network: &mut Network, answer: Answer) {
+    let &(host, Request { id, .. }) = network.executed.last().unwrap();
+    network.hosts[host].express.answer(network.now, id, answer);
+}
+
+/// Rule F2.
+#[test]
+fn an_old_silence_refuses_no_call_to_a_member_that_has_been_back_for_a_second() {
+    for is_backup in [false, true] {
+        let mut network = Network::new(3);
+        [1, 2].into_iter().for_each(|peer| network.echo(0, peer, 10));
+        network.hosts[1].frozen = true;
+        hedged(&mut network, [1, 2], ECHO);
+        network.run(3_000 * MS);
+        network.restart(1);
+        network.run(1_000 * MS);
+        network.hosts[2].frozen = true;
+        let call = hedged(&mut network, [if is_backup { 2 } else { 1 }, 1], ECHO);
+        assert_eq!(network.finish(call), Ok(payload(10)));
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule F4.
+#[test]
+fn a_slow_methods_backup_is_called_as_soon_as_its_peer_is_silent() {
+    let mut network = Network::new(3);
+    for _ in 0..100 {
+        let call = hedged(&mut network, [1, 2], HOLD);
+        network.run(900 * MS);
+        answer_the_last(&mut network, Answer::Response(payload(3).into()));
+        assert_eq!(network.finish(call), Ok(payload(3)));
+    }
+    network.echo(0, 1, 10);
+    network.executed.clear();
+    network.hosts[1].frozen = true;
+    hedged(&mut network, [1, 2], HOLD);
+    network.run(400 * MS);
+    assert_eq!(Vec::from_iter(network.executed.iter().map(|&(host, _)| host)), [2]);
+}
+
+/// Rule F7.
+#[test]
+fn a_backups_error_does_not_wait_for_a_dead_peer() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
+    let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
+    network.run_until(began + 1_000 * MS, |network| network.executed.len() == 2);
+    answer_the_last(&mut network, Answer::Error("no".into()));
+    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
+    assert!(network.ended_at(call) - began < 200 * MS);
+    network.assert_nothing_is_left();
+}
+
+/// Rule R5.
+#[test]
+fn a_step_finds_the_successors_of_hundreds_of_servers() {
+    let (mut network, servers) = (Network::new(401), 1..=400);
+    let step = |network: &mut Network| {
+        network.start_step(0, servers.clone().map(|peer| network.new_call(peer, ECHO, payload(10))).collect())
+    };
+    step(&mut network).into_iter().for_each(|call| assert_eq!(network.finish(call), Ok(payload(10))));
+    servers.clone().for_each(|peer| network.hosts[peer].frozen = true);
+    let calls = step(&mut network);
+    network.run(700 * MS);
+    servers.clone().for_each(|peer| network.restart(peer));
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
+}
+
+/// Rule F3.
+#[test]
+fn a_wrong_key_is_reported_as_soon_for_a_wide_step() {
+    let mut network = Network::new(37);
+    network.hosts[0] = network.incarnate(key(2).into());
+    let (began, step) =
+        (network.now, (1..=36).map(|peer| network.new_call(peer, ECHO, payload(10))).collect());
+    for call in network.start_step(0, step) {
+        assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::KeyMismatch)));
+        assert!(network.ended_at(call) - began < Duration::from_millis(300));
+    }
+}

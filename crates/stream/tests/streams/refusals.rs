@@ -1,0 +1,50 @@
+//! A server of streams refuses in a response. Its name or its service must hear of that all the same.
+
+#[path = "../../../lanebreak/tests/common/hosts.rs"]
+mod hosts;
+
+use std::net::ToSocketAddrs;
+
+use lanebreak::{Endpoint, Failure, Refusal, Service};
+use lanebreak_stream::{Client, Server};
+use lanebreak_test_support::in_own_network;
+
+use crate::builder;
+
+fn server() -> Server {
+    Server::new(async |_| Ok(()))
+}
+
+fn serve(server: &Server, address: impl ToSocketAddrs) -> Endpoint {
+    builder().handle("work", server.handler()).bind(address).unwrap()
+}
+
+#[test]
+fn streams_by_a_name_move_on_from_a_server_that_drains() {
+    in_own_network(|| {
+        let Some(addresses) = hosts::name_with_two_addresses() else { return };
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let draining = server();
+            let [_first, second] = [serve(&draining, addresses[0]), serve(&server(), addresses[1])];
+            draining.drain().await;
+            let client = Client::new(&second, "two.test:7400", "work");
+            assert_eq!(client.call("").await.unwrap_err().failure, Failure::NotExecuted(Refusal::Draining));
+            client.call("").await.unwrap();
+        });
+    });
+}
+
+#[tokio::test]
+async fn a_stream_that_may_move_does_so_once_from_a_full_member() {
+    let [full, also_full, idle] = [0, 0, 100].map(|most| serve(&server().max_streams(most), "127.0.0.1:0"));
+    let client = |other: &Endpoint| {
+        Client::new(&idle, Service::new([full.address(), other.address()]).unwrap().any(), "work")
+    };
+    for _ in 0..30 {
+        client(&idle).call("").await.unwrap();
+    }
+    for other in [&full, &also_full] {
+        let error = client(other).call("").await.unwrap_err();
+        assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Overloaded { .. })), "{error}");
+    }
+}

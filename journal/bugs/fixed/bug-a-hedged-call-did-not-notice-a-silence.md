@@ -1,0 +1,23 @@
+# A hedged call did not notice that its peer had fallen silent
+
+Found as: an independent review, mixed-1 and mixed-2
+
+## How it showed
+
+With a method that takes a second, the backup was called 0.95 s after the peer's death, and the call timed out (mixed-1). A backup's error took 1.84 s to arrive while the peer was dead (mixed-2).
+
+## Cause
+
+A pair asked whether its peer was away only at its start and after its delay. And after one leg had failed, it always waited for the other.
+
+## Fix
+
+It asks every 25 ms. A handler's error ends the pair once the other leg's peer has been silent for a tick (rules F4 and F7).
+
+## Test
+
+`a_slow_methods_backup_is_called_as_soon_as_its_peer_is_silent` and `a_backups_error_does_not_wait_for_a_dead_peer`, in `crates/proto/src/tests/returns.rs`, failed before the fix.
+
+## Cost
+
+A timer every 25 ms for a slow hedged call. A peer that is paused for over 0.1 s can no longer beat its backup's error with a success.
