@@ -27,7 +27,8 @@ A server of the previous release has one for each partition, which costs only su
 
 - **A resolver that fails or is silent.** Nothing can then tell a restarted member from a stranger. P164 says that the last members stay, so they do.
 - **A name's very first answer** serves the calls that waited for it, if the server answers their first hello. That is as much as a TCP connection has, and spares a first call a second lookup.
-- **`dns:` that lists nobody** keeps its members, but for one whose process is known to have changed.
+- **`dns:` that lists nobody** keeps its members, but calls only the processes that it has met.
+  At first it refused only a process that was known to have followed another. The audit's scene `pools` then had 128 of 9,967 calls run on a stranger, against 3,303 of 15,216 before any fix.
 
 ## One resolver
 

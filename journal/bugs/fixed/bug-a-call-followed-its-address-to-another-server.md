@@ -26,7 +26,7 @@ A caller can know no more than its resolver. While that gives the old address, f
 
 ## Test
 
-`crates/lanebreak/tests/services/reused_addresses.rs`: seven of its eight tests failed before the fix. The eighth shows that a restart still costs no call while the name server fails.
+`crates/lanebreak/tests/services/reused_addresses.rs`: its first seven tests failed before the fix. The eighth shows that a restart still costs no call while the name server fails. The ninth is for a hole that the audit found in the first version.
 `crates/proto/src/tests/holds.rs` checks the protocol's part, and the audit's scene `pools` plays five names on four addresses.
 
     cargo test -p lanebreak --test services reused_addresses
@@ -35,3 +35,4 @@ A caller can know no more than its resolver. While that gives the old address, f
 ## Cost
 
 The first call to each process by a name waits for one more lookup. With a silent resolver that is 200 ms for a plain name, and a second for a member. A call by a name allocates once more.
+While its name is denied, a member that has never been called cannot be.

@@ -92,8 +92,8 @@ impl Occupant {
         since
     }
 
-    pub fn is_successor(&self) -> bool {
-        self.is_successor
+    pub fn is_known(&self) -> bool {
+        self.known.is_some()
     }
 
     /// When a name that was looked up at this time is due again.

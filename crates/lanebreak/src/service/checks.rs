@@ -34,7 +34,9 @@ impl Service {
                     service.0.keeper.hold_check(left);
                 }
             };
-            (lookup.as_of, Box::new(checker) as Checker)
+            // A member's first session is always checked, so that its process is known again while its name is denied.
+            let as_of = if members.all[index].occupant.is_known() { lookup.as_of } else { lookup.made_at };
+            (as_of, Box::new(checker) as Checker)
         });
         let role = caller.and_then(|caller| members.role_of(caller));
         Found { address, lookup, role: role.map_or(RoleFrom::ServiceWithoutRole, RoleFrom::Service) }
@@ -59,15 +61,12 @@ impl MembersCheck {
         };
         let member = &mut members.all[index];
         if member.is_at(peer) {
-            let (since, is_named) = (member.occupant.meet(&self.check), member.lookup.is_some());
+            let since = member.occupant.meet(&self.check);
             let Some(verdict) = member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(since) else {
                 service.wake_follower();
                 return None;
             };
-            // When DNS lists nobody the last known members stay, but not for a process that is known to be another.
-            if let Err(denial) = verdict
-                && (is_named || member.occupant.is_successor())
-            {
+            if let Err(denial) = verdict {
                 (member.addresses, member.avoided_for) = (Err(denial), None);
             }
         }

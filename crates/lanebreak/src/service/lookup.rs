@@ -10,6 +10,7 @@ use super::members::Miss;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Lookup {
+    pub made_at: Instant,
     /// When the one began that is running.
     pub running_since: Option<Instant>,
     pub ended_at: Option<Instant>,
@@ -31,6 +32,7 @@ impl Lookup {
         let (running_since, ended_at, denial, has_missed, is_needed, is_awaited, is_doubted) =
             Default::default();
         Self {
+            made_at: Instant::now(),
             as_of: Instant::now(),
             running_since,
             ended_at,

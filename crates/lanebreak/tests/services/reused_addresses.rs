@@ -206,3 +206,18 @@ fn a_server_that_restarts_while_the_name_server_fails_is_called_at_its_last_addr
         assert_eq!(answers(), ["new"; 3]);
     });
 }
+
+#[test]
+fn while_dns_lists_nobody_only_a_process_that_is_known_as_a_member_is_called() {
+    in_own_network(|| {
+        let (names, _member) = (NameServer::start(300), server_at("127.0.0.2:7400", "a member"));
+        names.list([2, 3]);
+        let service = Service::dns("kv.example:7400").unwrap();
+        let [known, unknown] = ["127.0.0.2:7400", "127.0.0.3:7400"].map(|name| service.member(name));
+        assert_eq!(who(&caller(), &known).unwrap(), "a member");
+        names.list([]);
+        let _stranger = server_at("127.0.0.3:7400", "a stranger");
+        assert_unresolved(&caller(), &unknown);
+        assert_eq!(who(&caller(), &known).unwrap(), "a member");
+    });
+}
