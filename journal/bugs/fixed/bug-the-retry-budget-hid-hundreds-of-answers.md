@@ -12,7 +12,7 @@ The budget gives 100 retries a second, and only answers refill it sooner. A retr
 
 ## Fix
 
-A successor's welcome earns two tokens, if the lost session had calls. A reset earns none, since anyone can forge one. The first eight rejected hellos of a handshake earn their tokens back, each once (rule R5).
+A successor's welcome earns two tokens, if the lost session had calls and over 32 peers are silent. Without that last condition, the simulated load `mixed-storms:18` lost four calls between healthy hosts. A reset earns none, since anyone can forge one. The first eight rejected hellos of a handshake earn their tokens back, each once (rule R5).
 That alone did not mend the wrong key: a call ended only at a further reject after its 250 ms. Now its own timer ends it.
 
 ## Test
