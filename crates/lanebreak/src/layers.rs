@@ -22,7 +22,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
-pub use lanebreak_proto::{CallerId, HedgePolicy, Tally as BulkCounters};
+pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 use crate::express::dialled;
 pub use crate::memory::{Block, BufferPool, Pooled};
@@ -82,6 +82,11 @@ impl Endpoint {
             Peer::Service(choice) => choice.role_of(self.lanes()).or(self.role),
         };
         endpoint
+    }
+
+    /// The role that [`in_role_of`](Self::in_role_of) has given it, if any.
+    pub fn kept_role(&self) -> Option<RoleId> {
+        self.role
     }
 
     /// Moves `name` on to its next address, if it would have for a call that ended with this `error`.

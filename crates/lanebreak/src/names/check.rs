@@ -71,7 +71,7 @@ impl Check {
 pub(crate) struct Occupant {
     /// With the time from which it is known to have had the address.
     known: Option<(SocketAddr, Incarnation, Instant)>,
-    /// It has followed another.
+    /// It has followed another at that address.
     is_successor: bool,
 }
 
@@ -84,12 +84,16 @@ impl Occupant {
                 since.min(check.opened_at())
             }
             other => {
-                self.is_successor = other.is_some();
+                self.is_successor = other.is_some_and(|(address, ..)| address == peer);
                 check.opened_at()
             }
         };
         self.known = Some((peer, incarnation, since));
         since
+    }
+
+    pub fn is_successor(&self) -> bool {
+        self.is_successor
     }
 
     pub fn is_known(&self) -> bool {

@@ -18,6 +18,10 @@ use crate::slot::{Failover, Slot};
 
 /// After a failure or a restart, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
 const SERVE_STALE_AFTER: Duration = Duration::from_millis(200);
+/// An answer also speaks for a server that welcomes the first hello this soon. Else a name whose answers rotate would never settle.
+const AT_ONCE: Duration = Duration::from_millis(20);
+/// A name's first answer does for this long, but only for the calls that waited for it.
+const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
 /// The most addresses of the last answer that are kept to serve stale.
 const MAX_STALE_ADDRESSES: usize = 8;
 
@@ -99,15 +103,22 @@ impl Name {
         Found { lookup: Some((began_at, Box::new(|check| name.check(check)))), ..address.into() }
     }
 
-    /// For a call that has waited for the name's first answer. A server that answers the hello which follows is the one meant.
-    fn first_found(self: &Arc<Self>, answer: (SocketAddr, Instant)) -> Found {
-        let name = self.clone();
-        let checker = move |check: Check| match check.held.was_prompt {
-            true => {
-                name.state().occupant.meet(&check);
-                check.answer(Ok(name.found(answer)))
+    /// For a call that has waited for an answer with a new address. A server that welcomes the hello which follows, `within`
+    /// this time, is the one meant.
+    fn just_found(self: &Arc<Self>, answer: (SocketAddr, Instant), within: Duration) -> Found {
+        let (name, answered_at) = (self.clone(), Instant::now());
+        let checker = move |check: Check| {
+            let waited = answered_at.elapsed();
+            if !check.held.was_prompt || waited > within {
+                return name.check(check);
             }
-            false => name.check(check),
+            let mut state = name.state();
+            let since = state.occupant.meet(&check);
+            if waited <= AT_ONCE && state.address == Some(answer) {
+                state.address = Some((answer.0, since.max(answer.1)));
+            }
+            drop(state);
+            check.answer(Ok(name.found(answer)));
         };
         Found { lookup: Some((answer.1, Box::new(checker))), ..answer.0.into() }
     }
@@ -175,7 +186,7 @@ impl Name {
     /// lookup, which none does after a miss.
     pub(super) fn settle(self: &Arc<Self>, found: Result<Vec<SocketAddr>, Miss>) -> bool {
         let mut state = self.state();
-        let is_first = state.stale.is_empty();
+        let before = state.stale.first().copied();
         let began_at = state.began_at.take().filter(|_| found.is_ok()).unwrap_or_else(Instant::now);
         match &found {
             Ok(addresses) => {
@@ -199,8 +210,12 @@ impl Name {
         (state.address, state.looking) = (chosen.as_ref().ok().copied(), goes_on);
         drop(state);
         listeners.into_iter().for_each(|(listener, _)| _ = listener.send(found.clone()));
-        let give = if is_first { Self::first_found } else { Self::found };
-        calls.into_iter().for_each(|call| (call.resume)(chosen.clone().map(|address| give(self, address))));
+        let give = |answer: (SocketAddr, Instant)| match before {
+            None => self.just_found(answer, FIRST_CALLS_WITHIN),
+            Some(address) if address != answer.0 => self.just_found(answer, AT_ONCE),
+            Some(_) => self.found(answer),
+        };
+        calls.into_iter().for_each(|call| (call.resume)(chosen.clone().map(give)));
         goes_on
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanebreak_proto::Failure;
+use lanebreak_proto::{Failure, Time};
 
 use super::{Members, Service};
 use crate::error::unresolved;
@@ -16,6 +16,8 @@ pub(super) struct MembersCheck {
     names: Arc<[String]>,
     index: usize,
     check: Check,
+    /// Half of the call's time has passed then.
+    hurries_at: Time,
 }
 
 impl Service {
@@ -29,8 +31,10 @@ impl Service {
     ) -> Found {
         let lookup = members.all[index].lookup.as_ref().or(members.lookup.as_ref()).map(|lookup| {
             let (service, names) = (self.clone(), members.names.clone());
-            let checker = move |check| {
-                if let Some(left) = (MembersCheck { names, index, check }).try_answer(&service) {
+            let checker = move |check: Check| {
+                let now = check.partition.lanes().clock.now();
+                let hurries_at = now + (check.slot.deadline() - now) / 2;
+                if let Some(left) = (MembersCheck { names, index, check, hurries_at }).try_answer(&service) {
                     service.0.keeper.hold_check(left);
                 }
             };
@@ -62,7 +66,12 @@ impl MembersCheck {
         let member = &mut members.all[index];
         if member.is_at(peer) {
             let since = member.occupant.meet(&self.check);
-            let Some(verdict) = member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(since) else {
+            // Unless the process is known to have changed, a slow resolver must not cost the call.
+            let hurries = !member.occupant.is_successor()
+                && self.check.partition.lanes().clock.now() >= self.hurries_at;
+            let Some(verdict) =
+                member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(since, hurries)
+            else {
                 service.wake_follower();
                 return None;
             };

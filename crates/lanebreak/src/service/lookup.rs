@@ -60,13 +60,14 @@ impl Lookup {
         (self.is_awaited, self.is_doubted) = Default::default();
     }
 
-    /// Whether the addresses speak for a process that has had one of them `since` then. `None` until a lookup has shown that.
-    pub fn speaks_for(&mut self, since: Instant) -> Option<Result<(), Miss>> {
+    /// Whether the addresses speak for a process that has had one of them `since` then. `None` until a lookup has shown that,
+    /// or hangs, or the call `hurries`.
+    pub fn speaks_for(&mut self, since: Instant, hurries: bool) -> Option<Result<(), Miss>> {
         let now = Instant::now();
         if since <= self.as_of {
             return Some(Ok(()));
         }
-        let hangs = self.running_since.is_some_and(|began_at| now >= began_at + GIVE_UP_AFTER);
+        let hangs = hurries || self.running_since.is_some_and(|began_at| now >= began_at + GIVE_UP_AFTER);
         match &self.denial {
             Some((denial, as_of)) if hangs || since <= *as_of => Some(Err(denial.clone())),
             None if hangs => Some(Ok(())),

@@ -130,3 +130,54 @@ fn a_name_moves_on_from_a_server_of_another_version() {
         assert_eq!(who(&caller, "kv:7400").unwrap(), "new");
     });
 }
+
+#[test]
+fn a_first_call_with_a_short_timeout_outlives_a_silent_name_server() {
+    in_own_network(|| {
+        let (names, _server) = (NameServer::start(300), server_at("127.0.0.2:7400", "kv"));
+        names.list([2]);
+        let services = [Service::new(["kv.example:7400"]), Service::dns("kv.example:7400")];
+        names.set("kv.example", Reply::Silence);
+        let caller = caller().with_timeout(std::time::Duration::from_millis(990));
+        services.into_iter().for_each(|it| assert_eq!(who(&caller, it.unwrap().any()).unwrap(), "kv"));
+    });
+}
+
+#[test]
+fn a_name_that_has_moved_to_a_live_server_is_not_looked_up_as_after_a_restart() {
+    in_own_network(|| {
+        let (names, caller) = (NameServer::start(0), caller());
+        let servers = [(2, "a"), (3, "b"), (4, "c")]
+            .map(|(host, title)| server_at(format!("127.0.0.{host}:7400"), title));
+        names.list([2]);
+        assert_eq!(who(&caller, "kv.example:7400").unwrap(), "a");
+        names.list([3]);
+        servers[0].drain().wait();
+        eventually("it moves", || who(&caller, "kv.example:7400").is_ok());
+        assert_eq!(who(&caller, "kv.example:7400").unwrap(), "b");
+        names.list([4]);
+        for _ in 0..10 {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            assert_eq!(who(&caller, "kv.example:7400").unwrap(), "b");
+        }
+    });
+}
+
+#[test]
+fn a_live_member_that_was_never_called_outlasts_a_denial_of_its_name() {
+    in_own_network(|| {
+        let (hosts, _server) = (SystemFile::hosts("127.0.0.2 kv"), server_at("127.0.0.2:7400", "kv"));
+        let member = Service::new(["kv:7400"]).unwrap().any();
+        hosts.write("");
+        let answer = who(&caller().fail_fast(), &member).map_err(|error| error.failure);
+        hosts.write("127.0.0.2 kv");
+        assert_eq!(who(&caller(), &member).unwrap(), "kv");
+        lanebreak_test_support::expect_failure(
+            "bug-a-denied-name-hides-a-member-that-was-never-called",
+            "NotExecuted",
+            || {
+                assert_eq!(answer, Ok("kv".into()));
+            },
+        );
+    });
+}

@@ -70,3 +70,16 @@ fn two_services_that_list_one_address_each_show_their_own_key() {
     }
     assert_eq!(who(&caller, service_as("weights", &caller, dead).any().or(&kv)).unwrap(), "kv");
 }
+
+#[test]
+fn a_service_without_a_role_shows_the_first_key_though_another_still_lists_its_member() {
+    let (caller, server) = (endpoint(), endpoint());
+    let (_weights, kv) =
+        (service_as("weights", &caller, server.address()), Service::new([server.address()]).unwrap());
+    let role = who(&caller, kv.any()).unwrap();
+    kv.call_as(&caller, "admin").unwrap();
+    assert_eq!(who(&caller, kv.any()).unwrap(), "admin");
+    lanebreak_test_support::expect_failure("bug-a-service-without-a-role-takes-anothers", "weights", || {
+        assert_eq!(role, "admin");
+    });
+}

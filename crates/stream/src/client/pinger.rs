@@ -30,8 +30,8 @@ const REST_FOR_A_STREAM: Duration = Duration::from_micros(2);
 /// The longest such rest, by which a ping may be late.
 const MAX_REST: Duration = Duration::from_millis(30);
 
-/// A runtime, a thread, a server, and whether the streams are patient.
-type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method, bool);
+/// A runtime, a thread, a server, the role in which it is called, and whether the streams are patient.
+type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method, Option<lanebreak::layers::RoleId>, bool);
 
 /// Those of one endpoint.
 type Pingers = Mutex<HashMap<Route, Weak<Pinger>>>;
@@ -86,6 +86,7 @@ impl Pinger {
             thread::current().id(),
             client.peer.address(),
             client.method,
+            client.endpoint.kept_role(),
             client.is_patient,
         );
         let pingers = client.endpoint.extension::<Pingers>();

@@ -53,3 +53,28 @@ async fn a_stream_outlasts_its_callers_move_from_a_key_without_a_role_to_one_wit
         assert_eq!(item, Ok(Some("item".into())));
     });
 }
+
+#[tokio::test]
+async fn streams_in_two_roles_to_one_server_both_outlast_a_resting_reader() {
+    let flood = Server::new(async |mut stream: Exchange| {
+        for _ in 0..100 {
+            stream.responses.send(vec![0; 200_000]).await?;
+        }
+        Ok(())
+    });
+    let keys = Keys::named([("one", Key::generate()), ("two", Key::generate())]).unwrap();
+    let endpoint =
+        Endpoint::builder().keys(keys).handle("flood", flood.handler()).bind("127.0.0.1:0").unwrap();
+    let mut streams = Vec::new();
+    for role in ["one", "two"] {
+        let service = Service::new([endpoint.address()]).unwrap();
+        service.call_as(&endpoint, role).unwrap();
+        streams.push(Client::new(&endpoint, service.any(), "flood").stream("").await.unwrap());
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    for mut stream in streams {
+        for _ in 0..100 {
+            assert_eq!(stream.recv().await.unwrap().unwrap().len(), 200_000);
+        }
+    }
+}
