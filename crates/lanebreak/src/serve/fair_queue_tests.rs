@@ -52,3 +52,12 @@ fn a_backlog_is_a_crowds_only_while_many_peers_have_few_requests_each() {
     (0..10_000).for_each(|nth| queue.push(peer(nth % 300), ()));
     assert!(!queue.is_crowded());
 }
+
+#[test]
+fn the_last_requests_of_a_few_peers_are_no_crowd() {
+    let queue = FairQueue::default();
+    (0..200).for_each(|nth| queue.push(peer(nth % 8), ()));
+    while queue.pop().is_some() {
+        assert!(!queue.is_crowded());
+    }
+}
