@@ -1,9 +1,10 @@
 //! An address passes from one server to another, and no call follows it there (rule S10).
 
+use hickory_resolver::proto::op::ResponseCode;
 use lanebreak::{Bytes, Endpoint, Failure, Refusal, Service, Target, ToPeer};
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 
-use crate::name_server::{NameServer, SystemFile};
+use crate::name_server::{NameServer, Reply, SystemFile};
 use crate::{caller, eventually, key_of, server_at, silent_peer, who};
 
 const NAMES: [&str; 2] = ["kv-0:7400", "kv-1:7400"];
@@ -219,5 +220,25 @@ fn while_dns_lists_nobody_only_a_process_that_is_known_as_a_member_is_called() {
         let _stranger = server_at("127.0.0.3:7400", "a stranger");
         assert_unresolved(&caller(), &unknown);
         assert_eq!(who(&caller(), &known).unwrap(), "a member");
+    });
+}
+
+#[test]
+fn a_stranger_is_not_called_while_the_resolver_fails() {
+    in_own_network(|| {
+        let (names, caller, name) = (NameServer::start(1), caller(), "kv-0.test:7400");
+        names.set("kv-0.test", Reply::host(2));
+        let server = server_at(("127.0.0.2", 7400), name);
+        assert_eq!(who(&caller, name).unwrap(), name);
+        close(&server, &caller);
+        names.set("kv-0.test", Reply::Code(ResponseCode::ServFail));
+        let _stranger = server_at(("127.0.0.2", 7400), "a stranger");
+        let answer = who(&caller, name);
+        expect_failure("bug-a-failing-resolver-lets-a-stranger-be-called", "a stranger", || {
+            answer.unwrap_err();
+        });
+        let _moved = server_at(("127.0.0.3", 7400), name);
+        names.set("kv-0.test", Reply::host(3));
+        eventually("calls follow the name again", || who(&caller, name).is_ok_and(|it| it == name));
     });
 }
