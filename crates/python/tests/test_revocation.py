@@ -204,3 +204,35 @@ def test_a_request_that_waited_through_a_pause_does_not_start_if_its_key_was_rem
         server.send_signal(signal.SIGCONT)
         assert isinstance(call.exception(), errors.CallError)
         assert server.communicate()[0] == ""
+
+
+def test_a_server_that_was_paused_amid_a_reading_runs_no_call_of_a_key_removed_meanwhile(keys, request):
+    command, path = [sys.executable, "-c", textwrap.dedent(PAUSED_SERVER)], os.environ["LANEBREAK_KEY_FILE"]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["reader"]) as reader,
+        lanebreak.Endpoint("127.0.0.1:0", key=keys["writer"]) as writer,
+    ):
+        address = server.stdout.readline().strip()
+
+        def is_served(client):
+            return not isinstance(client.step([(address, "note", b"")])[0], errors.CallError)
+
+        os.mkfifo(f"{path}.pipe")
+        os.replace(f"{path}.pipe", path)
+        # This returns once the server is reading, and that lasts until the pipe is closed.
+        with open(path, "w") as reading:
+            print(*keys.values(), sep="", end="", file=reading, flush=True)
+            server.send_signal(signal.SIGSTOP)
+            try:
+                os.waitpid(server.pid, os.WUNTRACED)
+                rewrite(keys["writer"])
+                time.sleep(1.1)
+            finally:
+                server.send_signal(signal.SIGCONT)
+            was_served = is_served(reader)
+        eventually(lambda: not is_served(reader))
+        assert is_served(writer)
+        server.communicate()
+    request.applymarker(pytest.mark.xfail(reason="bug-a-pause-amid-a-reading-lets-a-removed-key-in"))
+    assert not was_served

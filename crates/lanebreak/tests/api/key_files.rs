@@ -250,3 +250,19 @@ fn a_cut_file_removes_no_key_though_one_has_moved_up_or_an_error_follows() {
         assert!((1..=5).all(|key| server.accepts(key)), "{text:?}");
     }
 }
+
+#[test]
+fn a_file_whose_writer_rests_between_two_lines_keeps_its_later_keys() {
+    let server = Server::with(&format!("{}\n{}\n", hex(1), hex(KEPT)));
+    let mut file = fs::File::create(server.path()).unwrap();
+    let [halfway, at_last] = [1, KEPT].map(|key| {
+        file.write_all((hex(key) + "\n").as_bytes()).unwrap();
+        server.reload();
+        assert!(server.accepts(1));
+        server.accepts(KEPT)
+    });
+    assert!(at_last);
+    expect_failure("bug-a-key-file-that-rests-half-written-ends-calls", "shut out", || {
+        assert!(halfway, "the later key was shut out")
+    });
+}
