@@ -199,6 +199,9 @@ class _Server:
             task.add_done_callback(asyncio.Task.exception)
             raise
         self._answer_later(method, task, responder)
+        if responder.is_one_way:
+            # The loop comes to this once the handler has been suspended.
+            self._reactor.loop.call_soon(responder.send_receipt)
         return await response
 
     def _answer_later(

@@ -128,6 +128,17 @@ impl Responder {
         self.answer(|responder| responder.respond(Err(Status::new(code, reason).into())))
     }
 
+    #[getter]
+    fn is_one_way(&self) -> PyResult<bool> {
+        Ok(lock(self.0.get()?).as_ref().is_some_and(lanebreak::Responder::is_one_way))
+    }
+
+    /// Says that a one-way message's handler has begun.
+    fn send_receipt(&self) -> PyResult<()> {
+        lock(self.0.get()?).as_ref().inspect(|responder| responder.send_receipt());
+        Ok(())
+    }
+
     /// Says that the handler has stopped without an answer.
     fn stop(&self) -> PyResult<()> {
         lock(self.0.get()?).take();

@@ -184,8 +184,9 @@ impl Responder {
         self.receipt.is_some().then_some(self)
     }
 
-    /// The handler has been seen to run.
-    pub(super) fn send_receipt(&self) {
+    /// Tells the sender of a one-way message that its handler has begun, for a binding that has seen it run. It does nothing
+    /// for a call.
+    pub fn send_receipt(&self) {
         self.receipt.as_ref().inspect(|receipt| receipt.send());
     }
 

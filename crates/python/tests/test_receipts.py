@@ -1,0 +1,36 @@
+"""When the sender of a one-way message is told that its handler has begun."""
+
+import asyncio
+import itertools
+import time
+
+from support import eventually
+
+import lanebreak
+
+# A handler that gives no sign counts as started after this long, and never sooner.
+START_SECONDS = 0.05
+
+
+def test_a_message_to_a_coroutine_succeeds_at_its_first_suspension_and_no_sooner():
+    numbers, suspended = itertools.count(), set()
+
+    async def handler(request):
+        time.sleep(0.005)
+        suspended.add(bytes(request.body))
+        await asyncio.Event().wait()
+
+    def succeeds_by_a_sign(client, address):
+        body, began = str(next(numbers)).encode(), time.monotonic()
+        client.send(address, "note", body)
+        has_suspended = body in suspended
+        is_early = time.monotonic() - began < 0.9 * START_SECONDS
+        assert has_suspended or not is_early
+        return is_early
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"note": handler}) as server:
+            with lanebreak.Endpoint("127.0.0.1:0") as client:
+                await asyncio.to_thread(eventually, lambda: succeeds_by_a_sign(client, server.address))
+
+    asyncio.run(main())
