@@ -282,8 +282,9 @@ fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_ol
         assert_eq!(User::new("engine", &[a]).count("old"), 0, "old values came back");
     });
     let user = User::new("engine", &[a, b]);
-    user.store("last");
-    assert_eq!((user.count("last"), User::new("engine", &[a]).count("old")), (KEYS, 0));
+    let store_others = || block_on(user.0.set(keys().map(|key| (key + "'", "other"))));
+    eventually("other keys were stored on both", || store_others().iter().all(Result::is_ok));
+    assert_eq!(user.count("old"), 0);
 }
 
 #[test]

@@ -29,4 +29,4 @@ A client that meets a server of an earlier version now says so, where it used to
 
 ## Cost
 
-One more round trip as a client first meets a server. A lookup over two sets of servers that have never met no longer makes them forget each other's keys. A store does.
+One more round trip as a client first meets a server. Lineages brought [two bugs of their own](bug-lineages-kept-apart-two-halves-of-one-cache.md).

@@ -17,10 +17,10 @@ Only a record that outlives clients and servers could tell them apart, and neith
 
 ## What was tried
 
-[The five rules](../../decisions/a-cache-believes-only-its-witnesses.md) cure each history in which some server or some open client that may store links the two sets. That entry also has the designs that choose the miss, and so empty every idle cache.
+[The five rules](../../decisions/a-cache-believes-only-its-witnesses.md) cure each history in which a server is in both sets, an open client that may store sees each change, or a writer lists all of both sets. A list with only some of the newer set does not, since that is how a stranger at a reused address looks. That entry also has the designs that choose the miss, and so empty every idle cache.
 
 A fixed list of addresses keeps P71 in [the like conflict](bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md). So it also has this bug if it is edited while the old server is cut off, and edited back while all that saw the edit are silent.
 
 ## Test
 
-`members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_old_value` in `crates/cache/tests/histories.rs`. Outside the mark, the old values must go as soon as one client stores on both servers.
+`members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_old_value` in `crates/cache/tests/histories.rs`. Outside the mark, the old values must go as soon as one client stores with a list that has all the servers of both.

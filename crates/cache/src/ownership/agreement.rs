@@ -33,7 +33,7 @@ pub struct Agreement {
     pub(super) holds: Vec<Hold>,
     /// From when a round would claim the client's view, if asked to. `None` if every server is in it.
     pub(super) claimable_at: Option<Duration>,
-    /// The client has neither claimed this view before, nor seen every server in it.
+    /// The client has neither claimed this view before, nor seen every server in it. Or another has unseated a member that answers.
     pub(super) is_unclaimed: bool,
 }
 
@@ -80,8 +80,11 @@ impl Agreement {
             // The server's policy gives the better reason.
             return Ok(Permit::default());
         }
+        // An empty seat gives its keys to nobody else.
+        let is_its_seat =
+            |seat: &Seat| seat.run().map_or(seat.member == member, |run| run == standing.permit.run);
         let disputes = |view: &View| match key {
-            Some(key) => view.owner(key).and_then(Seat::run) != Some(standing.permit.run),
+            Some(key) => !view.owner(key).is_some_and(is_its_seat),
             None => self.views.len() > 1,
         };
         if !standing.is_informed || self.views.iter().any(disputes) {

@@ -149,8 +149,7 @@ impl Ledger {
             *known = (known.0.max(term), stamp);
         }
         if let Some(view) = enter {
-            let is_another_cache =
-                |ours: &View| ours.lineage != view.lineage && !ours.members().eq(view.members());
+            let is_another_cache = |ours: &View| ours.lineage != view.lineage && !ours.is_part_of(&view);
             if self.views.last().is_some_and(|(ours, _)| is_another_cache(ours)) {
                 self.floor = stamp;
             }

@@ -1,5 +1,6 @@
 //! The members, and the process behind each of their names.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,11 @@ impl View {
 
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.seats.iter().map(|seat| seat.member)
+    }
+
+    /// Whether `other` has all of its members. That joins two caches, whatever their lineages.
+    pub fn is_part_of(&self, other: &Self) -> bool {
+        BTreeSet::from_iter(self.members()).is_subset(&other.members().collect())
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {

@@ -230,3 +230,37 @@ fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_p
     world.round(0, false);
     assert_eq!(world.read_all(0), Ok(KEY_COUNT));
 }
+
+#[test]
+fn servers_that_never_met_forget_each_others_keys_once_a_writer_lists_them_all() {
+    let mut world = World::new(3, [Some(0), None, None]);
+    world.clients[1].roster = [None, Some(1), None];
+    assert_eq!([0, 1].map(|client| world.write_all(client)), [KEY_COUNT; 2]);
+    world.clients[0].roster = [Some(0), Some(1), None];
+    assert_eq!(world.read_all(0), Ok(0));
+}
+
+#[test]
+fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() {
+    let mut world = World::new(3, [Some(0), Some(1), None]);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    world.clients[1].roster[2] = Some(2);
+    for cut in [[true, true, false, false], [false; SERVERS]] {
+        world.clients[1].cut = cut;
+        world.now += 2 * LEASE;
+        world.round(1, true);
+    }
+    assert_eq!(world.read_all(1), Ok(KEY_COUNT * 2 / 3));
+}
+
+#[test]
+fn a_client_that_cannot_reach_a_server_fails_no_others_stores() {
+    let mut world = World::new(3, [Some(0), Some(1), None]);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    world.clients[0].cut[1] = true;
+    for _ in 0..12 {
+        world.now += HEARTBEAT;
+        world.round(0, false);
+        assert_eq!(world.write_all(1), KEY_COUNT);
+    }
+}

@@ -71,7 +71,7 @@ impl Known {
     }
 
     /// The views in which `other` may have taken changes that this one has not heard of. `answers` says who can be asked.
-    pub fn news_from(&self, other: &Self, answers: impl Fn(Run) -> bool) -> News {
+    pub fn news_from(&self, other: &Self, clients_view: &View, answers: impl Fn(Run) -> bool) -> News {
         if !self.lags_behind(other) {
             return News::default();
         }
@@ -81,7 +81,9 @@ impl Known {
         let seats = |view: &View, run| view.runs().any(|it| it == run);
         let theirs = || other.record.views.iter().rev().map(|(view, _)| view);
         let is_about_us = |view: &&View| {
-            seats(view, self.run()) || self.view().is_some_and(|it| it.members().eq(view.members()))
+            seats(view, self.run())
+                || view.is_part_of(clients_view)
+                || self.view().is_some_and(|it| it.members().eq(view.members()))
         };
         let ours = Vec::from_iter(theirs().filter(is_about_us).chain(self.view()).map(|view| view.lineage));
         let latest = |count| {

@@ -122,7 +122,8 @@ impl Survey {
         if round.view != earlier {
             round.entered.clear();
         }
-        let tidings = BTreeMap::from_iter(self.present().map(|it| (it.run(), self.tidings_for(it))));
+        let tidings =
+            BTreeMap::from_iter(self.present().map(|it| (it.run(), self.tidings_for(it, &round.view))));
         for (run, known) in self.known.iter_mut().filter(|(run, _)| tidings.contains_key(run)) {
             known.is_behind = !tidings[run].news.is_empty();
             round.entered.extend((known.view() == Some(&round.view)).then_some(*run));
@@ -231,12 +232,12 @@ impl Survey {
     }
 
     /// A server that has fallen silent still tells what it last said, but only to those that were in a view by then.
-    fn tidings_for(&self, server: &Known) -> Tidings {
+    fn tidings_for(&self, server: &Known, view: &View) -> Tidings {
         let mut tidings = Tidings::default();
         for other in
             self.known.values().filter(|it| server.seated_in.is_some_and(|pass| pass <= it.answered_in))
         {
-            let news = server.news_from(other, |run| self.answers(run));
+            let news = server.news_from(other, view, |run| self.answers(run));
             if !news.is_empty() {
                 tidings.tellers.insert(other.run(), other.term());
                 tidings.news.add(news);

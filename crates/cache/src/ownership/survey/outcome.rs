@@ -72,13 +72,17 @@ impl Survey {
                 views.push(view.clone());
             }
         }
+        let answers =
+            |member| round.listed.iter().any(|it| it.member == member && round.holder(it).is_some());
+        let has_unseated =
+            views.iter().flat_map(|view| &view.seats).any(|it| it.holder.is_none() && answers(it.member));
         Agreement {
             asked_at: round.pass_began,
             standings: standings.collect(),
             views,
             holds: self.holds(round, now),
             claimable_at: self.time_to_claim(round).map(|wait| now + wait),
-            is_unclaimed: self.claimed.as_ref() != Some(&round.view),
+            is_unclaimed: has_unseated || self.claimed.as_ref() != Some(&round.view),
         }
     }
 
