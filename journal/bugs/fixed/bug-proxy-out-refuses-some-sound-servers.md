@@ -8,7 +8,7 @@ Every call to a tonic server that set `max_frame_size`, or to grpc-go under a pr
 
 ## Cause
 
-[The guard against cut uploads](../fixed/bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md) admits only servers that it knows. It knows tonic by its default size of frames, and grpc-go by that or by its answer to the probe.
+[The guard against cut uploads](bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md) admits only servers that it knows. It knows tonic by its default size of frames, and grpc-go by that or by its answer to the probe.
 Before that guard, both servers were given calls.
 
 ## Fix
