@@ -91,35 +91,37 @@ impl Arguments {
         let named = if path.file_name().is_some() { path.into() } else { path.canonicalize()? };
         let own_name = named.file_name().unwrap_or_default().to_string_lossy();
         let name = [name, if name.is_empty() || name.ends_with('/') { &own_name } else { "" }].concat();
-        let (endpoint, peer) = self.reach(peer)?;
-        Ok(endpoint.push_folder(peer, &name, path))
+        self.start(peer, |endpoint, peer| endpoint.push_folder(peer, &name, path))
     }
 
     /// Only the spelling says that the copy goes inside a folder. So a second run never puts a copy inside the first.
     fn pull_folder(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<Share>> {
         let inside =
             matches!(file_name(&self.to), "" | "." | "..").then(|| file_name(name.trim_end_matches('/')));
-        let (endpoint, peer) = self.reach(peer)?;
-        Ok(endpoint.pull_folder(peer, name, PathBuf::from_iter([&*self.to].into_iter().chain(inside))))
+        self.start(peer, |endpoint, peer| {
+            endpoint.pull_folder(peer, name, PathBuf::from_iter([&*self.to].into_iter().chain(inside)))
+        })
     }
 
     fn push(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let source = Source::file(&self.from).with_context(|| format!("cannot read {}", self.from))?;
         let is_folder = name.is_empty() || name.ends_with('/');
         let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
-        let (endpoint, peer) = self.reach(peer)?;
-        Ok(endpoint.push(peer, &name, source))
+        self.start(peer, |endpoint, peer| endpoint.push(peer, &name, source))
     }
 
     fn pull(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let is_folder = self.to.ends_with('/') || Path::new(&self.to).is_dir();
         let path: PathBuf = [&*self.to].into_iter().chain(is_folder.then(|| file_name(name))).collect();
-        let (endpoint, peer) = self.reach(peer)?;
-        Ok(endpoint.pull_to_file(peer, name, path))
+        self.start(peer, |endpoint, peer| endpoint.pull_to_file(peer, name, path))
     }
 
     /// From now on a signal is only noted. A second ends the process at once.
-    fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, String)> {
+    fn start<T>(
+        &self,
+        peer: &str,
+        begin: impl FnOnce(&Endpoint, &str) -> Transfer<T>,
+    ) -> anyhow::Result<Transfer<T>> {
         let (endpoint, address) = self.client.reach(peer)?;
         let signals = Vec::from_iter([SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)));
         die_of_the_second(&signals)?;
@@ -127,8 +129,12 @@ impl Arguments {
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
         // By its name, the copy follows a server that comes back at another address. Several addresses may be several servers'.
-        let is_the_only_one = endpoint.resolve(peer).is_ok_and(|addresses| addresses == [address]);
-        Ok((endpoint, if is_the_only_one { peer.into() } else { address.to_string() }))
+        if endpoint.resolve(peer).is_ok_and(|addresses| addresses == [address]) {
+            return Ok(begin(&endpoint, peer));
+        }
+        let transfer = begin(&endpoint, &address.to_string());
+        transfer.require_name(peer);
+        Ok(transfer)
     }
 }
 

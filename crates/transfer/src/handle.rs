@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -75,6 +75,8 @@ pub(crate) struct Controls {
     /// How many runs have ended because the peer was silent.
     pub silences: AtomicUsize,
     pub outage: Outage,
+    /// See [`Transfer::require_name`].
+    pub required_name: OnceLock<String>,
     /// The transfer's thread.
     pub worker: AtomicWaker,
 }
@@ -159,6 +161,12 @@ impl<T> Transfer<T> {
     /// Whether the peer had ever answered before the last result. If not, its address may be wrong.
     pub fn has_reached_peer(&self) -> bool {
         self.job.controls.outage.has_ever_been_there()
+    }
+
+    /// For a transfer that was given one of the addresses of `name`, a `HOST:PORT`. Once the name has lost that address, whoever
+    /// comes back there may be another server, so its answer fails the transfer. Only the first call counts.
+    pub fn require_name(&self, name: &str) {
+        self.job.controls.required_name.get_or_init(|| name.into());
     }
 
     /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.

@@ -28,7 +28,7 @@ use crate::message::{
     Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
 };
 use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
-use crate::route::{Location, Route};
+use crate::route::{Location, Route, check_required_name};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 use crate::watchdog::{Duty, Watchdog};
 
@@ -74,6 +74,8 @@ pub(crate) struct Link<'a> {
     located_at: Option<Instant>,
     /// Whether `peer` is left from a run that has failed.
     is_inherited: bool,
+    /// Whether a run has failed or a ticket gone stale, so that another server may have come to `peer`.
+    was_interrupted: bool,
     /// How many answers have come from an address that the name no longer had.
     moves: usize,
     /// How many versions it has waited for to settle.
@@ -130,6 +132,7 @@ impl<'a> Link<'a> {
             route,
             located_at: (!is_inherited).then(Instant::now),
             is_inherited,
+            was_interrupted: is_inherited,
             moves: 0,
             unsettled: 0,
             name,
@@ -162,7 +165,7 @@ impl<'a> Link<'a> {
                 Err(AttemptError::Failed(error)) => return Err(error),
                 Err(AttemptError::Stale) => {
                     tracing::debug!("the peer restarted or the object changed; comparing again");
-                    (self.located_at, shortage) = (None, None);
+                    (self.located_at, self.was_interrupted, shortage) = (None, true, None);
                 }
                 Err(AttemptError::Short(error)) => shortage = Some(error),
             }
@@ -191,10 +194,14 @@ impl<'a> Link<'a> {
     /// to the address that it came from. No server takes another's place within [`PING_AFTER`].
     pub fn vouch_for<T>(&mut self, answer: Result<T, AttemptError>) -> Result<T, AttemptError> {
         use TransferError::{NotFound, Refused, Superseded};
-        let is_in_doubt = matches!(
+        let is_an_answer = matches!(
             answer,
             Ok(_) | Err(AttemptError::Failed(NotFound { .. } | Refused { .. } | Superseded))
-        ) && self.located_at.is_none_or(|at| at.elapsed() > PING_AFTER);
+        );
+        let is_in_doubt = is_an_answer && self.located_at.is_none_or(|at| at.elapsed() > PING_AFTER);
+        if is_in_doubt || (is_an_answer && self.was_interrupted) {
+            check_required_name(self.peer, &self.endpoint, self.controls)?;
+        }
         if is_in_doubt && self.moves < MAX_MOVES && self.locate()? {
             self.moves += 1;
             return Err(AttemptError::Stale);

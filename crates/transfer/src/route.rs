@@ -117,6 +117,29 @@ impl Known {
     }
 }
 
+/// Fails unless the transfer's [required name](crate::Transfer::require_name), if any, has the address `peer`. It asks for a
+/// while, since a name may come back after its server, or give only some of its addresses at a time.
+pub(crate) fn check_required_name(
+    peer: SocketAddr,
+    endpoint: &Endpoint,
+    controls: &Controls,
+) -> Result<(), TransferError> {
+    let Some(name) = controls.required_name.get() else { return Ok(()) };
+    let began = Instant::now();
+    while !endpoint.resolve(name).is_ok_and(|addresses| addresses.contains(&peer)) {
+        if controls.is_cancelled() {
+            return Err(TransferError::Cancelled);
+        } else if began.elapsed() >= PING_TIMEOUT {
+            let reason = format!(
+                "{name} no longer leads to {peer}, so another server may be answering there; start the copy again"
+            );
+            return Err(std::io::Error::other(reason).into());
+        }
+        std::thread::sleep(PAUSE);
+    }
+    Ok(())
+}
+
 /// A server's name may be gone for as long as the server is.
 fn may_be_restarting(failure: &Failure) -> bool {
     use Refusal::{Draining, Overloaded, Unresolved};

@@ -20,4 +20,4 @@ Only unfinished files are copied.
 
 ## Cost
 
-What an unfinished file holds still takes room twice.
+What an unfinished file holds [still takes room twice](../open/bug-a-linked-unfinished-file-needs-twice-the-room.md).

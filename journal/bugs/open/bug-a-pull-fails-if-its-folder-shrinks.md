@@ -2,7 +2,7 @@
 
 Kind: Restarts, failover and the rest
 
-Users see: If a folder only loses files during a pull, or loses files and over half of its bytes, the pull fails as `Changed`. Pulling again gives the new version.
+Users see: If a folder only loses files during a pull, or loses files and over half of its bytes, or every file of a subfolder that stays, the pull fails as `Changed`. Pulling again gives the new version.
 
 Found as: the cost of [the fix of files-1 and ops-2](../fixed/bug-a-pull-confirmed-the-remains-of-its-folder.md)
 

@@ -370,3 +370,26 @@ fn a_running_rival_makes_way_only_for_a_copy_that_then_fits() {
         }
     });
 }
+
+#[test]
+fn a_backup_by_hard_links_does_not_double_the_room_that_an_unfinished_file_needs() {
+    in_own_network(|| {
+        let (_outer, model) = Model::small();
+        model.run("mount -t tmpfs -o size=3500k tmpfs $PWD");
+        let hashes = Vec::from_iter(model.files.iter().map(|data| blake3::hash(data).into()));
+        let open = || {
+            let manifest =
+                Manifest::new(&[Entry { path: "all".into(), bytes: Some(3 * MIB as u64) }], &hashes)?;
+            Draft::open(Place::local(&model.path())?, manifest.into(), true, &|| false)
+        };
+        model.write(&open().unwrap(), 0..2).unwrap();
+        model.run("cp -al .lanebreak-* backup");
+        let result = open().and_then(|draft| model.write(&draft, 0..3)).map_err(|error| error.kind());
+        assert!(!model.path().exists());
+        model.run("rm -r backup");
+        model.write(&open().unwrap(), 0..3).unwrap();
+        model.run("umount -l $PWD");
+        let bug = "bug-a-linked-unfinished-file-needs-twice-the-room";
+        lanebreak_test_support::expect_failure(bug, "StorageFull", || assert_eq!(result, Ok(())));
+    });
+}

@@ -309,3 +309,65 @@ fn a_folder_is_not_copied_within_a_second_of_a_write_to_one_of_its_files() {
     finish(client.pull(&server, "model", "new")).unwrap();
     assert!(began.elapsed() > Duration::from_millis(900));
 }
+
+#[test]
+fn a_subfolder_that_has_lost_every_file_is_no_version_unless_they_were_renamed() {
+    for is_renamed in [false, true] {
+        let (client, mut server) = (Host::client(), sender());
+        write(server.path("model/rank1/deep/shard"), 1_000);
+        let mut pull = client.pull(&server, "model", "copy");
+        has_begun(&pull);
+        server.endpoint.close();
+        assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+        let to = if is_renamed { "model/rank1/other" } else { "away" };
+        fs::rename(server.path("model/rank1/deep"), server.path(to)).unwrap();
+        write(server.path("model/rank1/.keep"), 0);
+        server.restart();
+        pull.resume();
+        let result = finish(pull);
+        if is_renamed {
+            assert!(result.is_ok() && client.has("copy", &contents(&server.path("model"))), "{result:?}");
+        } else {
+            assert!(
+                matches!(result, Err(TransferError::Changed)) && !client.path("copy").exists(),
+                "{result:?}"
+            );
+        }
+    }
+}
+
+/// Adds a line to `log` five times a second during a copy. Gives nothing if the host was too busy to keep that up.
+fn amid_logging<T>(log: &Path, start: impl Fn() -> Transfer<T>) -> Option<Result<(), TransferError>> {
+    let append = || {
+        let (began, mut file) = (Instant::now(), fs::File::options().append(true).open(log).unwrap());
+        std::io::Write::write_all(&mut file, b"line\n").unwrap();
+        began
+    };
+    let (mut appended_at, mut copy, mut is_steady) = (append(), start(), true);
+    loop {
+        let result = lanebreak::block_for(std::pin::Pin::new(&mut copy), Duration::from_millis(200));
+        is_steady &= std::mem::replace(&mut appended_at, append()).elapsed() < Duration::from_millis(900);
+        if let Some(result) = result {
+            return is_steady.then(|| result.map(drop));
+        }
+    }
+}
+
+#[test]
+fn a_small_folder_with_a_live_log_is_copied_between_two_lines() {
+    let push = |_| {
+        let (client, server) = (Host::client(), Host::server(builder()));
+        write(client.path("run/log"), 10);
+        let result = amid_logging(&client.path("run/log"), || client.push(&server, "run", "copy"))?;
+        Some((result, client, server))
+    };
+    let (result, client, server) = (0..20).find_map(push).expect("the log was never written steadily");
+    assert_eq!(result.is_ok(), server.path("copy").exists());
+    lanebreak_test_support::expect_failure(
+        "bug-a-folder-with-a-live-log-cannot-be-copied",
+        "Changed",
+        || result.unwrap(),
+    );
+    finish(client.push(&server, "run", "copy")).unwrap();
+    assert!(server.has("copy", &contents(&client.path("run"))));
+}

@@ -298,3 +298,24 @@ fn a_copy_waits_for_the_server_that_has_answered_though_its_name_has_another() {
         assert!(fs::read(site.path("served/file")).unwrap() == sent);
     });
 }
+
+#[test]
+fn a_copy_is_not_confirmed_at_an_address_that_its_name_has_lost() {
+    lanebreak_test_support::in_own_network(|| {
+        let site = Site::new();
+        let Some([first, _]) = crate::hosts::name_with_two_addresses() else { return };
+        let (server, _) = site.serve(&first.to_string(), "");
+        site.write_random("file", LENGTH);
+        let mut copy = site.start(&format!("cp file two.test:7400/ --wait 4 {SLOW}"));
+        wait_for_draft(&site, "served");
+        copy.signal(Signal::STOP);
+        drop(server);
+        // This is the test's own file, which was mounted above.
+        fs::write("/etc/hosts", "127.0.0.8 two.test\n127.0.0.9 two.test\n").unwrap();
+        let store = lanebreak_transfer::MemoryStore::new(1 << 30);
+        let _stranger = site.builder().serve(store.clone()).bind(first).unwrap();
+        copy.signal(Signal::CONT);
+        assert_eq!(copy.wait().code(), Some(1));
+        assert!(store.get("file").is_none());
+    });
+}

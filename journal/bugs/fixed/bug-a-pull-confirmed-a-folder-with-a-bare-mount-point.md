@@ -1,0 +1,23 @@
+# A pull confirmed a folder in which a volume was not mounted
+
+Found as: an independent review, last-4
+
+## How it showed
+
+`model/rank1` was a mount with 16 MiB of 40, and its bare mount point had a `.keep`. The server restarted during a pull, and was back before the mount. `cp -r` exited 0 with none of that volume's shards.
+
+## Cause
+
+[The rule for remains](bug-a-pull-confirmed-the-remains-of-its-folder.md) judged only the whole folder, which had gained a file and kept most of its bytes.
+
+## Fix
+
+In `folders/remains.rs`, a folder is also remains if a subfolder is still there but has lost every file that it had, at any depth. A renamed file is not lost. A subfolder that goes altogether is no mount point, so the older rules judge that.
+
+## Test
+
+`a_subfolder_that_has_lost_every_file_is_no_version_unless_they_were_renamed`, in `crates/transfer/tests/folders/changes.rs`. It failed without the fix.
+
+## Cost
+
+A pull [fails, and must be run again](../open/bug-a-pull-fails-if-its-folder-shrinks.md), if all of a subfolder's files are deliberately removed during it, though others take their place.
