@@ -34,6 +34,7 @@ A review compared each of these with its form at 44806875. Those that only gaine
 | The marks in `lab/sim` and `crates/proto` | As strict or stricter, with ceilings. Those in `processes.rs` and in the streams' `overloads.rs` still bound nothing |
 
 No review has seen the change to `an_inspection_shows_how_each_end_sees_the_other`. It demanded that the earlier of two inspections fails, which was ops-10. It now demands that of 65, and that 64 succeed.
+Nor has one seen an assertion in `test_vllm_connector.py` that was reversed, since it pinned C15, or the histories that the cache's new model excuses, which were widened three times.
 
 ## Reproductions that needed a change
 

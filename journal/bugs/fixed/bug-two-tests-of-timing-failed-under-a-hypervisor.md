@@ -38,3 +38,6 @@ The path from an overdue call to its task still has three threads. No change to 
 ## Both
 
 Compilers and simulations had shared the tests' cores at idle priority. The stages on the real clock now start after those have ended.
+
+The new test of the lease itself failed 9 runs of 75 on shared cores. It took a gap between the runtime's reads to lie within two calls, but the background thread answers calls while the runtime is held up.
+It now measures the gaps between the reads themselves, with no allowance. No review has seen that.

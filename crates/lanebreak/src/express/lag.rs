@@ -61,6 +61,11 @@ impl Gaps {
         gap
     }
 
+    #[cfg(test)]
+    pub fn read_at(&self) -> Time {
+        Time(self.read_at.load(Relaxed))
+    }
+
     pub fn longest(&self) -> Duration {
         Duration::from_nanos(self.longest_ns.load(Relaxed))
     }

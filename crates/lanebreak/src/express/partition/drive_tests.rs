@@ -435,17 +435,22 @@ fn a_readers_lease_does_not_grow_with_use() {
     let (runtime, client, server) = (runtime(), endpoint(), endpoint());
     runtime
         .block_on(async { server.handle("async", Handler::tokio(async |request| Ok(request.into_body()))) });
-    let (began, mut ended) = (Instant::now(), [Instant::now(); 2]);
-    // A gap between two reads lies within two calls.
-    let mut call = || {
-        client.call(server.address(), "async", "").wait().unwrap();
-        let before = ended[0];
-        ended = [ended[1], Instant::now()];
-        ended[1] - before
-    };
-    let longest = (0..5_000).map(|_| call()).max().unwrap();
-    let partitions = Vec::from_iter(server.lanes().servers());
-    assert!(partitions.iter().all(|it| it.shared().gaps.longest() <= 2 * longest));
+    let (began, partitions) = (Instant::now(), Vec::from_iter(server.lanes().servers()));
+    let call = || _ = client.call(server.address(), "async", "").wait().unwrap();
+    // For each partition, its latest read that was seen, and the longest time between two such.
+    let mut seen = vec![(Time(0), Duration::ZERO); partitions.len()];
+    for _ in 0..5_000 {
+        call();
+        for (partition, (before, longest)) in partitions.iter().zip(&mut seen) {
+            let (remembered, read_at) =
+                (partition.shared().gaps.longest(), partition.shared().gaps.read_at());
+            (*longest, *before) = ((read_at - *before).max(*longest), read_at);
+            assert!(
+                remembered <= *longest,
+                "it remembers a gap of {remembered:?}, and none was over {longest:?}"
+            );
+        }
+    }
     // A lag that is any longer would lengthen the lease.
     while partitions.iter().any(|it| it.shared().lag.mean() > Duration::from_micros(250)) {
         assert!(began.elapsed() < 2 * HUNG_AFTER, "the lag stays long");
