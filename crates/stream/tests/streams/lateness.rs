@@ -153,3 +153,35 @@ async fn an_open_that_was_begun_and_dropped_does_not_show_that_its_streams_handl
     let error = Client::new(&endpoint, endpoint.address(), "talk").call("").await.unwrap_err();
     assert_eq!(error.outcome(), Outcome::Unknown);
 }
+
+#[tokio::test]
+async fn a_long_call_may_wait_behind_a_handler_that_blocks_the_only_thread() {
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (begun, release) = (Arc::<AtomicU64>::default(), Arc::new(std::sync::Barrier::new(2)));
+    let (counted, released) = (begun.clone(), release.clone());
+    let server = Server::new(move |mut stream: Exchange| {
+        if counted.fetch_add(1, SeqCst) == 0 {
+            released.wait();
+        }
+        async move { Ok(stream.responses.send("done").await?) }
+    });
+    let serving = builder().handle("talk", server.handler_on(own.handle().clone())).bind("127.0.0.1:0");
+    let (serving, calling) = (serving.unwrap(), builder().bind("127.0.0.1:0").unwrap());
+    std::thread::spawn(move || own.block_on(std::future::pending::<()>()));
+    let client = Client::new(&calling, serving.address(), "talk");
+
+    let (first, second) = tokio::join!(client.call(""), async {
+        eventually(|| begun.load(SeqCst) == 1).await;
+        let mut call = Box::pin(client.call(""));
+        let early = timeout(4 * LONG, &mut call).await;
+        release.wait();
+        if let Ok(result) = early { result } else { call.await }
+    });
+    assert_eq!(first.unwrap(), "done");
+    assert_eq!(client.call("").await.unwrap(), "done");
+    lanebreak_test_support::expect_failure(
+        "bug-a-long-call-behind-a-blocked-thread-times-out",
+        "no answer came in time",
+        || assert_eq!(second.expect("both ends lived"), "done"),
+    );
+}
