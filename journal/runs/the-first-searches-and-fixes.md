@@ -13,6 +13,7 @@ Independent reviews searched 44806875 for new bugs, and others attacked the fixe
 | rpcs | Fixes to Go, C and the proxies | 8 | 4 |
 | again | The second fixes to the core | 5 | 3 |
 | last | The second fixes to transfers and the cache | 7 | 4 |
+| hedges | Fixes to hedges, quorums and suspicion | 3 | 2 |
 
 Over half of what the attacks found had been made by a fix. Most came from a rule that guesses what some bytes mean: whether a key was removed or its file cut, whether a folder has shrunk or is going, whether a silent server has left.
 The mends that followed the last review of each part have not been attacked.

@@ -21,3 +21,10 @@ It asks every 25 ms. A handler's error ends the pair once the other leg's peer h
 ## Cost
 
 A timer every 25 ms for a slow hedged call. A peer that is paused for over 0.1 s can no longer beat its backup's error with a success.
+
+## Review
+
+An independent review showed that this cost broke P35. A pause of 0.25 s made the backup's error win over the peer's success (hedges-2), and so did a silence that had ended 3 s before (hedges-1).
+The error now ends the pair only if the other peer is suspect, and a suspect is probed until it answers. So in a dead peer's first two seconds, a backup's error still waits.
+
+`a_paused_peers_success_beats_its_backups_error` failed before that. The second test above demanded the early end, and now demands it once the peer is suspect. No review has seen this change.

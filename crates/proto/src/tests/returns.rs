@@ -61,12 +61,34 @@ fn a_backups_error_does_not_wait_for_a_dead_peer() {
     let mut network = Network::new(3);
     network.echo(0, 1, 10);
     network.hosts[1].frozen = true;
+    let mut time_to_its_error = || {
+        network.executed.clear();
+        let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
+        network.run_until(began + 1_000 * MS, |network| network.executed.len() == 1);
+        answer_the_last(&mut network, Answer::Error("no".into()));
+        assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
+        network.ended_at(call) - began
+    };
+    // Until it is suspect, the peer may only be paused.
+    let times = [(); 3].map(|()| time_to_its_error());
+    assert!(times[2] < 200 * MS, "{times:?}");
+    network.assert_nothing_is_left();
+}
+
+/// Rule F7.
+#[test]
+fn a_paused_peers_success_beats_its_backups_error() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
     let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
     network.run_until(began + 1_000 * MS, |network| network.executed.len() == 2);
     answer_the_last(&mut network, Answer::Error("no".into()));
-    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
-    assert!(network.ended_at(call) - began < 200 * MS);
-    network.assert_nothing_is_left();
+    network.run(400 * MS);
+    network.hosts[1].frozen = false;
+    network.run_until(began + 1_500 * MS, |network| network.executed.len() == 3);
+    answer_the_last(&mut network, Answer::Response(payload(3).into()));
+    assert_eq!(network.finish(call), Ok(payload(3)));
 }
 
 /// Rule R5.
