@@ -2,7 +2,7 @@
 
 Found as: an independent review, pools-4
 
-Kind: Restarts, failover and the rest
+Kind: Security holes
 
 Users see: A service that has no `call_as` shows another service's key to an address that both list. If the other was scaled to zero, and so keeps its last members, those calls end `KeyMismatch`.
 
