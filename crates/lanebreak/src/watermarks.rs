@@ -11,46 +11,35 @@ use std::time::{Duration, UNIX_EPOCH};
 use lanebreak_proto::{LastingMemory, VERSION, Watermarks};
 use lanebreak_udp::LastingFile;
 
-/// The inode of the host's own IPC namespace. Container runtimes give each other one a `/dev/shm` of its own.
-const HOSTS_IPC_NAMESPACE: u64 = 0xefff_ffff;
-
-struct InFile {
-    file: LastingFile,
-    is_the_hosts: bool,
-}
+struct InFile(LastingFile);
 
 impl InFile {
     fn take(address: SocketAddr) -> io::Result<Self> {
-        let namespace = |kind| std::fs::metadata(format!("/proc/thread-self/ns/{kind}")).map(|it| it.ino());
+        let network = std::fs::metadata("/proc/thread-self/ns/net")?.ino();
         let folder = format!("/dev/shm/lanebreak-{}-watermarks", rustix::process::geteuid().as_raw());
-        let file = LastingFile::take(folder.as_ref(), &format!("{VERSION}-{}-{address}", namespace("net")?))?;
-        Ok(Self { file, is_the_hosts: namespace("ipc")? == HOSTS_IPC_NAMESPACE })
+        LastingFile::take(folder.as_ref(), &format!("{VERSION}-{network}-{address}")).map(Self)
     }
 }
 
 impl LastingMemory for InFile {
-    fn is_the_hosts(&self) -> bool {
-        self.is_the_hosts
-    }
-
     fn clock(&self) -> Option<Duration> {
         UNIX_EPOCH.elapsed().ok()
     }
 
     fn words(&self) -> usize {
-        self.file.words()
+        self.0.words()
     }
 
     fn grow(&self) {
-        _ = self.file.grow().inspect_err(warn);
+        _ = self.0.grow().inspect_err(warn);
     }
 
     fn load(&self, word: usize) -> u64 {
-        self.file.load(word)
+        self.0.load(word)
     }
 
     fn store(&self, word: usize, value: u64) {
-        self.file.store(word, value);
+        self.0.store(word, value);
     }
 }
 
@@ -64,7 +53,7 @@ fn warn(error: &io::Error) {
     if !WARNED.swap(true, Relaxed) {
         tracing::warn!(
             target: "lanebreak",
-            "falling back to a handshake after each silence, and to more unknown outcomes after a crash: \
+            "falling back to more unknown outcomes after a crash: \
              let this process write to /dev/shm ({error})"
         );
     }

@@ -1,12 +1,8 @@
-//! Policy: what both ends do about sessions that are seldom used (rules S3 and S5).
+//! Policy: what both ends do about sessions that are seldom used (rule S3).
 
 use std::time::Duration;
 
 use crate::units::{Grid, Time};
-
-/// A handshake before a call tells a dead server from one that ran the call, so it is kept while it is cheap. With up to so
-/// many sessions there are at most 340 a second, which take about 1% of a core (`journal/decisions/sessions-that-last.md`).
-pub(super) const FEW_SESSIONS: usize = 256;
 
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 const EXPIRE_EVERY: Duration = Duration::from_secs(5);

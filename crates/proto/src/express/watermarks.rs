@@ -32,8 +32,6 @@ const MAX_HEIRS: u64 = 8;
 /// At-most-once rests on two things. Only one process has the memory at a time. And the next one sees every store that was made
 /// before the last one died, or else none at all.
 pub trait LastingMemory: Send + Sync {
-    /// Whether it outlives every restart short of the host's. A container's memory does not.
-    fn is_the_hosts(&self) -> bool;
     /// The time on a clock that all who have the memory share, if there is one.
     fn clock(&self) -> Option<Duration> {
         None
@@ -50,10 +48,6 @@ pub trait LastingMemory: Send + Sync {
 
 /// For simulated hosts.
 impl LastingMemory for Mutex<Vec<u64>> {
-    fn is_the_hosts(&self) -> bool {
-        true
-    }
-
     fn words(&self) -> usize {
         lock(self).len()
     }
@@ -125,10 +119,6 @@ impl Watermarks {
             }
         }
         Arc::new(Self { memory, slots: slots.into() })
-    }
-
-    pub(super) fn are_the_hosts(&self) -> bool {
-        self.memory.is_the_hosts()
     }
 
     /// The final watermark of a predecessor's session.

@@ -68,41 +68,16 @@ pub(crate) struct Welcome {
     pub terms: RawTerms,
 }
 
-/// What a server knows of the hello's previous session, and what its own successor will know of this one (rule S8).
+/// What a server knows of the hello's previous session (rule S8).
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Succession(U64);
 
-/// Whether a call may leave in a quiet session with no handshake (rule S5).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Lasting {
-    /// The server keeps no watermark for the session.
-    #[default]
-    Never = 0,
-    /// It keeps one, but its successor may well be on another machine or in another container.
-    Doubtful = 1,
-    /// It keeps one that its successor should find.
-    Allowed = 2,
-    /// The same, and it has so many sessions that it asks to be spared handshakes.
-    Wanted = 3,
-}
-
 impl Succession {
-    const WATERMARK_BITS: u32 = 62;
-    const NO_WATERMARK: u64 = (1 << Self::WATERMARK_BITS) - 1;
+    const NO_WATERMARK: u64 = (1 << 62) - 1;
 
-    pub fn new(lasting: Lasting, watermark: Option<Seq>) -> Self {
-        let watermark = watermark.map_or(Self::NO_WATERMARK, |seq| seq.0.min(Self::NO_WATERMARK));
-        Self(((lasting as u64) << Self::WATERMARK_BITS | watermark).into())
-    }
-
-    pub fn lasting(self) -> Lasting {
-        match self.0.get() >> Self::WATERMARK_BITS {
-            1 => Lasting::Doubtful,
-            2 => Lasting::Allowed,
-            3 => Lasting::Wanted,
-            _ => Lasting::Never,
-        }
+    pub fn new(watermark: Option<Seq>) -> Self {
+        Self(watermark.map_or(Self::NO_WATERMARK, |seq| seq.0.min(Self::NO_WATERMARK)).into())
     }
 
     /// No call of the previous session from this one on has run, or ever will.

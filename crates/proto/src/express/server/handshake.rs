@@ -13,14 +13,14 @@ use super::{FORGET_AFTER, Server};
 use crate::CALL_LIFETIME;
 use crate::express::Shared;
 use crate::express::channel::{Addressing, Channel};
-use crate::express::idle::{FEW_SESSIONS, tidy_at};
+use crate::express::idle::tidy_at;
 use crate::express::return_address::ReturnAddress;
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
-use crate::wire::handshake::{Hello, Lasting, Preamble, Reject, Succession, Welcome};
+use crate::wire::handshake::{Hello, Preamble, Reject, Succession, Welcome};
 use crate::wire::{Dropped, Sealed, Transmit, VERSION, kind};
 
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
@@ -69,7 +69,7 @@ impl Server {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: self.incarnation,
-            succession: self.succession(id, hello, to, shared.config.partitions),
+            succession: self.succession(hello),
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
@@ -80,20 +80,10 @@ impl Server {
         shared.outbox.push_handshake(reply, &[welcome.as_bytes(), &trailer])
     }
 
-    /// What a welcome to session `id` says of watermarks (rule S8).
-    fn succession(&self, id: SessionId, hello: &Hello, to: SocketAddr, partitions: usize) -> Succession {
-        let Some(watermarks) = &self.common.watermarks else { return Succession::new(Lasting::Never, None) };
-        let lasting = match self.sessions[&id].slot {
-            None => Lasting::Never,
-            // An alias is the kind of address that moves between machines.
-            Some(_) if hello.server != to.into() || !watermarks.are_the_hosts() => Lasting::Doubtful,
-            Some(_) if self.confirmed * partitions > FEW_SESSIONS => Lasting::Wanted,
-            Some(_) => Lasting::Allowed,
-        };
-        Succession::new(
-            lasting,
-            watermarks.inherited(SessionId(hello.previous.get()), hello.previous_check.get()),
-        )
+    /// The watermark that a predecessor has left for the session that a hello names (rule S8).
+    fn succession(&self, hello: &Hello) -> Succession {
+        let (previous, check) = (SessionId(hello.previous.get()), hello.previous_check.get());
+        Succession::new(self.common.watermarks.as_ref().and_then(|it| it.inherited(previous, check)))
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).

@@ -85,8 +85,6 @@ pub(super) struct Server {
     tokens: TokenKey,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// How many of them are confirmed.
-    confirmed: usize,
     /// The session that each recent hello opened, so that a copy of the hello does not open another. A member
     /// chooses its nonces, so the hash is keyed.
     hellos: HashMap<HelloId, SessionId>,
@@ -106,7 +104,6 @@ impl Server {
             names: Unguessable::new(expand(seed, &[b"names"])),
             tokens: TokenKey::new(seed),
             sessions: FxHashMap::default(),
-            confirmed: 0,
             hellos: HashMap::new(),
             hello_order: VecDeque::new(),
             timers: Timers::default(),
@@ -152,7 +149,6 @@ impl Server {
             shared,
         )?;
         if !std::mem::replace(&mut session.is_confirmed, true) {
-            self.confirmed += 1;
             // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
         }
@@ -284,7 +280,6 @@ impl Server {
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         session.rest(&mut Context { now, shared, common: &mut self.common });
-        self.confirmed -= usize::from(session.is_confirmed);
         self.common.unacknowledged.remove(&id);
         if let Some((watermarks, slot)) = self.common.watermarks.as_ref().zip(session.slot) {
             watermarks.forget(slot);

@@ -10,7 +10,7 @@ use crate::units::{Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
 use crate::wire::challenge::{Sighting, Token};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
-use crate::wire::handshake::{Hello, Lasting, Preamble, Succession, Welcome};
+use crate::wire::handshake::{Hello, Preamble, Succession, Welcome};
 use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Features, Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
@@ -76,7 +76,7 @@ impl Member {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: [7; 8],
-            succession: Succession::new(Lasting::Wanted, Some(crate::units::Seq(1))),
+            succession: Succession::new(Some(crate::units::Seq(1))),
             parameters,
             clock: Reading::ZERO,
             terms: RawTerms::default(),
