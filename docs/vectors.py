@@ -14,7 +14,7 @@ SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
 TOKEN = bytes([10, 11, 12, 13])
 UNMARKED, HAS_CHUNKS = 1 << 15, 1 << 14
-SUCCESSION = 1 << 63 | 12
+SUCCESSION = 1 << 62 | 12
 SIGHTING = CALLER + TOKEN
 PARAMETERS = pack(">7H", 1472, 8192, 1387, 2048, 8192, 65535, 9188)
 

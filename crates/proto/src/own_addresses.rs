@@ -3,6 +3,7 @@
 //! An outsider can copy a packet with a forged source, and pass on the token that goes there. A router that translates
 //! addresses does just the same. But the outsider cannot hold back the true packet, so a caller believes in a translation only once it
 //! has waited in vain for better. It then remembers the translated IP address, and never waits for that one again.
+//! A session that has been seen at the caller's very own address has no such router, so it believes in no other host's.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -47,8 +48,11 @@ impl OwnAddresses {
         if seen == own || arrived_at.ip().is_unspecified() {
             return true;
         }
+        if keeps_ports && seen.ip != own.ip {
+            return false;
+        }
         let mut translations = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_our_ip = seen.ip == own.ip || translations.contains(&seen.ip);
+        let is_our_ip = translations.contains(&seen.ip);
         if has_waited && !is_our_ip {
             if translations.len() == MAX_TRANSLATIONS {
                 translations.pop_front();

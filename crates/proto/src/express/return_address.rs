@@ -1,8 +1,7 @@
 //! Where a server sends a session's express packets (rules V1 and V2).
 //!
-//! Frames are taken from any address. But an outsider can copy a packet with a forged source, so answers move only to an
-//! address whose token the caller has shown. Until it has shown one, they go to the latest source, which gets no more
-//! bytes than it has sent.
+//! An outsider can copy a packet with a forged source, so answers move only to an address whose token the caller has shown.
+//! Until it has shown one, no frame is obeyed, and the hello's source gets only the goodbye that the hello has paid for.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,8 +9,7 @@ use std::time::Duration;
 use crate::crypto::TokenKey;
 use crate::path::Path;
 use crate::units::{SessionId, Time};
-use crate::wire::BASE_PACKET_BYTES;
-use crate::wire::challenge::{CHALLENGE_BYTES, Token};
+use crate::wire::challenge::Token;
 
 /// A server whose packets wait in its socket for longer than this is behind.
 const BEHIND_AFTER: Duration = Duration::from_millis(1);
@@ -27,18 +25,19 @@ pub(super) struct ReturnAddress {
 
 #[derive(Clone, Copy)]
 enum Proof {
-    /// So many bytes may still go to the address: at most what a caller without a token pads one packet to.
+    /// So many bytes may still go to the address.
     None { allowance: u16 },
     /// `newest` is the highest packet that has come with its source's token.
     Shown { token: Token, newest: u64 },
 }
 
 impl ReturnAddress {
-    pub fn new(key: TokenKey, address: SocketAddr, path: Path) -> Self {
+    /// `allowance` is what the hello has paid for, beside its welcome.
+    pub fn new(key: TokenKey, address: SocketAddr, path: Path, allowance: u16) -> Self {
         Self {
             key,
             address,
-            proof: Proof::None { allowance: 0 },
+            proof: Proof::None { allowance },
             proven_paths: 1 << path.index(),
             challenged_at: Time(0),
         }
@@ -52,20 +51,18 @@ impl ReturnAddress {
         matches!(self.proof, Proof::Shown { .. })
     }
 
-    /// Whether the session has no validated address, and a packet shows a token for neither its source nor the hello's.
-    pub fn is_first_proof_misplaced(&self, id: SessionId, from: SocketAddr, shown: Token) -> bool {
-        let is_for = |address| shown == self.key.token(id.0, address);
-        !self.is_validated() && shown != Token::NONE && !is_for(from) && !is_for(self.address)
+    /// Whether the session has a validated address, or gets one by a packet that has `shown` this token.
+    pub fn admits(&self, id: SessionId, from: SocketAddr, shown: Token) -> bool {
+        self.is_validated() || [from, self.address].iter().any(|&it| shown == self.key.token(id.0, it))
     }
 
-    /// Takes an authentic packet of so many `bytes`, which may be a copy of an earlier one. Returns the token for its source,
-    /// if that is to be challenged.
+    /// Takes an authentic packet, which may be a copy of an earlier one. Returns the token for its source, if that is to be
+    /// challenged.
     pub fn on_packet(
         &mut self,
         id: SessionId,
         from: SocketAddr,
         (path, number, shown): (Path, u64, Token),
-        bytes: usize,
     ) -> Option<Token> {
         let token = match self.proof {
             Proof::Shown { token, .. } if from == self.address => token,
@@ -81,11 +78,7 @@ impl ReturnAddress {
             Proof::None { .. } if shown == self.key.token(id.0, self.address) => {
                 self.proof = Proof::Shown { token: shown, newest: number };
             }
-            Proof::None { allowance } => {
-                let kept = if from == self.address { allowance.into() } else { 0 };
-                let allowance = BASE_PACKET_BYTES.min(kept + bytes.saturating_sub(CHALLENGE_BYTES)) as u16;
-                (self.address, self.proof) = (from, Proof::None { allowance });
-            }
+            Proof::None { .. } => {}
         }
         let bit = 1 << path.index();
         if shown == token {

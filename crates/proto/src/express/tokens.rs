@@ -22,6 +22,8 @@ pub(super) struct Tokens {
     pub keeps_ports: bool,
     /// When the session was opened or, once it has a token, when it last brought a packet.
     pub heard_at: Time,
+    /// When a call first ran out of patience, with no packet since.
+    pub stuck_since: Time,
     /// The number of the first packet that left after the server's latest came.
     pub unanswered_from: u64,
     /// The caller's window showed congestion at the session's latest timeout.
@@ -38,6 +40,7 @@ impl Tokens {
             since: 0,
             keeps_ports: false,
             heard_at: now,
+            stuck_since: Time::NEVER,
             unanswered_from: 0,
             is_congested: false,
             borrowed_answers: 0,
@@ -60,7 +63,7 @@ impl Tokens {
 
     /// Takes a sealed packet that answers one on `path`. Without a token that shows nothing, since a little is sent to any address.
     pub fn on_packet(&mut self, now: Time, path: Path, next_number: u64) {
-        self.unanswered_from = next_number;
+        (self.unanswered_from, self.stuck_since) = (next_number, Time::NEVER);
         let is_borrowing = self.by_path[path.index()] == Token::NONE;
         self.borrowed_answers = if is_borrowing { self.borrowed_answers.saturating_add(1) } else { 0 };
         if !self.is_empty() {

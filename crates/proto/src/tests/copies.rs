@@ -217,11 +217,5 @@ fn an_outsider_that_outruns_a_new_session_does_not_change_the_name_that_handlers
         }
         Vec::from_iter(network.executed.iter().map(|(_, request)| request.peer))
     });
-    lanebreak_test_support::expect_failure(
-        "bug-an-outsider-names-a-new-session",
-        "handlers were told",
-        || {
-            assert!(names == [[address(0); 2]; 2], "handlers were told {names:?}");
-        },
-    );
+    assert_eq!(names, [[address(0); 2]; 2]);
 }

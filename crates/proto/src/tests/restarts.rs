@@ -198,13 +198,11 @@ fn a_caller_that_has_only_just_checked_its_session_is_told_goodbye_too() {
 /// Rules S3 and K7.
 #[test]
 fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
-    expect_failure("bug-a-first-call-that-crosses-a-goodbye-ends-unknown", "Unknown", || {
-        let mut network = Network::new(2);
-        let first = network.call(0, 1, ECHO, payload(10));
-        network.run_until(network.now + MS, |network| network.hosts[0].express.sessions() == 1);
-        close(&mut network);
-        assert_eq!(network.finish(first).unwrap_err().outcome(), Outcome::NotExecuted);
-    });
+    let mut network = Network::new(2);
+    let first = network.call(0, 1, ECHO, payload(10));
+    network.run_until(network.now + MS, |network| network.hosts[0].express.sessions() == 1);
+    close(&mut network);
+    assert_eq!(network.finish(first).unwrap_err().outcome(), Outcome::NotExecuted);
 }
 
 /// A long request has waited until about 80 ms are left. Its successor's frames are then 100 ms late, and so are all packets of

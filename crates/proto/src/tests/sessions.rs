@@ -108,7 +108,7 @@ fn a_forged_reset_ends_no_call() {
     network.run(MS);
     let mut forged = network.sent.iter().find(|packet| packet.bytes[0] == kind::FROM_SERVER).unwrap().clone();
     forged.bytes[0] = kind::RESET;
-    // Only one as long as the hello that it prompts is heeded (rule K7).
+    // Only a whole one is heeded.
     for (length, hellos) in [(9, 0), (HELLO_BYTES - 1, 0), (HELLO_BYTES, 1)] {
         forged.bytes.resize(length, 0);
         network.inject(forged.clone(), network.now);

@@ -1,20 +1,22 @@
 //! The packets that open a session, and the hints that something is wrong with one.
 //!
-//! No answer is longer than the packet that provokes it (rule K7).
+//! No answer of a server is longer than the packet that provokes it (rule K7).
 
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::challenge::Sighting;
-use super::frame::Reading;
+use super::frame::{BARE_FRAME_BYTES, Reading};
 use super::terms::RawTerms;
-use super::{Features, Parameters, kind};
+use super::{Features, Parameters, SessionHeader, kind};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::{Seq, WireAddress};
 
-/// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer
-/// them.
+/// The least length of a hello, and that of a reset. A caller pads its other packets to it, since a reset may answer them.
 pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
+
+/// A hello is padded by this much, which pays for a goodbye: a packet with one CLOSED (rule S3).
+pub(crate) const GOODBYE_BYTES: usize = size_of::<SessionHeader>() + BARE_FRAME_BYTES + TRAILER_BYTES;
 
 /// How a hello starts in every wire version, so that any two versions can tell that they differ.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -68,16 +70,23 @@ pub(crate) struct Welcome {
     pub terms: RawTerms,
 }
 
-/// What a server knows of the hello's previous session (rule S8).
+/// What a server knows of the hello's previous session, and what its own successor will know of this one (rule S8).
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Succession(U64);
 
 impl Succession {
-    const NO_WATERMARK: u64 = (1 << 62) - 1;
+    const IS_KEPT: u64 = 1 << 62;
+    const NO_WATERMARK: u64 = Self::IS_KEPT - 1;
 
-    pub fn new(watermark: Option<Seq>) -> Self {
-        Self(watermark.map_or(Self::NO_WATERMARK, |seq| seq.0.min(Self::NO_WATERMARK)).into())
+    pub fn new(is_kept: bool, watermark: Option<Seq>) -> Self {
+        let watermark = watermark.map_or(Self::NO_WATERMARK, |seq| seq.0.min(Self::NO_WATERMARK));
+        Self((if is_kept { Self::IS_KEPT | watermark } else { watermark }).into())
+    }
+
+    /// Whether the server keeps a watermark of the welcomed session.
+    pub fn is_kept(self) -> bool {
+        self.0.get() & Self::IS_KEPT != 0
     }
 
     /// No call of the previous session from this one on has run, or ever will.
@@ -86,8 +95,7 @@ impl Succession {
     }
 }
 
-/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as
-/// one.
+/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, to the server that was dialled.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Reset {

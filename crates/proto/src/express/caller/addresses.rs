@@ -75,6 +75,11 @@ impl<T> Caller<T> {
                 tokens.is_empty() && is_out_of_patience(now, tokens.heard_at, deadline)
             }
         };
+        if has_waited {
+            // Whoever keeps the true packets away for a call's whole life is on the path, so a router has appeared.
+            tokens.stuck_since = tokens.stuck_since.min(now);
+            tokens.keeps_ports &= now < tokens.stuck_since + MAX_TIMEOUT;
+        }
         let evidence = Evidence { arrived_at, keeps_ports: tokens.keeps_ports, has_waited };
         if tokens.by_path[path.index()] == token || !tokens.own_addresses.believes(address, evidence) {
             return false;

@@ -25,17 +25,21 @@ pub(super) fn open_from_caller<'a, T>(
     if is_copy && from == channel.destination() {
         return Err(Dropped::Replayed);
     }
-    // If an outsider's copy came first, the later one is what shows where the caller is. And a session's first request
-    // must not be taken in the name of a forged address, while the true packet is about to prove another.
-    let is_misplaced = matches!(&channel.addressing,
-        Addressing::Server { back, .. } if back.is_first_proof_misplaced(channel.id, from, packet.header.token));
-    let body = if is_copy || is_misplaced {
+    // If an outsider's copy came first, the later one is what shows where the caller is. And no request must be taken in the
+    // name of an address that may be forged.
+    let is_unproven = matches!(&channel.addressing,
+        Addressing::Server { back, .. } if !back.admits(channel.id, from, packet.header.token));
+    let body = if is_copy || is_unproven {
         channel.decrypt(packet, scratch)
     } else {
         channel.open(packet, scratch)
     }?;
     follow_caller(channel, (now, waited), (from, to), (packet.header, bytes), shared);
-    if is_copy || is_misplaced { Err(Dropped::Replayed) } else { Ok(body) }
+    match (is_copy, is_unproven) {
+        (true, _) => Err(Dropped::Replayed),
+        (_, true) => Err(Dropped::Stray),
+        _ => Ok(body),
+    }
 }
 
 /// Takes the addresses of an authentic packet.
@@ -52,13 +56,13 @@ fn follow_caller<T>(
     }
     let Addressing::Server { back, keeps_ports, .. } = &mut channel.addressing else { return };
     let (was_validated, before) = (back.is_validated(), back.address);
-    let token = back.on_packet(channel.id, from, (path, number, header.token), bytes);
+    let token = back.on_packet(channel.id, from, (path, number, header.token));
     // Behind a virtual address, a new flow may lead to another of our addresses. A copy on the old flow moves nothing.
     if back.is_validated() && back.address != before {
         channel.local = Some(to.ip());
     }
-    // The hello's source may have been forged. Once the bulk lane knows a message by that name, it has to stay.
-    if !was_validated && channel.flows.get().is_none() {
+    // The hello's source may have been forged.
+    if !was_validated {
         let port = std::mem::replace(&mut channel.peer, back.address).port();
         channel.peer.set_port(port);
     }

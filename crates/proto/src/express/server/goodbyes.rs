@@ -58,8 +58,8 @@ impl Server {
         self.drain();
         (self.common.watermarks, self.common.unacknowledged) = Default::default();
         for _ in 0..GOODBYE_COPIES {
-            // The hello of a session that is not confirmed has paid only for its welcome (rule K7).
-            for session in self.sessions.values_mut().filter(|session| session.is_confirmed) {
+            // The hello of a session that is not confirmed has paid for one CLOSED, and no more leaves (rule K7).
+            for session in self.sessions.values_mut() {
                 let is_recent = session.is_awaited || now < session.heard_at + CALL_LIFETIME;
                 let channel = &mut session.channel;
                 shared.outbox.say(channel, session.watermark, Says::Closed);

@@ -20,7 +20,7 @@ use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
-use crate::wire::handshake::{Hello, Preamble, Reject, Succession, Welcome};
+use crate::wire::handshake::{GOODBYE_BYTES, HELLO_BYTES, Hello, Preamble, Reject, Succession, Welcome};
 use crate::wire::{Dropped, Sealed, Transmit, VERSION, kind};
 
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
@@ -60,7 +60,7 @@ impl Server {
         }
         let id = match previous.or(opened) {
             Some(id) => id,
-            None => self.open_session(now, (from, to), hello, shared)?,
+            None => self.open_session(now, (from, to), (hello, packet.len()), shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
         let channel = &self.sessions[&id].channel;
@@ -69,7 +69,7 @@ impl Server {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: self.incarnation,
-            succession: self.succession(hello),
+            succession: self.succession(id, hello),
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
@@ -80,10 +80,11 @@ impl Server {
         shared.outbox.push_handshake(reply, &[welcome.as_bytes(), &trailer])
     }
 
-    /// The watermark that a predecessor has left for the session that a hello names (rule S8).
-    fn succession(&self, hello: &Hello) -> Succession {
+    /// What a welcome to session `id` says of watermarks (rule S8).
+    fn succession(&self, id: SessionId, hello: &Hello) -> Succession {
         let (previous, check) = (SessionId(hello.previous.get()), hello.previous_check.get());
-        Succession::new(self.common.watermarks.as_ref().and_then(|it| it.inherited(previous, check)))
+        let inherited = self.common.watermarks.as_ref().and_then(|it| it.inherited(previous, check));
+        Succession::new(self.common.watermarks.is_some() && self.sessions[&id].slot.is_some(), inherited)
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).
@@ -91,7 +92,7 @@ impl Server {
         &mut self,
         now: Time,
         (from, to): (SocketAddr, SocketAddr),
-        hello: &Hello,
+        (hello, bytes): (&Hello, usize),
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
         let hello_id = hello.preamble.nonce;
@@ -110,7 +111,8 @@ impl Server {
         let keyed = (credential.id, secret.with(hello.features.common(shared.config.features).data_width()));
         let ours = shared.config.parameters_for(from);
         let [express_port, bulk_port] = hello.ports.map(u16::from);
-        let back = ReturnAddress::new(self.tokens.clone(), from, Path::unpack(hello.sent_at.get()).0);
+        let (path, allowance) = (Path::unpack(hello.sent_at.get()).0, GOODBYE_BYTES.min(bytes - HELLO_BYTES));
+        let back = ReturnAddress::new(self.tokens.clone(), from, path, allowance as u16);
         let addressing = Addressing::Server { back, bulk_port, keeps_ports: false };
         // A caller keeps this name on every path and in every session, though routers change its ports.
         let mut peer = from;
