@@ -69,3 +69,7 @@ The new fields took an idle peer over its limit of 2,000 bytes. The replay windo
 - A CLOSED names the watermark, and not the end of the duplicate table. So it also speaks for calls that a drain refused, if the refusal was lost.
 - A call that crossed a goodbye used to wait for its deadline or a successor before it said "not executed", too late to be sent elsewhere. It now ends at once.
 - A drain waits for acknowledgements, and not for a fixed time.
+
+## Withdrawn for large fleets
+
+Sessions no longer last because an end has many: [that broke the promise about restarts](../bugs/fixed/bug-a-large-fleet-lost-calls-to-a-replaced-server.md). The watermarks stay, for calls that a crash cuts off and for congested callers.

@@ -60,7 +60,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P28 | A restart costs no later call | **Broken**: [a congested caller](../bugs/fixed/bug-restart-costs-a-congested-caller-a-call.md) | Audit: `restart.second` |
 | P29 | A drain finishes what began | **Broken**: [a lost answer](../bugs/fixed/bug-a-drain-ends-before-a-lost-answer-is-asked-for.md) | Audit: `drain.finish`. Black box: `a_drain_outlasts_a_lost_answer` |
 | P30 | A drain refuses new calls | Held | Audit: `drain.refuse` |
-| P31 | A close tells its callers | **Broken**: [a first call](../bugs/open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](../bugs/fixed/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md), [a late successor](../bugs/open/bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Black box: `closes_are_announced` |
+| P31 | A close tells its callers | **Broken**: [a first call](../bugs/fixed/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](../bugs/fixed/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md), [a late successor](../bugs/open/bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Black box: `closes_are_announced` |
 | P32 | SIGTERM drains, and a second ends it | Held | Programs: `process.drains`. [By hand](the-last-audit.md#by-hand) |
 | P33 | A close ends calls and frees ports | Held | Tests: `closing_an_endpoint_ends_its_calls_and_refuses_new_ones`, `close_frees_the_ports_though_two_threads_call_it` |
 | P34 | Hellos do not hold up open sessions | Held in part | Test: `fresh_hellos_displace_only_each_other`. Not judged: any delay short of an error |
@@ -231,7 +231,7 @@ Each was an excuse in the guides. *Gone* means that no open bug shows it, and th
 | W12 | Hanging lookups | **Remains**: [hanging lookups](../bugs/open/bug-a-new-name-waits-while-4096-lookups-hang.md) | The bug's test |
 | W13 | A congested caller's restart | **Remains**: [a congested caller](../bugs/fixed/bug-restart-costs-a-congested-caller-a-call.md) | The bug's test |
 | W14 | Hundreds of suspects | **Remains**: [many suspects](../bugs/open/bug-one-of-many-suspects-returns-late.md) | Test: `a_suspect_that_returns_is_served_within_a_second_beside_hundreds_of_others` |
-| W15 | A call that crosses a close | **Remains**: [a first call](../bugs/open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](../bugs/fixed/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Black box: `closes_are_announced` |
+| W15 | A call that crosses a close | **Remains**: [a first call](../bugs/fixed/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md), [a lost goodbye](../bugs/fixed/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Black box: `closes_are_announced` |
 | W16 | Slow disks, and memory maps | **Remains**: [a memory map](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md) | The bug's test |
 | W17 | A dead cache server after a lull | Gone | Test: `after_a_lull_a_dead_server_is_not_waited_for_again_and_one_that_is_back_is_used` |
 | W18 | Frozen servers and long messages at the proxies | **Remains**: [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) | Programs: `exchange.silence`, `exchange.reason` |

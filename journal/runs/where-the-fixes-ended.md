@@ -79,7 +79,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [A resume on a network file system copies its draft, and without room for that begins anew](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Caused by the fix for hosts that share no locks. Resuming in place lets copies of a machine commit a mix. Moving the draft piece by piece needs no room, but is still a copy, and loses a part if it is killed |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](../bugs/fixed/bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](../bugs/open/bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
-| [A session's first call ends "unknown" if its server closes just after the handshake](../bugs/open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
+| [A session's first call ends "unknown" if its server closes just after the handshake](../bugs/fixed/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
 | [A call that has waited nearly all of its time for a successor can end "unknown"](../bugs/open/bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended for a request whose last chunk has not left. Once it has, only the server can say, and a larger margin would only move the limit |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](../bugs/fixed/bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Mended for one lost packet. With all lost it cannot be told from a crash |
 | [A drain can end before a lost answer is asked for again](../bugs/fixed/bug-a-drain-ends-before-a-lost-answer-is-asked-for.md) | Found by the last audit. A longer wait passes its test, but only moves the limit. Waiting for acknowledgements was **not attempted** |

@@ -35,7 +35,12 @@ pub(crate) struct Evidence {
 
 /// Whether a call with this `deadline`, which has got nothing `since` then, has waited for long enough.
 pub(crate) fn is_out_of_patience(now: Time, since: Time, deadline: Time) -> bool {
-    now - since >= PATIENCE.min((deadline - since) / PATIENCE_PARTS)
+    now >= patient_until(since, deadline)
+}
+
+/// When it will have.
+pub(crate) fn patient_until(since: Time, deadline: Time) -> Time {
+    since + PATIENCE.min((deadline - since) / PATIENCE_PARTS)
 }
 
 impl OwnAddresses {

@@ -6,7 +6,7 @@ Found as: an independent review
 
 ## How it showed
 
-The swarm's seed 10020173235 once failed, and has a test that passes. [A longer hello](../open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) made it fail again. With no change but in which packets are lost, its world failed 49 times in 100, and now fails 12 times in 300.
+The swarm's seed 10020173235 once failed, and has a test that passes. [A longer hello](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) made it fail again. With no change but in which packets are lost, its world failed 49 times in 100, and now fails 12 times in 300.
 A short call that does not cross the neighbour's queue ends "not executed" after about 1.5 s. That is true, but the load fits.
 
 ## Cause

@@ -32,7 +32,7 @@ A new frame in wire version 2. A close sends four packets to each recent caller,
 An independent review found no false "not executed". `no_call_that_a_goodbye_calls_not_executed_has_run` closes a server amid short, long and one-way calls that are lost, repeated and reordered, on 200 seeds.
 
 It found that a session which had been idle for 2 s got no goodbye, though a welcome had just made its caller trust it. It now does: `a_caller_that_has_only_just_checked_its_session_is_told_goodbye_too`.
-A session's [first call](../open/bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) still gets none.
+A session's [first call](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) still gets none.
 
 A second review ran the test of closes on 5,000 more seeds, with that goodbye in place, and found no false "not executed".
 

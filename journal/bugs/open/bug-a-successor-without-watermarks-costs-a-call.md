@@ -1,10 +1,10 @@
-# A successor that lacks its predecessor's watermarks costs a lasting session a call
+# A successor that lacks its predecessor's watermarks costs a congested caller a call
 
 Found as: a model check
 
 Kind: Restarts, failover and the rest
 
-Users see: If a host crashes and its own IP address is served again within 9 s, after a reboot or by another machine, each caller's next call can end *unknown*, provided that it or the server has over 256 sessions. So can a congested caller's, also after a container has crashed.
+Users see: If a server crashes and returns without its watermarks, as in a new container, a congested caller that seldom calls any one peer can have its next call to it end *unknown*.
 
 ## How it showed
 
@@ -24,9 +24,7 @@ For a while every congested caller was: the condition went when the watermarks c
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/successors.rs`:
-
-    cargo test -p lanebreak-proto --lib a_crashed_host
+[Large fleets are mended](../fixed/bug-a-large-fleet-lost-calls-to-a-replaced-server.md). That entry has two more attempts for congested callers.
 
 A second review found that the condition's test passed without the condition, since a fixed delay no longer congests a caller. It also found that one burst to eight idle peers meets the condition.
 `restarts.rs` has both cases, behind a real queue:

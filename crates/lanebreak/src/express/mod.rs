@@ -304,7 +304,7 @@ impl Lanes {
     }
 
     fn close_express(self: &Arc<Self>) {
-        self.partitions().for_each(|partition| partition.close());
+        self.close_partitions();
         self.express.hellos.socket.release(&self.inert);
         #[cfg(feature = "tokio")]
         self.express.relays.dismiss();

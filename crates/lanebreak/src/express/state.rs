@@ -212,6 +212,10 @@ impl State {
         self.express.close(now);
     }
 
+    pub fn lingers_until(&self) -> Option<Time> {
+        self.express.lingers_until()
+    }
+
     pub fn suspects_if_changed(&mut self) -> Option<Arc<[SocketAddr]>> {
         let changes = self.express.suspect_changes();
         let has_changed = std::mem::replace(&mut self.listed_changes, changes) != changes;

@@ -1,4 +1,5 @@
 use std::sync::{Arc, mpsc};
+use std::thread;
 
 use lanebreak::{BindError, Doubt, Failure, Refusal, Responder};
 
@@ -338,4 +339,45 @@ fn is_refused(socket: &std::net::UdpSocket, address: std::net::SocketAddr) -> bo
     socket.connect(address).and_then(|()| socket.send(&[0])).unwrap();
     std::thread::sleep(Duration::from_millis(5));
     socket.take_error().unwrap().is_some()
+}
+
+/// A relay loses the request, and passes nothing more until the server has closed.
+#[test]
+fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
+    let relay = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let alias = relay.local_addr().unwrap();
+    let (server, client) = (bind(echo_builder().alias(alias)), bind(builder()));
+    let (address, mut packet) = (server.address(), [0; 2_000]);
+    // Nothing answers this, so it ends only by the close.
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let own_call = server.call(silent.local_addr().unwrap(), "echo", "");
+    let first = client.call(alias, "echo", payload(600));
+    let mut caller = address;
+    let mut forward = |until_request: bool| {
+        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+            if until_request && length > 600 {
+                return;
+            }
+            caller = if from == address { caller } else { from };
+            _ = relay.send_to(&packet[..length], if from == address { caller } else { address });
+        }
+    };
+    relay.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    forward(true);
+    let held_up = thread::scope(|scope| {
+        // Its short sleeps add up every standstill of the host while the server lingers.
+        let began = Instant::now();
+        let control = scope.spawn(move || {
+            ((0..10).for_each(|_| thread::sleep(Duration::from_millis(5))), began.elapsed()).1
+        });
+        scope.spawn(|| server.close());
+        own_call.wait().unwrap_err();
+        forward(false);
+        control.join().unwrap() > Duration::from_millis(150)
+    });
+    match first.wait().map_err(|error| error.failure.outcome()) {
+        Err(lanebreak::Outcome::NotExecuted) => {}
+        _ if held_up => lanebreak_test_support::skip("the host stood still while the server lingered"),
+        other => panic!("{other:?}"),
+    }
 }

@@ -9,7 +9,7 @@ fn channel(side: Side) -> Channel {
     let addressing = match side {
         Side::Caller => Addressing::Caller(Tokens::new(Time(0), Arc::default())),
         Side::Server => {
-            let back = ReturnAddress::new(TokenKey::new(&[1; 32]), peer, Path::FIRST, 0);
+            let back = ReturnAddress::new(TokenKey::new(&[1; 32]), peer, Path::FIRST);
             Addressing::Server { back, bulk_port: 0, keeps_ports: false }
         }
     };

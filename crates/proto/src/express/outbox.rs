@@ -255,7 +255,7 @@ impl Outbox {
         let owner = (channel.side, channel.id);
         let (mut others, mut left) = (0, channel.queued_bytes.get());
         let (mut has_answer, mut has_closed) = (false, false);
-        let tells_clock = channel.side == Side::Server && now >= channel.clock_due && channel.is_validated();
+        let tells_clock = channel.side == Side::Server && now >= channel.clock_due;
         if tells_clock {
             channel.clock_due = now + TELL_CLOCK_EVERY;
         }

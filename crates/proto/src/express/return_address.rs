@@ -1,7 +1,7 @@
 //! Where a server sends a session's express packets (rules V1 and V2).
 //!
 //! An outsider can copy a packet with a forged source, so answers move only to an address whose token the caller has shown.
-//! Until it has shown one, no frame is obeyed, and the hello's source gets only the goodbye that the hello has paid for.
+//! Until it has shown one, no frame is obeyed, and none is sent.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -25,22 +25,17 @@ pub(super) struct ReturnAddress {
 
 #[derive(Clone, Copy)]
 enum Proof {
-    /// So many bytes may still go to the address.
-    None { allowance: u16 },
+    None,
     /// `newest` is the highest packet that has come with its source's token.
-    Shown { token: Token, newest: u64 },
+    Shown {
+        token: Token,
+        newest: u64,
+    },
 }
 
 impl ReturnAddress {
-    /// `allowance` is what the hello has paid for, beside its welcome.
-    pub fn new(key: TokenKey, address: SocketAddr, path: Path, allowance: u16) -> Self {
-        Self {
-            key,
-            address,
-            proof: Proof::None { allowance },
-            proven_paths: 1 << path.index(),
-            challenged_at: Time(0),
-        }
+    pub fn new(key: TokenKey, address: SocketAddr, path: Path) -> Self {
+        Self { key, address, proof: Proof::None, proven_paths: 1 << path.index(), challenged_at: Time(0) }
     }
 
     pub fn key(&self) -> &TokenKey {
@@ -75,10 +70,10 @@ impl ReturnAddress {
             }
             Proof::Shown { .. } => {}
             // The first packet has been lost, and this one has taken another path.
-            Proof::None { .. } if shown == self.key.token(id.0, self.address) => {
+            Proof::None if shown == self.key.token(id.0, self.address) => {
                 self.proof = Proof::Shown { token: shown, newest: number };
             }
-            Proof::None { .. } => {}
+            Proof::None => {}
         }
         let bit = 1 << path.index();
         if shown == token {
@@ -98,12 +93,5 @@ impl ReturnAddress {
             self.challenged_at = now;
         }
         !is_backlog
-    }
-
-    /// Whether so many `bytes` may go to the address. If so, they are counted.
-    pub fn try_send(&mut self, bytes: usize) -> bool {
-        let Proof::None { allowance } = &mut self.proof else { return true };
-        let left = usize::from(*allowance).checked_sub(bytes);
-        left.inspect(|&left| *allowance = left as u16).is_some()
     }
 }

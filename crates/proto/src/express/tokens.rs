@@ -20,7 +20,7 @@ pub(super) struct Tokens {
     pub since: u64,
     /// The server has seen us at the very address that we have.
     pub keeps_ports: bool,
-    /// When the session was opened or, once it has a token, when it last brought a packet.
+    /// When the session was opened, or last brought a packet.
     pub heard_at: Time,
     /// When a call first ran out of patience, with no packet since.
     pub stuck_since: Time,
@@ -61,17 +61,11 @@ impl Tokens {
         }
     }
 
-    /// Takes a sealed packet that answers one on `path`. Without a token that shows nothing, since a little is sent to any address.
+    /// Takes a sealed packet that answers one on `path`.
     pub fn on_packet(&mut self, now: Time, path: Path, next_number: u64) {
         (self.unanswered_from, self.stuck_since) = (next_number, Time::NEVER);
         let is_borrowing = self.by_path[path.index()] == Token::NONE;
         self.borrowed_answers = if is_borrowing { self.borrowed_answers.saturating_add(1) } else { 0 };
-        if !self.is_empty() {
-            self.heard_at = now;
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.by_path == [Token::NONE; Path::COUNT]
+        self.heard_at = now;
     }
 }

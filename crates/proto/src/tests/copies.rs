@@ -219,3 +219,49 @@ fn an_outsider_that_outruns_a_new_session_does_not_change_the_name_that_handlers
     });
     assert_eq!(names, [[address(0); 2]; 2]);
 }
+
+/// The bytes of frames and chunks that go to a forged address, which `forge` makes of the caller's, while a call lasts.
+fn divert(network: &mut Network, call: usize, forge: fn(SocketAddr) -> SocketAddr) -> usize {
+    let (mut true_sources, mut diverted) = (BTreeMap::new(), 0);
+    watch(network, call, |network, packet| {
+        if packet.is_callers {
+            true_sources.insert(forge(packet.addresses().from), (packet.from, packet.path));
+            let from = forge(packet.addresses().from);
+            network.inject(Packet { from, path: Path::FIRST, ..packet }, network.now);
+        } else if let Some(&(to, path)) = true_sources.get(&packet.addresses().to) {
+            if matches!(packet.bytes[0], kind::FROM_SERVER | kind::DATA) {
+                diverted += packet.bytes.len();
+            }
+            network.inject(Packet { to, path, ..packet }, network.now);
+        }
+    });
+    diverted
+}
+
+/// Rule V3.
+#[test]
+fn an_outsider_that_is_far_ahead_diverts_no_response_of_a_live_session_to_another_host() {
+    for (lead, length) in [150 * MS, 400 * MS].into_iter().flat_map(|lead| [(lead, 8_000), (lead, 100_000)]) {
+        let mut network = Network::new(2);
+        network.echo(0, 1, length);
+        network.sent.clear();
+        network.script = Box::new(move |packet| vec![lead * u32::from(packet.is_callers)]);
+        let call = network.call(0, 1, ECHO, payload(length));
+        let to_victim = |it: SocketAddr| SocketAddr::new(address(VICTIM).ip(), it.port());
+        assert_eq!(divert(&mut network, call, to_victim), 0, "{lead:?} ahead of {length} bytes");
+    }
+}
+
+/// Rule V3.
+#[test]
+fn an_outsider_diverts_no_response_of_a_new_session_to_another_port_of_its_caller() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|packet| match packet.is_callers {
+        true => vec![HEAD_START],
+        false if packet.addresses().to.port() >= 9_000 => vec![],
+        false => on_time(),
+    });
+    let call = network.call(0, 1, ECHO, payload(8_000));
+    assert_eq!(divert(&mut network, call, |it| SocketAddr::new(it.ip(), it.port() + 2_000)), 0);
+    assert!(network.finish(call) == Ok(payload(8_000)));
+}

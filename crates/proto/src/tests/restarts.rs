@@ -148,9 +148,12 @@ fn a_goodbye_that_is_lost_altogether_still_spares_the_next_call() {
     assert_eq!(network.finish(call), Ok(payload(10)));
 }
 
-/// Host 1 says goodbye, and reads nothing more.
+/// Host 1 says its goodbyes, and then reads nothing more.
 fn close(network: &mut Network) {
     network.hosts[1].express.close(network.now);
+    if let Some(until) = network.hosts[1].express.lingers_until() {
+        network.run_until(until, |network| network.hosts[1].express.lingers_until().is_none());
+    }
     network.run(Duration::ZERO);
     network.hosts[1].frozen = true;
 }
@@ -198,11 +201,34 @@ fn a_caller_that_has_only_just_checked_its_session_is_told_goodbye_too() {
 /// Rules S3 and K7.
 #[test]
 fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
-    let mut network = Network::new(2);
-    let first = network.call(0, 1, ECHO, payload(10));
-    network.run_until(network.now + MS, |network| network.hosts[0].express.sessions() == 1);
-    close(&mut network);
-    assert_eq!(network.finish(first).unwrap_err().outcome(), Outcome::NotExecuted);
+    // Any one packet may be lost, or none.
+    for (lost, length) in (0..6).flat_map(|lost| [10, 100_000].map(|length| (lost, length))) {
+        let (mut network, mut count) = (Network::new(2), 1..);
+        let first = network.call(0, 1, ECHO, payload(length));
+        network.run_until(network.now + MS, |network| network.hosts[0].express.sessions() == 1);
+        network.script = Box::new(move |_| if count.next() == Some(lost) { vec![] } else { on_time() });
+        close(&mut network);
+        network.run(10 * MS);
+        assert!(network.has_ended(first), "packet {lost}");
+        assert_eq!(network.finish(first).unwrap_err().outcome(), Outcome::NotExecuted);
+    }
+}
+
+/// Rules S3 and K7.
+#[test]
+fn a_replayed_hello_earns_no_goodbye_and_holds_a_close_for_only_a_moment() {
+    for (age, limit) in [(MS, 250 * MS), (2_000 * MS, Duration::ZERO)] {
+        let mut network = Network::new(3);
+        network.echo(0, 1, 10);
+        network.restart(1);
+        network.inject(Packet { from: address(2), ..network.sent[0].clone() }, network.now);
+        network.run(age);
+        let began = network.now;
+        close(&mut network);
+        assert!(network.now - began <= limit);
+        let kinds = network.sent.iter().filter(|it| it.to == address(2)).map(|it| it.bytes[0]);
+        assert_eq!(Vec::from_iter(kinds), [kind::WELCOME]);
+    }
 }
 
 /// A long request has waited until about 80 ms are left. Its successor's frames are then 100 ms late, and so are all packets of

@@ -83,9 +83,13 @@ fn a_server_sends_nothing_on_a_flow_that_its_caller_has_not_opened() {
 }
 
 #[test]
-fn no_router_adds_a_round_trip_to_a_first_short_call_or_to_a_later_long_one() {
+fn only_the_first_call_behind_a_nat_waits_and_no_router_adds_a_round_trip_to_a_later_one() {
     for router in routers() {
+        let most = if router.translates { (160 * MS).div_duration_f64(ROUND_TRIP) as u32 } else { 2 };
         let (mut network, _) = behind(router);
+        assert!(round_trips(&mut network, 1_000) <= most);
+        network.restart(1);
+        network.run(1_000 * MS);
         assert_eq!([1_000, 1_000].map(|length| round_trips(&mut network, length)), [2, 1]);
         network.echo(0, 1, 20_000);
         // Each message's head and grant take half a round trip, and so do its chunks.
@@ -305,4 +309,26 @@ fn a_member_gets_no_response_sent_to_an_address_whose_token_it_lacks() {
     assert!(
         kinds.is_subset(&[kind::CHALLENGE, kind::BULK_CHALLENGE, kind::TESTED].into()) && !kinds.is_empty()
     );
+}
+
+/// Rule V3.
+#[test]
+fn a_wide_first_step_behind_a_nat_sends_no_request_twice_and_holds_up_no_urgent_call() {
+    let (mut network, _) = behind(Router { translates: true, ..Router::default() });
+    let mut calls = Vec::from_iter((0..1_000).map(|_| network.call(0, 1, ECHO, payload(10))));
+    network.run(10 * MS);
+    calls.push(network.start(0, NewCall { timeout: 20 * MS, ..network.new_call(1, ECHO, payload(10)) }).0);
+    calls.into_iter().for_each(|call| assert_eq!(network.finish(call), Ok(payload(10))));
+    assert_eq!(network.hosts[1].express.counters().dropped_stray, 0);
+}
+
+/// Rule V3.
+#[test]
+fn a_first_call_that_waits_behind_a_nat_is_not_executed_if_its_server_dies() {
+    let (mut network, _) = behind(Router { translates: true, ..Router::default() });
+    let call = network.call(0, 1, ECHO, payload(10));
+    network.run(50 * MS);
+    network.hosts[1].frozen = true;
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+    assert!(network.executed.is_empty());
 }

@@ -108,7 +108,7 @@ fn a_forged_reset_ends_no_call() {
     network.run(MS);
     let mut forged = network.sent.iter().find(|packet| packet.bytes[0] == kind::FROM_SERVER).unwrap().clone();
     forged.bytes[0] = kind::RESET;
-    // Only a whole one is heeded.
+    // Only one as long as the hello that it prompts is heeded (rule K7).
     for (length, hellos) in [(9, 0), (HELLO_BYTES - 1, 0), (HELLO_BYTES, 1)] {
         forged.bytes.resize(length, 0);
         network.inject(forged.clone(), network.now);
@@ -412,4 +412,19 @@ fn a_call_whose_server_comes_in_its_last_moments_does_not_leave() {
         let outcome = network.finish(call).unwrap_err().outcome();
         assert_eq!(outcome, if leaves { Outcome::Unknown } else { Outcome::NotExecuted });
     }
+}
+
+/// Rule V3. A TCP connection would not outlive that either.
+#[test]
+fn a_session_works_again_soon_after_a_nat_has_appeared_on_its_path() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.script = behind_a_router().script;
+    for _ in 0..50 {
+        network.call(0, 1, ECHO, payload(10));
+        network.run(50 * MS);
+    }
+    let began = network.now;
+    network.echo(0, 1, 10);
+    assert!(network.now - began < 200 * MS);
 }

@@ -1,4 +1,4 @@
-//! Sessions that last, and the calls that a successor takes over (rules S5 and S8).
+//! Quiet sessions, and the calls that a successor takes over (rules S5 and S8).
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -29,10 +29,19 @@ fn fleet() -> Network {
     network
 }
 
-#[test]
-fn a_quiet_session_needs_no_handshake_if_either_end_has_many() {
+/// The same, where host 2 has just called host 1, so that its next call leaves at once.
+fn fleet_in_session() -> Network {
     let mut network = fleet();
-    for (from, to, packets) in [(0, 1, 2), (2, 1, 2), (0, 3, 2), (2, 3, 4)] {
+    network.echo(2, 1, 1);
+    network.sent.clear();
+    network.executed.clear();
+    network
+}
+
+#[test]
+fn a_quiet_session_is_checked_by_one_handshake_however_many_either_end_has() {
+    let mut network = fleet();
+    for (from, to, packets) in [(0, 1, 4), (2, 1, 4), (0, 3, 4), (2, 3, 4), (0, 1, 2)] {
         network.echo(from, to, 100);
         assert_eq!(std::mem::take(&mut network.sent).len(), packets, "from {from} to {to}");
     }
@@ -59,14 +68,16 @@ fn a_crashed_host_whose_address_soon_passes_to_another_costs_a_fleet_no_call() {
     network.replace(1);
     network.run(1_000 * MS);
     let call = network.call(2, 1, ECHO, payload(10));
-    let result = network.finish(call);
-    lanebreak_test_support::expect_failure(
-        "bug-a-successor-without-watermarks-costs-a-call",
-        "SessionLost",
-        || {
-            assert_eq!(result, Ok(payload(10)));
-        },
-    );
+    assert_eq!(network.finish(call), Ok(payload(10)));
+}
+
+#[test]
+fn a_fleets_call_to_a_host_that_died_a_second_ago_is_not_executed() {
+    let mut network = fleet_in_session();
+    network.hosts[1].frozen = true;
+    network.run(1_000 * MS);
+    let call = network.call(2, 1, ECHO, payload(10));
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
 }
 
 #[test]
@@ -81,13 +92,13 @@ fn a_session_whose_server_keeps_no_watermark_does_not_last() {
 }
 
 #[test]
-fn restarts_cost_a_lasting_session_no_call_short_or_long() {
+fn restarts_cost_a_trusted_session_no_call_short_or_long() {
     for (restarts, length) in [(1, 10), (1, 8_000), (1, 100_000), (8, 10)] {
-        let mut network = fleet();
+        let mut network = fleet_in_session();
         (0..restarts).for_each(|_| network.restart(1));
         network.echo(2, 1, length);
         assert_eq!(network.executed.len(), 1);
-        assert_eq!(network.hosts[2].express.counters().calls_moved, u64::from(length <= 8_000));
+        assert_eq!(network.hosts[2].express.counters().calls_moved, 1);
         network.assert_nothing_is_left();
     }
 }
@@ -113,7 +124,7 @@ fn a_crash_costs_only_the_calls_that_the_server_had_accepted() {
 
 #[test]
 fn a_server_on_another_machine_takes_over_no_call_that_has_left() {
-    let mut network = fleet();
+    let mut network = fleet_in_session();
     network.replace(1);
     let call = network.call(2, 1, ECHO, payload(10));
     assert_eq!(network.finish(call), Err(LOST));
@@ -132,13 +143,13 @@ fn a_goodbye_reaches_quiet_callers_too_so_that_any_machine_may_follow() {
 }
 
 #[test]
-fn once_a_try_has_timed_out_later_calls_to_a_dead_server_are_not_executed() {
+fn calls_in_a_quiet_session_with_a_dead_server_are_not_executed() {
     let mut network = fleet();
     network.hosts[1].frozen = true;
     let first = network.call(2, 1, ECHO, payload(10));
     network.run(10 * MS);
     let second = network.call(2, 1, ECHO, payload(10));
-    assert_eq!(network.finish(first), Err(Failure::Unknown(Doubt::TimedOut)));
+    assert_eq!(network.finish(first), Err(Failure::NotExecuted(Refusal::Unreachable)));
     assert_eq!(network.finish(second), Err(Failure::NotExecuted(Refusal::Unreachable)));
 }
 
@@ -152,7 +163,7 @@ fn an_old_reading_of_the_servers_clock_starts_no_handler_late() {
         NewCall { issued: network.clock(2), timeout: 100 * MS, ..network.new_call(1, ECHO, payload(1)) };
     network.start(2, call);
     network.run(500 * MS);
-    assert_eq!(network.sent[0].bytes[0], kind::FROM_CALLER, "CONTROL: a handshake renewed the reading");
+    assert!(network.sent.iter().any(|it| it.bytes[0] == kind::FROM_CALLER), "CONTROL: it never left");
     assert!(network.executed.is_empty());
 }
 

@@ -40,8 +40,6 @@ const INVITES: u8 = 4;
 /// Far beyond any real session's life, and far enough below `u64::MAX` that no sum overflows.
 const MAX_SEQ: u64 = 1 << 62;
 
-/// A frame with no fields.
-pub(crate) const BARE_FRAME_BYTES: usize = size_of::<RawStart>();
 /// The longest frame, not counting its data.
 pub(crate) const MAX_FRAME_BYTES: usize =
     size_of::<RawStart>() + size_of::<RawRequest>() + size_of::<RawPiece>();

@@ -1,22 +1,19 @@
 //! The packets that open a session, and the hints that something is wrong with one.
 //!
-//! No answer of a server is longer than the packet that provokes it (rule K7).
+//! No answer is longer than the packet that provokes it (rule K7).
 
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::challenge::Sighting;
-use super::frame::{BARE_FRAME_BYTES, Reading};
+use super::frame::Reading;
 use super::terms::RawTerms;
-use super::{Features, Parameters, SessionHeader, kind};
+use super::{Features, Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::{Seq, WireAddress};
 
-/// The least length of a hello, and that of a reset. A caller pads its other packets to it, since a reset may answer them.
+/// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer them.
 pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
-
-/// A hello is padded by this much, which pays for a goodbye: a packet with one CLOSED (rule S3).
-pub(crate) const GOODBYE_BYTES: usize = size_of::<SessionHeader>() + BARE_FRAME_BYTES + TRAILER_BYTES;
 
 /// How a hello starts in every wire version, so that any two versions can tell that they differ.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -95,7 +92,8 @@ impl Succession {
     }
 }
 
-/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, to the server that was dialled.
+/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as
+/// one.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Reset {

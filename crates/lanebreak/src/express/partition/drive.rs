@@ -8,8 +8,8 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::sync::Once;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use lanebreak_proto::driver::shares_sends;
@@ -117,7 +117,7 @@ impl Partition {
     }
 
     /// Does what a pass has left to be done without the lock.
-    fn deliver(&self, output: &mut Output) {
+    pub(super) fn deliver(&self, output: &mut Output) {
         output.ended.drain(..).for_each(|(ending, result)| ending.end(result));
         output.cancelled.drain(..).for_each(|cancellation| cancellation.set());
         let sends = output.sends.drain();
@@ -193,7 +193,7 @@ impl Partition {
     }
 
     /// Waits for the lock, which only a close does. `None` after the close.
-    fn wait_for_lock(&self) -> Option<Held<'_, State>> {
+    pub(super) fn wait_for_lock(&self) -> Option<Held<'_, State>> {
         while !self.shared().state.is_closed() {
             match self.lock() {
                 Some(held) => return Some(held),
@@ -211,32 +211,6 @@ impl Partition {
             self.call_for_help();
         }
         output
-    }
-
-    /// Ends the partition's calls, sends its goodbyes, and lets go of its handlers and its descriptors.
-    pub fn close(&self) {
-        // Dropping a job tells its caller that it was not executed.
-        let (shared, clock) = (self.shared(), self.lanes.clock);
-        while shared.jobs.pop().is_some() {}
-        let (deferral, Some(mut held)) = (Deferral::begin(), self.wait_for_lock()) else { return };
-        shared.state.commands().for_each(|command| held.state().obey(clock.now(), command));
-        held.state().take_responses(clock.now(), &shared.responses);
-        // The totals of a closed partition stay, but it suspects nobody.
-        shared.published.publish(held.state().stats(), Some(Arc::default()));
-        shared.due.store(Time::NEVER.0, SeqCst);
-        let mut state = shared.state.close(held);
-        drop(deferral);
-        let (now, mut output, mut more) = (clock.now(), Output::default(), true);
-        state.close(now);
-        while more {
-            more = state.finish_pass(now, Read::Skipped, self, &mut output);
-            self.deliver(&mut output);
-        }
-        while shared.jobs.pop().is_some() {}
-        shared.unopened.clear();
-        shared.readers.dismiss();
-        shared.port.close(&self.lanes.inert);
-        shared.alarm.close();
     }
 }
 

@@ -1,5 +1,6 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::{Mutex, mpsc};
 use std::task::{Context, Wake, Waker};
 use std::thread;

@@ -1,5 +1,6 @@
 //! A partition: one state machine, its socket and its timer. State never moves, and any thread may [drive](Partition::drive) it.
 
+mod close;
 mod drive;
 mod hand_over;
 mod read;

@@ -37,13 +37,10 @@ impl<T> Caller<T> {
             return Err(Dropped::Replayed);
         }
         // A challenge that is a whole timeout late, and so on an earlier path, comes from a server that is catching up.
-        let (is_first, is_prompt) =
-            (tokens.is_empty(), number >= tokens.unanswered_from && path == channel.path);
+        let is_prompt = number >= tokens.unanswered_from && path == channel.path;
         self.paths.on_packet(path);
-        match self.take_token(now, (id, path), challenge.sighting, to) {
-            true if is_first => self.resume(now, id, path, shared),
-            true if is_prompt => self.probe_calls(now, id, shared),
-            _ => {}
+        if self.take_token(now, (id, path), challenge.sighting, to) && is_prompt {
+            self.probe_calls(now, id, shared);
         }
         Ok(())
     }
@@ -65,15 +62,11 @@ impl<T> Caller<T> {
         let (next_number, channel) = (session.channel.next_number(), &mut session.channel);
         let Addressing::Caller(tokens) = &mut channel.addressing else { return false };
         let has_waited = match oldest.map(|call| (&call.stage, call.deadline)) {
-            Some((Stage::Sent(flight), deadline)) if !tokens.is_empty() => {
+            Some((Stage::Sent(flight), deadline)) => {
                 let since = tokens.heard_at.max(now - flight.age(now));
                 flight.has_missed_answer() && is_out_of_patience(now, since, deadline)
             }
-            // Only an idle session that works has nothing to wait for.
-            call => {
-                let deadline = call.map_or(now + MAX_TIMEOUT, |(_, deadline)| deadline);
-                tokens.is_empty() && is_out_of_patience(now, tokens.heard_at, deadline)
-            }
+            _ => false,
         };
         if has_waited {
             // Whoever keeps the true packets away for a call's whole life is on the path, so a router has appeared.
@@ -88,17 +81,6 @@ impl<T> Caller<T> {
         (tokens.keeps_ports, tokens.heard_at) = (address == arrived_at.into(), now);
         channel.flows.get().inspect(|flows| flows.set_keeps_ports(tokens.keeps_ports));
         true
-    }
-
-    /// Keeps to a `path` that has just been validated, and asks for the answers that have gone elsewhere meanwhile.
-    fn resume(&mut self, now: Time, id: SessionId, path: Path, shared: &mut Shared<T>) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        if let Some(peer) = self.peers.find(session.callee()) {
-            let steering = &mut self.peers[peer].steering;
-            shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
-            session.channel.path = steering.current();
-        }
-        self.probe_calls(now, id, shared);
     }
 
     /// Asks after a session's calls now, since their packets can get through again.

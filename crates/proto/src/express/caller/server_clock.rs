@@ -47,3 +47,7 @@ impl ServerClock {
         self.reading.carried(self.arrived_at, time - drift)
     }
 }
+
+#[cfg(test)]
+#[path = "server_clock_tests.rs"]
+mod tests;

@@ -72,10 +72,7 @@ impl Session {
         };
         let expiring_since = self.prober.as_ref().and_then(|prober| prober.expiring_since);
         let age = expiring_since.map_or(age, |since| age.max(now - since));
-        // Without a token, the server would not answer a large test.
-        let is_stuck = !is_moving
-            && channel.has_token()
-            && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
+        let is_stuck = !is_moving && age > STUCK_AFTER + STUCK_ROUND_TRIPS * channel.least_round_trip();
         if !is_stuck && matches!(awaited, Awaited::Head { .. }) {
             return;
         }
@@ -128,7 +125,7 @@ impl Session {
     /// Only an unmarked hello has been welcomed. An outage may just have ended, so marks are tested at once. A session that has
     /// worked keeps them meanwhile, since unmarked packets would starve behind the backlog of an outage.
     pub fn give_up_marks<T>(&mut self, now: Time, shared: &mut Shared<T>) {
-        if self.channel.has_token() && self.heard_at != Time::default() {
+        if self.heard_at != Time::default() {
             let terms = self.channel.terms();
             self.prober.get_or_insert_default().check(now, terms, terms.packet_bytes, true);
             return self.send_probes(shared);

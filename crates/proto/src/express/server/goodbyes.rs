@@ -17,6 +17,9 @@ use crate::{CALL_LIFETIME, Method};
 pub(super) const ASK_FOR_ACKS_EVERY: Duration = Duration::from_millis(20);
 /// Nobody is left to repeat a goodbye that is lost. So its frame and its hint are each sent this many times.
 const GOODBYE_COPIES: usize = 2;
+/// A closed server reads on for so long at most, for callers that it has welcomed. That covers a far caller's round trip, or a
+/// near one's retries and its wait behind a NAT.
+const LINGER: Duration = Duration::from_millis(250);
 
 impl Common {
     /// Notes whether a drain must still wait for this session's caller to acknowledge an answer, and returns that.
@@ -30,6 +33,14 @@ impl Common {
             false => self.unacknowledged.remove(&session.channel.id),
         };
         awaits
+    }
+
+    /// Says goodbye to a session that has been confirmed only after the close.
+    pub(super) fn on_confirmed<T>(&mut self, now: Time, session: &Session, shared: &mut Shared<T>) {
+        if self.has_closed {
+            self.owed_goodbyes.remove(&session.channel.id);
+            (0..GOODBYE_COPIES).for_each(|_| say_goodbye(now, session, shared));
+        }
     }
 }
 
@@ -58,23 +69,34 @@ impl Server {
         self.drain();
         (self.common.watermarks, self.common.unacknowledged) = Default::default();
         for _ in 0..GOODBYE_COPIES {
-            // The hello of a session that is not confirmed has paid for one CLOSED, and no more leaves (rule K7).
-            for session in self.sessions.values_mut() {
-                let is_recent = session.is_awaited || now < session.heard_at + CALL_LIFETIME;
-                let channel = &mut session.channel;
-                shared.outbox.say(channel, session.watermark, Says::Closed);
-                if is_recent && channel.try_send(size_of::<Reset>()) {
-                    let to = Transmit::control(channel.local, channel.destination(), channel.path, 0);
-                    let (to, reset) = (to.marked(channel.terms().is_marked), Reset::new(channel.id.0.into()));
-                    // A full queue loses the hint as the network might.
-                    let _ = shared.outbox.push_handshake(to, &[reset.as_bytes()]);
-                }
+            for session in self.sessions.values().filter(|session| session.is_confirmed) {
+                say_goodbye(now, session, shared);
             }
         }
+        // The hello of a session that is not confirmed has paid only for its welcome (rule K7). Its first packet pays for the goodbye.
+        let expected =
+            self.sessions.iter().filter(|(_, it)| !it.is_confirmed && now < it.heard_at + CALL_LIFETIME);
+        self.common.owed_goodbyes = expected.map(|(&id, _)| id).collect();
+        self.common.lingers_until = now + LINGER;
+    }
+
+    pub fn lingers_until(&self) -> Option<Time> {
+        (!self.common.owed_goodbyes.is_empty()).then_some(self.common.lingers_until)
     }
 
     /// How many sessions have answers that a drain waits to have acknowledged.
     pub fn unacknowledged(&self) -> usize {
         self.common.unacknowledged.len()
+    }
+}
+
+fn say_goodbye<T>(now: Time, session: &Session, shared: &mut Shared<T>) {
+    let channel = &session.channel;
+    shared.outbox.say(channel, session.watermark, Says::Closed);
+    if session.is_awaited || now < session.heard_at + CALL_LIFETIME {
+        let to = Transmit::control(channel.local, channel.destination(), channel.path, 0);
+        let (to, reset) = (to.marked(channel.terms().is_marked), Reset::new(channel.id.0.into()));
+        // A full queue loses the hint as the network might.
+        let _ = shared.outbox.push_handshake(to, &[reset.as_bytes()]);
     }
 }

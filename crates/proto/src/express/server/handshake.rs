@@ -20,7 +20,7 @@ use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
-use crate::wire::handshake::{GOODBYE_BYTES, HELLO_BYTES, Hello, Preamble, Reject, Succession, Welcome};
+use crate::wire::handshake::{Hello, Preamble, Reject, Succession, Welcome};
 use crate::wire::{Dropped, Sealed, Transmit, VERSION, kind};
 
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
@@ -60,7 +60,7 @@ impl Server {
         }
         let id = match previous.or(opened) {
             Some(id) => id,
-            None => self.open_session(now, (from, to), (hello, packet.len()), shared)?,
+            None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
         let channel = &self.sessions[&id].channel;
@@ -92,7 +92,7 @@ impl Server {
         &mut self,
         now: Time,
         (from, to): (SocketAddr, SocketAddr),
-        (hello, bytes): (&Hello, usize),
+        hello: &Hello,
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
         let hello_id = hello.preamble.nonce;
@@ -111,8 +111,7 @@ impl Server {
         let keyed = (credential.id, secret.with(hello.features.common(shared.config.features).data_width()));
         let ours = shared.config.parameters_for(from);
         let [express_port, bulk_port] = hello.ports.map(u16::from);
-        let (path, allowance) = (Path::unpack(hello.sent_at.get()).0, GOODBYE_BYTES.min(bytes - HELLO_BYTES));
-        let back = ReturnAddress::new(self.tokens.clone(), from, path, allowance as u16);
+        let back = ReturnAddress::new(self.tokens.clone(), from, Path::unpack(hello.sent_at.get()).0);
         let addressing = Addressing::Server { back, bulk_port, keeps_ports: false };
         // A caller keeps this name on every path and in every session, though routers change its ports.
         let mut peer = from;

@@ -56,6 +56,9 @@ struct Common {
     tally: Tally,
     draining: bool,
     has_closed: bool,
+    /// The sessions that were welcomed before the close, and whose first packets have yet to come.
+    owed_goodbyes: FxHashSet<SessionId>,
+    lingers_until: Time,
     /// The methods whose short requests a drain still takes.
     exempt: Vec<Method>,
     /// The sessions whose answers a drain waits to have acknowledged.
@@ -151,6 +154,7 @@ impl Server {
         if !std::mem::replace(&mut session.is_confirmed, true) {
             // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
+            self.common.on_confirmed(now, session, shared);
         }
         (session.heard_at, session.is_awaited) = (now, false);
         self.timers.advance(id, &mut session.due, tidy_at(now + SWEEP_EVERY));

@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Security holes
-
-Users see: An outsider that sees a caller's packets and outruns them can have `Request::peer` show an IP address of its choice for the calls that a new session makes before its own address is validated.
-
 ## How it showed
 
 The outsider copies the hello with another source, and passes on the welcome that goes there. The caller does not believe in that address (rule V3), so it has no token when its first request leaves.
@@ -23,6 +19,17 @@ To hold requests until the address is validated would close this, and cost the f
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/copies.rs`:
+It was an expected failure in `crates/proto/src/tests/copies.rs`:
 
     cargo test -p lanebreak-proto --lib an_outsider_that_outruns_a_new_session
+
+## Fix
+
+A server obeys no frame until the session's address is validated. That deleted the allowance of bytes for other addresses, and the padding that paid for it.
+
+The first form let a caller without a token send its requests anyway. They then counted as lost, so a call behind NAT took 165 ms, and would have ended *unknown* had its server died.
+Now a caller stays in its handshake until it believes a welcome, so no session is ever without a token.
+
+## Cost
+
+A process's first call behind NAT waits 100 ms, or a quarter of its timeout, and one more round trip. `no_router_adds_a_round_trip_to_a_first_short_call_or_to_a_later_long_one` asserted the opposite. Its replacement holds the next session to the old limits.
