@@ -13,6 +13,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
 pub(crate) const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
 
@@ -35,6 +36,17 @@ pub(crate) fn has_only_local_locks(file: impl AsFd) -> bool {
 /// Whether a lease shows every writer. An overlay's misses a map whose descriptor is closed.
 pub(crate) fn has_sound_leases(file: impl AsFd) -> bool {
     is_local_or_of(&["btrfs", "zfs"], file)
+}
+
+pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
+    !is_local(&file) && is_local_or_of(&["overlay"], file)
+}
+
+/// Tells a mount from those beside it, and where the kernel can, from every earlier one.
+pub(crate) fn mount_of(file: impl AsFd) -> Option<(u64, Option<u64>)> {
+    let unique_id = StatxFlags::MNT_ID | StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+    let id = statx(&file, "", AtFlags::EMPTY_PATH, unique_id).map(|facts| facts.stx_mnt_id);
+    Some((fstat(file).ok()?.st_dev, id.ok()))
 }
 
 fn is_local_or_of(kinds: &[&str], file: impl AsFd) -> bool {

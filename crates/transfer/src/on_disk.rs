@@ -85,10 +85,15 @@ pub(crate) struct Stamp {
     modified: (i64, i64),
 }
 
+impl From<&Metadata> for Stamp {
+    fn from(facts: &Metadata) -> Self {
+        Self { length: facts.len(), modified: (facts.mtime(), facts.mtime_nsec()) }
+    }
+}
+
 impl Stamp {
     pub fn of(file: &File) -> io::Result<Self> {
-        fresh_metadata(file)
-            .map(|facts| Self { length: facts.len(), modified: (facts.mtime(), facts.mtime_nsec()) })
+        fresh_metadata(file).map(|facts| Self::from(&facts))
     }
 
     /// The same, once no write can hide in the tick of the last one.

@@ -15,6 +15,8 @@ use crate::pass::{self, Direction};
 use crate::withdrawal::LastCommit;
 use crate::{Source, TransferError};
 
+const MAX_READINGS: usize = 8;
+
 pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
@@ -38,10 +40,9 @@ impl Push {
             };
             let fill =
                 || FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
-            let may_change_unseen = self.source.may_change_unseen();
             pass::run(link, fill(), self.source.length, draft.bytes)?;
-            if may_change_unseen && !pass::confirm(link, fill(), self.source.length)? {
-                return Err(TransferError::Changed.into());
+            if self.source.may_change_unseen() {
+                read_again(link, &self.source, fill)?;
             }
             if self.source.length == 0 {
                 // No piece has shown whether the file has changed.
@@ -84,6 +85,24 @@ impl Push {
         self.claim.iter_mut().for_each(|claim| claim.adopt(version));
         Ok(())
     }
+}
+
+/// Fails unless the draft has what the file had throughout one further reading. That is repeated if the file is touched
+/// meanwhile, since a new link cannot be told from a write to what has been read.
+fn read_again<'a>(
+    link: &mut Link<'_>,
+    source: &Source,
+    fill: impl Fn() -> FillDraft<'a>,
+) -> Result<(), AttemptError> {
+    let mut version = link.at_disk(|_| source.version_now())??;
+    for _ in 0..MAX_READINGS {
+        if !pass::confirm(link, fill(), source.length)? {
+            break;
+        } else if std::mem::replace(&mut version, link.at_disk(|_| source.version_now())??) == version {
+            return Ok(());
+        }
+    }
+    Err(TransferError::Changed.into())
 }
 
 /// A push goes on if the object is removed, whenever that is.

@@ -3,18 +3,18 @@
 //! A puller is given the result of a survey that began after it first asked, so it never gets an outdated version. Pullers
 //! that come together share one survey, and a folder that has not changed is not hashed again.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use super::holder::Holder;
-use super::manifest::ManifestId;
-use super::members::Members;
+use super::hub::tree_within;
+use super::manifest::{ManifestId, total_bytes};
+use super::offered::Offered;
 use super::parallel::Stop;
-use super::survey::{Survey, SurveyError, TRIES, Tree};
-use super::wire::{Details, Introductions, List, Listing};
+use super::survey::{Survey, SurveyError, TRIES};
+use super::tree::{Tree, Walk};
+use super::wire::{Details, List, Listing};
 use crate::error::ServerError;
 use crate::folder::checked;
 use crate::lease::Keeper;
@@ -52,33 +52,14 @@ struct Listed {
     is_being_surveyed: bool,
     /// A puller is told at once, so that it knows its folder again if this server dies before the survey ends.
     bytes_to_hash: u64,
+    /// As in [`Walk`], at the last one.
+    mounts: Option<u64>,
     /// The number and the result of its last survey.
     last: Option<(u64, Surveyed)>,
 }
 
 /// Nothing is offered of a folder that is being removed.
 type Surveyed = Result<Option<Arc<Offered>>, ServerError>;
-
-pub struct Offered {
-    pub holder: Arc<Holder>,
-    survey: Mutex<Arc<Survey>>,
-    members: Mutex<Members>,
-}
-
-impl Offered {
-    fn survey(&self) -> Arc<Survey> {
-        lock(&self.survey).clone()
-    }
-
-    pub fn join(&self, host: SocketAddr, is_pulling: bool) -> Introductions {
-        self.holder.make_offers();
-        let (mut members, now) = (lock(&self.members), Instant::now());
-        if !members.sweep(now) {
-            self.holder.forget_what_was_given();
-        }
-        members.join(host, is_pulling, now)
-    }
-}
 
 impl Listed {
     fn offered(&self) -> Option<&Arc<Offered>> {
@@ -137,14 +118,15 @@ impl Catalog {
             }
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
                 let Some(offered) = result.clone()? else { return Ok((Listing::Shrinking, details)) };
-                let Survey { manifest, settles_at, .. } = &*offered.survey();
+                let Survey { manifest, settles_at, mounts, logs, .. } = &*offered.survey();
+                (details.mounts, details.logs) = (Some(*mounts), logs.clone());
                 details.settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
                 return Ok((
                     Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name },
                     details,
                 ));
             }
-            details.total_bytes = listed.bytes_to_hash;
+            (details.total_bytes, details.mounts) = (listed.bytes_to_hash, listed.mounts);
             if request.survey.is_none() && details.total_bytes > 0 {
                 break;
             }
@@ -181,25 +163,20 @@ impl Catalog {
 
     fn survey(&self, path: &Path, earlier: Option<Arc<Offered>>, stop: Stop<'_>) -> Surveyed {
         let root = self.root.folder()?.try_clone()?;
-        let tree = Tree {
-            path: path.into(),
-            served: Some(self.root.clone()),
-            leases: self.leases.clone(),
-            ..Tree::of(root)
-        };
+        let tree =
+            Tree { served: Some(self.root.clone()), leases: self.leases.clone(), ..tree_within(root, path)? };
         for tries in 0..TRIES {
             if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
                 return Ok(earlier);
             }
-            let tell_size = |bytes| {
-                lock(&self.shelf)
-                    .folders
-                    .iter_mut()
-                    .filter(|it| it.path == path)
-                    .for_each(|it| it.bytes_to_hash = bytes);
+            let tell_size = |walk: &Walk| {
+                lock(&self.shelf).folders.iter_mut().filter(|it| it.path == path).for_each(|it| {
+                    (it.bytes_to_hash, it.mounts) = (total_bytes(&walk.entries), Some(walk.mounts))
+                });
                 self.surveyed.notify_all();
             };
-            let mut survey = match tree.survey_telling(tell_size, stop) {
+            let last = earlier.as_ref().map(|it| it.survey());
+            let mut survey = match tree.survey(last.as_deref(), tell_size, stop) {
                 Ok(survey) => survey,
                 Err(SurveyError::Changed) => continue,
                 Err(SurveyError::Shrinking) => return Ok(None),
@@ -209,14 +186,10 @@ impl Catalog {
                 survey.settles_at = Some(Instant::now() + SETTLING_TIME);
             }
             if let Some(earlier) = earlier.filter(|it| it.holder.manifest.id == survey.manifest.id) {
-                *lock(&earlier.survey) = survey.into();
+                earlier.renew(survey);
                 return Ok(Some(earlier));
             }
-            let (holder, members) =
-                (Holder::of_all(survey.manifest.clone(), tree), Members::new(Instant::now()));
-            let offered =
-                Offered { holder: holder.into(), survey: Arc::new(survey).into(), members: members.into() };
-            return Ok(Some(offered.into()));
+            return Ok(Some(Offered::new(tree, survey).into()));
         }
         Err(ServerError::Other("the folder keeps changing; copy it once it is complete".into()))
     }
@@ -241,6 +214,7 @@ impl Shelf {
             used_at: now,
             is_being_surveyed: false,
             bytes_to_hash: 0,
+            mounts: None,
             last: None,
         });
         Ok(self.folders.last_mut().expect("one has just been added"))

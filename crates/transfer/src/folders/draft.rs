@@ -23,7 +23,7 @@ use super::manifest::{Manifest, Part};
 use super::parallel::Stop;
 use super::read_back::{Check, Flaw, Stamps};
 use super::reuse;
-use super::survey::Tree;
+use super::tree::Tree;
 use crate::buffers::Buffers;
 use crate::commit::{Decision, start_again};
 use crate::descriptors::{is_shortage, patiently};

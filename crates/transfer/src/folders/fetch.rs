@@ -56,6 +56,8 @@ pub struct Fetch<'a> {
     served_at: Instant,
     has_gained: bool,
     pub source_is_wrong: bool,
+    /// Whether the source has last said that its folder may no longer be this version.
+    pub is_outdated: Option<bool>,
     pub failed_write: Option<io::Error>,
 }
 
@@ -74,6 +76,7 @@ impl<'a> Fetch<'a> {
             served_at,
             has_gained,
             source_is_wrong,
+            is_outdated: None,
             failed_write,
         }
     }
@@ -169,7 +172,9 @@ impl<'a> Fetch<'a> {
             Ok(answer) => {
                 self.watch.on_answer();
                 self.on_served();
-                self.crowd.meet(wire::decode_answer(self.link, &answer)?, Instant::now());
+                let (introductions, rest) = wire::decode(&answer).map_err(|_| self.link.garbled())?;
+                self.is_outdated = Some(matches!(wire::decode(rest), Ok((true, _))));
+                self.crowd.meet(introductions, Instant::now());
             }
             Err(error) => match &error.failure {
                 // It has restarted, and may have no store yet, or it has another version. A listing will tell.
@@ -180,6 +185,7 @@ impl<'a> Fetch<'a> {
                     | Refusal::KeyMismatch
                     | Refusal::VersionMismatch { .. },
                 ) => {
+                    self.is_outdated = Some(true);
                     return Err(AttemptError::Stale);
                 }
                 Failure::NotExecuted(Refusal::Closed) => return Err(TransferError::Call(error).into()),

@@ -22,7 +22,7 @@ use super::holder::Holder;
 use super::manifest::{MAX_ENTRIES, Manifest};
 use super::parallel::{self, Stop};
 use super::reuse::read_if_written;
-use super::survey::Tree;
+use super::tree::Tree;
 use crate::buffers::Buffers;
 use crate::commit::start_again;
 use crate::descriptors::{is_shortage, patiently};

@@ -17,8 +17,8 @@ use lanebreak::{Handler, Request, Responder, Status};
 
 use super::manifest::{Manifest, ManifestId, Part};
 use super::patience::Patience;
-use super::survey::Tree;
 use super::throughput::Throughput;
+use super::tree::Tree;
 use super::wire::{self, PieceMethods, Wanted};
 use crate::buffers::Buffers;
 use crate::error::ServerError;

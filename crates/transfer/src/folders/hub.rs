@@ -1,31 +1,73 @@
-//! Opens a folder to push. No link may lead out of it, or a push could give away any file of the sender's.
+//! The one way in which a link may lead out of a folder that is pushed or served. Any other could give away any file.
 //!
-//! A model hub's cache is the exception. It keeps a folder as `MODEL/snapshots/REVISION`, with links into `MODEL/blobs`. Those
-//! may lead on into a `blobs` beside `MODEL`, which all models share.
+//! A model hub's cache keeps a folder as `MODEL/snapshots/REVISION`, with links into `MODEL/blobs`. A blob there may itself be a
+//! link, `../../blobs/XX/HASH`, into a store beside `MODEL` that all models share. Only such a link is followed out of `MODEL`,
+//! and only to a file. So nothing of that store is given away but the model's own blobs.
 
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
-use cap_std::fs::Dir;
+use cap_std::fs::{Dir, File, OpenOptions};
 
-use super::survey::Tree;
+use super::tree::Tree;
+use crate::descriptors::is_shortage;
+
+const SNAPSHOTS: &str = "snapshots";
+const BLOBS: &str = "blobs";
 
 /// `folder` was opened by `path`.
 pub fn tree_to_push(folder: Dir, path: &Path) -> io::Result<Tree> {
-    let real_path = std::fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()));
-    let path = real_path.or_else(|_| path.canonicalize()).unwrap_or_default();
-    let snapshots =
-        path.ancestors().find(|it| it.ends_with("snapshots") && it.with_file_name("blobs").is_dir());
+    let path = real_path(&folder).or_else(|_| path.canonicalize()).unwrap_or_default();
+    let snapshots = path.ancestors().find(|it| it.ends_with(SNAPSHOTS) && it.with_file_name(BLOBS).is_dir());
     let Some(model) = snapshots.and_then(Path::parent) else { return Ok(Tree::of(folder)) };
+    let within = path.strip_prefix(model).expect("it is an ancestor");
+    tree_within(Dir::open_ambient_dir(model, cap_std::ambient_authority())?, within)
+}
+
+/// The folder at `path`, which has no link in it.
+pub fn tree_within(root: Dir, path: &Path) -> io::Result<Tree> {
     // The hub names a model's folder like `models--OWNER--NAME`.
-    let is_in_a_cache = model.file_name().is_some_and(|name| name.to_string_lossy().contains("--"));
-    let root = model.parent().filter(|cache| is_in_a_cache && cache.join("blobs").is_dir()).unwrap_or(model);
-    let within = |path: &Path| PathBuf::from(path.strip_prefix(root).expect("the root is an ancestor"));
-    let bounds = vec![within(model), "blobs".into()];
-    Ok(Tree {
-        path: within(&path),
-        bounds,
-        ..Tree::of(Dir::open_ambient_dir(root, cap_std::ambient_authority())?)
-    })
+    let is_a_model =
+        |name: &str| ["models--", "datasets--", "spaces--"].iter().any(|it| name.starts_with(it));
+    let model =
+        real_path(&root).ok().filter(|it| it.file_name().is_some_and(|it| is_a_model(&it.to_string_lossy())));
+    let open =
+        |model: PathBuf| Dir::open_ambient_dir(model.with_file_name(BLOBS), cap_std::ambient_authority());
+    let shared_blobs =
+        model.filter(|_| path.starts_with(SNAPSHOTS)).map_or(Ok(None), |it| if_any(open(it)))?;
+    Ok(Tree { path: path.into(), shared_blobs, ..Tree::of(root) })
+}
+
+/// Opens the shared blob that `path` leads to, if it is a link to one of `model`'s blobs, and that is a link into `shared`.
+pub fn open_shared_blob(
+    model: &Dir,
+    path: &Path,
+    shared: &Dir,
+    options: &OpenOptions,
+) -> io::Result<Option<File>> {
+    let Some(own) = if_any(model.read_link_contents(path))?.map(|it| path.with_file_name(it)) else {
+        return Ok(None);
+    };
+    let is_a_blob =
+        if_any(model.canonicalize(own.with_file_name(".")))?.is_some_and(|it| it == Path::new(BLOBS));
+    let target = if_any(model.read_link_contents(&own))?.filter(|_| is_a_blob).unwrap_or_default();
+    let is_a_hash = |name: &&str| name.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'/');
+    let Some(name) = target.to_str().and_then(|it| it.strip_prefix("../../blobs/")).filter(is_a_hash) else {
+        return Ok(None);
+    };
+    let blob = shared.open_with(name, options)?;
+    Ok(blob.metadata()?.is_file().then_some(blob))
+}
+
+fn real_path(folder: &Dir) -> io::Result<PathBuf> {
+    std::fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()))
+}
+
+/// A shortage of descriptors does not show that there is none.
+fn if_any<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if is_shortage(&error) => Err(error),
+        found => Ok(found.ok()),
+    }
 }

@@ -13,8 +13,10 @@ mod hidden;
 mod holder;
 mod hub;
 mod intake;
+mod logs;
 mod manifest;
 mod members;
+mod offered;
 mod origin;
 mod parallel;
 mod patience;
@@ -28,6 +30,7 @@ mod share;
 mod slices;
 mod survey;
 mod throughput;
+mod tree;
 mod window;
 mod wire;
 

@@ -1,14 +1,16 @@
 //! Which version of which folder a pull is after.
 //!
 //! A pull keeps to the folder where its name first led, though a link be switched. If that folder changes, the pull takes the new
-//! version once that has been left alone for a while. But one that has only lost files is being removed, or is not mounted, and
-//! its remains are no version. The pull then goes wherever its name leads now, and fails if that is the same folder.
+//! version once that has been left alone for a while. One that has [only lost files](are_remains) may be being removed, or not
+//! mounted. The pull then goes wherever its name leads now. If that is the same folder, it takes it only on the same [`Ground`],
+//! and after it has lasted for longer than [a removal would pause](longest_pause).
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use super::logs::{Logs, only_adds_lines};
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
-use super::remains::{are_remains, has_lost_most};
+use super::remains::{are_remains, longest_pause};
 use super::wire::{self, Details, List, Listing};
 use crate::TransferError;
 use crate::error::AttemptError;
@@ -17,6 +19,8 @@ use crate::source::SETTLING_TIME;
 
 /// As in a [`Listing`].
 type Name = Option<String>;
+/// A run of the server, and the mounts that a folder is on. While these stay the same, a file that has gone was removed.
+type Ground = Option<(u64, u64)>;
 
 #[derive(Default)]
 pub struct Origin {
@@ -25,10 +29,14 @@ pub struct Origin {
     /// The run of the server that is known to be the one which was asked for.
     server: Option<u64>,
     /// A folder and its size, from before its manifest was ready.
-    glimpsed: Option<(Name, u64)>,
+    glimpsed: Option<(Name, u64, Ground)>,
     chosen: Option<Chosen>,
     /// The last folder that was seen to lose files.
     going: Option<Name>,
+    /// What was left of that, a long pause ago.
+    lasting: Option<ManifestId>,
+    /// The source has said since the last look that its folder may no longer be the chosen version.
+    pub is_outdated: bool,
     /// A version of which the source itself has sent a wrong block.
     pub doubted: Option<ManifestId>,
 }
@@ -39,6 +47,15 @@ pub struct Chosen {
     pub manifest: Arc<Manifest>,
     /// If it may still have a writer, when to look at it again.
     pub settles_at: Option<Instant>,
+    ground: Ground,
+    logs: Logs,
+}
+
+impl Chosen {
+    pub fn only_adds_lines_to(&self, earlier: &Self) -> bool {
+        self.manifest.id == earlier.manifest.id
+            || only_adds_lines(&self.manifest, &self.logs, &earlier.manifest)
+    }
 }
 
 impl Origin {
@@ -49,34 +66,62 @@ impl Origin {
 
     /// Asks the source what it has now.
     pub fn look(&mut self, link: &mut Link<'_>) -> Result<Chosen, AttemptError> {
-        let (listing, settles_in) = match self.list(link) {
+        let (listing, details) = match self.list(link) {
             Err(AttemptError::Failed(TransferError::NotFound { .. })) if self.resolved.take().is_some() => {
                 return Err(AttemptError::Stale);
             }
             listed => listed?,
         };
-        if self.going.take_if(|going| *going == self.resolved).is_some() {
-            return Err(TransferError::Changed.into());
-        }
+        let lasting = self.lasting.take();
+        let is_chosen = |id| self.chosen.as_ref().is_some_and(|chosen| chosen.manifest.id == id);
+        self.is_outdated = !matches!(listing, Listing::Ready { id, .. } if is_chosen(id));
         let Listing::Ready { id, manifest_bytes, .. } = listing else { return Err(self.leave()) };
-        let mut settles_at = settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
-        if let Some(same) = self.chosen.as_mut().filter(|chosen| chosen.manifest.id == id) {
-            same.folder = self.resolved.clone();
+        let (folder, ground) = (self.resolved.clone(), ground_of(&details));
+        if let Some(same) = self.chosen.as_mut().filter(|_| !self.is_outdated) {
+            (same.folder, same.ground, self.going) = (folder, ground, None);
             return Ok(same.clone());
         }
+        let settles_at = details.settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
-        if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.folder == self.resolved) {
-            let [now, earlier] = [&manifest, &earlier.manifest].map(|it| (&it.entries, it.hashes_by_entry()));
-            if are_remains((now.0, &now.1), (earlier.0, &earlier.1)) {
+        let mut now = Chosen { folder, manifest, settles_at, ground, logs: details.logs };
+        let (has_shrunk, earlier_bytes, earlier_ground) = self.compare(&now);
+        if self.going.as_ref() == Some(&now.folder) {
+            let bytes = now.manifest.total_bytes();
+            if ground.is_none() || ground != earlier_ground || bytes == 0 {
+                self.going = None;
+                return Err(TransferError::Changed.into());
+            } else if lasting != Some(id) {
+                link.let_settle(Instant::now() + longest_pause(earlier_bytes.saturating_sub(bytes)))?;
+                self.lasting = Some(id);
                 return Err(self.leave());
             }
-            settles_at = Some(Instant::now() + SETTLING_TIME);
-        } else if self.glimpsed.take().is_some_and(|(folder, bytes)| {
-            folder == self.resolved && has_lost_most(manifest.total_bytes(), bytes)
-        }) {
+        } else if has_shrunk {
             return Err(self.leave());
+        } else if self
+            .chosen
+            .as_ref()
+            .is_some_and(|it| it.folder == now.folder && !now.only_adds_lines_to(it))
+        {
+            now.settles_at = Some(Instant::now() + SETTLING_TIME);
         }
-        Ok(self.chosen.insert(Chosen { folder: self.resolved.clone(), manifest, settles_at }).clone())
+        (self.going, self.glimpsed, self.is_outdated) = (None, None, false);
+        Ok(self.chosen.insert(now).clone())
+    }
+
+    /// Whether `now` may be only the remains of what its folder was, and the size and the ground of that.
+    fn compare(&self, now: &Chosen) -> (bool, u64, Ground) {
+        if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.folder == now.folder) {
+            let [new, old] = [now, earlier].map(|it| (&it.manifest.entries, it.manifest.hashes_by_entry()));
+            return (
+                are_remains((new.0, &new.1), (old.0, &old.1)),
+                earlier.manifest.total_bytes(),
+                earlier.ground,
+            );
+        }
+        let glimpsed = self.glimpsed.as_ref().filter(|(folder, ..)| *folder == now.folder);
+        glimpsed.map_or((false, 0, None), |&(_, bytes, ground)| {
+            (now.manifest.total_bytes() < bytes, bytes, ground)
+        })
     }
 
     fn leave(&mut self) -> AttemptError {
@@ -85,7 +130,7 @@ impl Origin {
     }
 
     /// Gives any listing but a pending one.
-    fn list(&mut self, link: &mut Link<'_>) -> Result<(Listing, Option<Duration>), AttemptError> {
+    fn list(&mut self, link: &mut Link<'_>) -> Result<(Listing, Details), AttemptError> {
         let mut survey = None;
         loop {
             let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
@@ -97,13 +142,18 @@ impl Origin {
                 self.server = Some(link.vouch_for(Ok(details.server))?);
             }
             self.resolved =
-                if let Listing::Ready { name, .. } = &listing { name.clone() } else { details.name };
-            let Listing::Pending(number) = listing else { return Ok((listing, details.settles_in)) };
+                if let Listing::Ready { name, .. } = &listing { name.clone() } else { details.name.clone() };
+            let Listing::Pending(number) = listing else { return Ok((listing, details)) };
             survey = Some(number);
-            self.glimpsed.take_if(|(folder, bytes)| *folder != self.resolved || *bytes < details.total_bytes);
-            self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes));
+            self.glimpsed
+                .take_if(|(folder, bytes, _)| *folder != self.resolved || *bytes <= details.total_bytes);
+            self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes, ground_of(&details)));
         }
     }
+}
+
+fn ground_of(details: &Details) -> Ground {
+    details.mounts.map(|mounts| (details.server, mounts))
 }
 
 fn fetch_manifest(link: &mut Link<'_>, id: ManifestId, bytes: usize) -> Result<Arc<Manifest>, AttemptError> {

@@ -84,6 +84,8 @@ impl Pull {
         let mut fetch = Fetch::new(link, draft, std::mem::take(&mut self.acquaintances));
         let fetched = fetch.run();
         self.origin.doubted = fetch.source_is_wrong.then_some(draft.holder.manifest.id);
+        self.origin.is_outdated =
+            fetch.source_is_wrong || fetch.is_outdated.unwrap_or(self.origin.is_outdated);
         self.acquaintances = fetch.crowd.acquaintances();
         match ({ fetch }.failed_write, fetched) {
             (Some(error), Err(AttemptError::Stale)) => self.on_draft(|_| Err(error.into())),
@@ -94,10 +96,12 @@ impl Pull {
     /// Fails unless the source still has `chosen`. Files that are added, or change where they have been sent, show in no other way.
     fn confirm(&mut self, link: &mut Link<'_>, chosen: &Chosen) -> Result<(), AttemptError> {
         chosen.settles_at.map_or(Ok(()), |at| link.let_settle(at))?;
-        // Hosts that pull together finish without their source.
-        let needs_source = chosen.settles_at.is_some() || !self.acquaintances.are_any();
-        match self.origin.look(link) {
-            Ok(now) if now.manifest.id == chosen.manifest.id => Ok(()),
+        // Hosts that pull together finish without their source, unless it has warned them.
+        let now = self.origin.look(link);
+        let needs_source =
+            chosen.settles_at.is_some() || self.origin.is_outdated || !self.acquaintances.are_any();
+        match now {
+            Ok(now) if now.only_adds_lines_to(chosen) => Ok(()),
             Ok(_) => Err(AttemptError::Stale),
             Err(AttemptError::Failed(error)) if error.is_an_outage() && !needs_source => Ok(()),
             Err(error) => Err(error),

@@ -15,7 +15,8 @@ use super::headway::Headway;
 use super::hub::tree_to_push;
 use super::manifest::{Manifest, Part};
 use super::parallel::{self, Stop};
-use super::survey::{Survey, SurveyError, Tree};
+use super::survey::{Survey, SurveyError};
+use super::tree::Tree;
 use super::window::Window;
 use super::wire::{self, MANIFEST_PART_BYTES, PUSH, Push, Stage};
 use crate::buffers::Buffers;
@@ -88,7 +89,7 @@ impl FolderPush {
     fn surveyed(&mut self, stop: Stop<'_>) -> Result<(&Tree, &Survey), SurveyError> {
         let tree = self.tree.take().map_or_else(|| self.open().map_err(SurveyError::Unreadable), Ok)?;
         let tree = self.tree.insert(tree);
-        let survey = self.survey.take().map_or_else(|| tree.survey(stop), Ok)?;
+        let survey = self.survey.take().map_or_else(|| tree.survey(None, |_| (), stop), Ok)?;
         Ok((tree, self.survey.insert(survey)))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use super::manifest::Manifest;
 use super::parallel::{self, Stop};
-use super::survey::Tree;
+use super::tree::Tree;
 use crate::buffers::Buffers;
 use crate::descriptors::is_shortage;
 use crate::lock;

@@ -1,14 +1,18 @@
-//! Policy: whether what has a folder's name is a new version of it, or only what a removal or a missing mount has left.
+//! Policy: whether what has a folder's name is surely a new version of it, or may be only what a removal or a missing mount has left.
 
 use std::collections::HashSet;
 use std::hash::Hash;
+use std::time::Duration;
 
 use super::manifest::{Entry, total_bytes};
+use crate::source::SETTLING_TIME;
+
+const FREED_BYTES_A_SECOND: u64 = 1 << 30;
 
 /// A folder's entries in order, and for each something that changes with its contents.
 pub type Contents<'a, T> = (&'a [Entry], &'a [T]);
 
-/// They are if some of the `earlier` entries have gone, and nothing is new, or most bytes have gone too, or a subfolder is bare.
+/// They may be if some of the `earlier` entries have gone, and nothing is new, or most bytes have gone too, or a subfolder is bare.
 pub fn are_remains<T: Eq + Hash>(
     (entries, stamps): Contents<'_, T>,
     (earlier, earlier_stamps): Contents<'_, T>,
@@ -18,7 +22,7 @@ pub fn are_remains<T: Eq + Hash>(
     };
     earlier.iter().any(|entry| find(entries, entry).is_none())
         && (entries.iter().zip(stamps).all(is_old)
-            || has_lost_most(total_bytes(entries), total_bytes(earlier))
+            || total_bytes(entries) < total_bytes(earlier) / 2
             || has_a_bare_subfolder((entries, stamps), (earlier, earlier_stamps)))
 }
 
@@ -44,6 +48,7 @@ fn find(among: &[Entry], entry: &Entry) -> Option<usize> {
     among.binary_search_by(|it| it.path.cmp(&entry.path)).ok()
 }
 
-pub fn has_lost_most(bytes: u64, earlier_bytes: u64) -> bool {
-    bytes < earlier_bytes / 2
+/// How long a removal that has taken so many bytes may show no further change. A file is freed after its name has gone.
+pub fn longest_pause(lost_bytes: u64) -> Duration {
+    2 * SETTLING_TIME + Duration::from_secs(lost_bytes / FREED_BYTES_A_SECOND)
 }

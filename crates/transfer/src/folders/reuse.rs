@@ -13,7 +13,7 @@ use rustix::fs::OFlags;
 use super::holder::Holder;
 use super::manifest::{Block, Manifest, Part};
 use super::parallel::{self, Stop};
-use super::survey::Tree;
+use super::tree::Tree;
 use crate::buffers::Buffers;
 use crate::descriptors::patiently;
 use crate::drafts::DRAFT_PREFIX;

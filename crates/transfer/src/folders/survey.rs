@@ -1,56 +1,42 @@
 //! Makes the manifest of a folder that is here.
 //!
 //! After it has been hashed, the folder must still have the same files in the same [versions](Source::ticket), or else the same
-//! hashes once more. Then at one moment it held exactly what the manifest says.
+//! hashes once more. Then at one moment it held exactly what the manifest says, but for later lines of its [logs].
 
-use std::fs::{File, Metadata};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
-use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use bytes::Bytes;
 
-use super::manifest::{Entry, Hash, MAX_ENTRIES, Manifest, Part, blocks_of, too_large, total_bytes};
+use super::logs::{self, Logs};
+use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::parallel::{self, Stop};
 use super::remains::are_remains;
-use crate::descriptors::{has_many_to_spare, is_shortage, patiently};
-use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
-use crate::file_times::unwritten_for;
-use crate::lease::Keeper;
-use crate::message::Ticket;
-use crate::page_cache::fresh_metadata;
-use crate::root::Root;
-use crate::scaffold::{MARK, Scaffold};
-use crate::store::if_found;
+use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
+use crate::descriptors::has_many_to_spare;
+use crate::message::{Ticket, hash_by_reading};
+use crate::source::hash_of;
 use crate::{Source, lock};
 
 /// A folder that changes during so many surveys in a row is still being written.
 pub const TRIES: usize = 3;
-/// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
-const AT_REST_AFTER: Duration = Duration::from_secs(1);
 /// One thread hashes so many blocks of a file for each opening of it.
 const BLOCKS_A_TASK: usize = 32;
-
-/// A folder, within another that its symbolic links cannot lead out of.
-pub struct Tree {
-    pub root: Dir,
-    pub path: PathBuf,
-    /// If there are any, links may lead only into these parts of the root.
-    pub bounds: Vec<PathBuf>,
-    /// If the root is served, it may be used only while its path leads to it.
-    pub served: Option<Arc<Root>>,
-    pub leases: Arc<Keeper>,
-}
 
 pub struct Survey {
     pub manifest: Arc<Manifest>,
     /// When the last of its files will have [settled](Source::settles_at).
     pub settles_at: Option<Instant>,
-    /// Of the file at each opening.
+    /// Of the file at each opening. For a log, they stand for the bytes that the manifest has.
     versions: Vec<Ticket>,
+    /// These two are as in [`Walk`].
+    written_at: Vec<Option<SystemTime>>,
+    pub mounts: u64,
+    pub logs: Logs,
 }
 
 pub enum SurveyError {
@@ -71,60 +57,40 @@ impl From<io::Error> for SurveyError {
     }
 }
 
-struct Walk {
-    entries: Vec<Entry>,
-    /// For each entry that is a file.
-    written_at: Vec<Option<SystemTime>>,
-    at_rest_at: Instant,
-}
-
 impl Tree {
-    pub fn of(folder: Dir) -> Self {
-        Self { root: folder, path: ".".into(), bounds: Vec::new(), served: None, leases: Arc::default() }
-    }
-
-    pub fn open(&self, path: &str) -> io::Result<File> {
-        // Opening a named pipe would otherwise wait for a writer.
-        self.open_as(path, libc::O_NONBLOCK)
-    }
-
-    fn open_as(&self, path: &str, flags: i32) -> io::Result<File> {
-        let mut options = OpenOptions::new();
-        options.read(true).custom_flags(flags);
-        patiently(|| self.root.open_with(self.admitted(path)?, &options)).map(cap_std::fs::File::into_std)
-    }
-
-    /// The way from the root to `path`, unless that leads out of bounds.
-    fn admitted(&self, path: &str) -> io::Result<PathBuf> {
-        self.served.as_deref().map(Root::folder).transpose()?;
-        if self.bounds.is_empty() {
-            return Ok(self.path.join(path));
+    /// It `tell`s what it has found before it hashes. A file whose times move, as when a backup links to it, is hashed again.
+    pub fn survey(
+        &self,
+        earlier: Option<&Survey>,
+        tell: impl Fn(&Walk),
+        stop: Stop<'_>,
+    ) -> Result<Survey, SurveyError> {
+        let logs = earlier.and_then(|it| logs::find(self, &it.manifest.entries, &it.logs, stop));
+        let (mut logs, mut entries) =
+            (logs.unwrap_or_default(), earlier.map(|it| it.manifest.entries.clone()));
+        loop {
+            let mut walk = self.dated_walk()?;
+            tell(&walk);
+            for (&log, named) in logs.iter().zip(entries.iter().cycle()) {
+                let entry = walk.entries.get_mut(log).filter(|entry| entry.path == named[log].path);
+                let entry = entry.ok_or(SurveyError::Changed)?;
+                entry.bytes = Some(logs::closed_length(self, &entry.path).ok_or(SurveyError::Changed)?);
+            }
+            match self.survey_as(&walk, &logs, stop) {
+                Err(SurveyError::Changed) => {}
+                result => return result,
+            }
+            let more = logs::find(self, &walk.entries, &logs, stop).filter(|found| !found.is_subset(&logs));
+            logs.extend(more.ok_or(SurveyError::Changed)?);
+            entries = Some(walk.entries);
         }
-        let real_path = self.root.canonicalize(self.path.join(path))?;
-        let is_within = self.bounds.iter().any(|bound| real_path.starts_with(bound));
-        if is_within { Ok(real_path) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
 
-    /// Reads `part`, and does not check it.
-    pub fn read(&self, manifest: &Manifest, part: Part, into: &mut [u8]) -> io::Result<()> {
-        manifest.layout(part).try_for_each(|(block, place)| {
-            let file = self.open(manifest.path_of(block))?;
-            std::os::unix::fs::FileExt::read_exact_at(&file, &mut into[place], manifest.blocks[block].offset)
-        })
-    }
-
-    /// A file whose times move, as when a backup links to it, is hashed again.
-    pub fn survey(&self, stop: Stop<'_>) -> Result<Survey, SurveyError> {
-        self.survey_telling(drop, stop)
-    }
-
-    /// The same, and it tells the folder's size before it hashes.
-    pub fn survey_telling(&self, tell_size: impl FnOnce(u64), stop: Stop<'_>) -> Result<Survey, SurveyError> {
-        let (walk, mut last) = (self.dated_walk()?, None);
-        tell_size(total_bytes(&walk.entries));
+    fn survey_as(&self, walk: &Walk, logs: &Logs, stop: Stop<'_>) -> Result<Survey, SurveyError> {
+        let mut last = None;
         for _ in 0..TRIES {
             let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
-            let scanned = self.scan(&walk.entries, Some(&hashes), stop);
+            let scanned = self.scan(&walk.entries, logs, Some(&hashes), stop);
             while Instant::now() < walk.at_rest_at && !stop() {
                 std::thread::sleep(AT_REST_AFTER / 100);
             }
@@ -132,7 +98,8 @@ impl Tree {
                 now if are_remains((&now.entries, &now.written_at), (&walk.entries, &walk.written_at)) => {
                     return Err(SurveyError::Shrinking);
                 }
-                now if now.entries != walk.entries || now.written_at != walk.written_at => {
+                now if !is_alike(&now.entries, &walk.entries, logs) => return Err(SurveyError::Changed),
+                now if !is_alike(&now.written_at, &walk.written_at, logs) => {
                     return Err(SurveyError::Changed);
                 }
                 _ => {}
@@ -142,109 +109,49 @@ impl Tree {
                 scanned => scanned?,
             };
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
-            let survey = Survey { manifest, settles_at, versions };
-            if last.replace(survey.manifest.id) == last || self.is_still(&survey, stop) {
+            let (written_at, mounts, logs) = (walk.written_at.clone(), walk.mounts, logs.clone());
+            let survey = Survey { manifest, settles_at, versions, written_at, mounts, logs };
+            if last.replace(survey.manifest.id) == last || self.holds(&survey, stop) {
                 return Ok(survey);
             }
         }
         Err(SurveyError::Changed)
     }
 
-    pub fn is_still(&self, Survey { manifest, versions, .. }: &Survey, stop: Stop<'_>) -> bool {
-        self.has_shape_of(manifest)
-            && self.scan(&manifest.entries, None, stop).is_ok_and(|(now, _)| now == *versions)
+    /// Whether it is just as `survey` found it.
+    pub fn is_still(&self, survey: &Survey, stop: Stop<'_>) -> bool {
+        (survey.logs.is_empty() || self.walk().is_ok_and(|now| now == survey.manifest.entries))
+            && self.holds(survey, stop)
+    }
+
+    /// The same, but its logs may have further lines.
+    fn holds(&self, Survey { manifest, versions, logs, .. }: &Survey, stop: Stop<'_>) -> bool {
+        self.walk().is_ok_and(|now| is_alike(&now, &manifest.entries, logs))
+            && self.scan(&manifest.entries, logs, None, stop).is_ok_and(|(now, _)| now == *versions)
+    }
+
+    /// The same, as far as names, lengths and times show. It opens no file.
+    pub fn seems_to_hold(&self, Survey { manifest, written_at, logs, .. }: &Survey) -> bool {
+        self.dated_walk().is_ok_and(|now| {
+            is_alike(&now.entries, &manifest.entries, logs) && is_alike(&now.written_at, written_at, logs)
+        })
     }
 
     /// Fails unless the folder still holds what `survey` found. That takes hashing only if a file's times have moved.
     pub fn confirm(&self, survey: &Survey, stop: Stop<'_>) -> Result<(), SurveyError> {
-        let is_same = self.is_still(survey, stop)
-            || self.walk()? == survey.manifest.entries
-                && self.survey(stop)?.manifest.id == survey.manifest.id;
-        if is_same { Ok(()) } else { Err(SurveyError::Changed) }
-    }
-
-    /// Whether it has the names and lengths of `manifest`, and no others.
-    pub fn has_shape_of(&self, manifest: &Manifest) -> bool {
-        self.walk().is_ok_and(|walk| walk == manifest.entries)
-    }
-
-    pub fn walk(&self) -> io::Result<Vec<Entry>> {
-        self.dated_walk().map(|walk| walk.entries)
-    }
-
-    /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
-    fn dated_walk(&self) -> io::Result<Walk> {
-        let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
-        let mut unchanged_for = AT_REST_AFTER;
-        while let Some(folder) = folders.pop() {
-            let items = match patiently(|| self.root.read_dir(self.admitted(&folder)?)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
-                    return Err(error);
-                }
-                items => if_found(items).map_err(naming(&folder))?,
+        let is_same = self.holds(survey, stop)
+            || logs::grown(&survey.manifest.entries, &self.walk()?).is_some() && {
+                let now = self.survey(Some(survey), |_| (), stop)?;
+                logs::only_adds_lines(&now.manifest, &now.logs, &survey.manifest)
             };
-            for item in items.into_iter().flatten() {
-                let name = item?
-                    .file_name()
-                    .into_string()
-                    .map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it")))?;
-                if name == MARK && Scaffold::at(&self.root, &self.admitted(&folder)?).is_some() {
-                    let path = folder.strip_suffix('/').ok_or(io::ErrorKind::NotFound)?;
-                    found.retain(|(entry, _): &(Entry, _)| entry.path != path);
-                }
-                if let Some(rest) = name.strip_prefix(DRAFT_PREFIX) {
-                    // What 0.1.0 left has fewer digits.
-                    if is_a_drafts_name(&name) || rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 16
-                    {
-                        continue;
-                    }
-                    return Err(io::Error::other(format!(
-                        "the name {:?} is reserved for drafts; rename it",
-                        folder + &name
-                    )));
-                }
-                let Some((entry, facts)) = self.look_at(folder.clone() + &name)? else { continue };
-                let written_at = facts.modified().ok().filter(|_| facts.is_file());
-                unchanged_for = unchanged_for.min(unwritten_for(&facts));
-                folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
-                found.push((entry, written_at));
-                if found.len() > MAX_ENTRIES {
-                    return Err(too_large());
-                }
-            }
-            let facts = self.open_as(&folder, libc::O_PATH).and_then(|folder| folder.metadata());
-            unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
-        }
-        found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
-        let (entries, written_at) = found.into_iter().unzip();
-        Ok(Walk { entries, written_at, at_rest_at: Instant::now() + (AT_REST_AFTER - unchanged_for) })
-    }
-
-    /// A circle of links ends at the kernel's limit on links in one path.
-    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Metadata)>> {
-        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| fresh_metadata(&file));
-        let facts = if_found(facts.map_err(|error| self.explain(error, &self.path.join(&path))));
-        let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
-        if !facts.is_file() && !facts.is_dir() {
-            return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
-        }
-        Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, facts)))
-    }
-
-    fn explain(&self, error: io::Error, path: &Path) -> io::Error {
-        if !is_shortage(&error) && self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
-            io::Error::other(format!(
-                "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed"
-            ))
-        } else {
-            error
-        }
+        if is_same { Ok(()) } else { Err(SurveyError::Changed) }
     }
 
     /// Opens every file, and fills any `hashes`. It gives the version at each opening, and when all will have settled.
     fn scan(
         &self,
         entries: &[Entry],
+        logs: &Logs,
         hashes: Option<&Mutex<Vec<Hash>>>,
         stop: Stop<'_>,
     ) -> io::Result<(Vec<Ticket>, Option<Instant>)> {
@@ -261,6 +168,24 @@ impl Tree {
         let (settles_at, keeps_leases) = (Mutex::new(None), AtomicBool::new(true));
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
             let (Entry { path, .. }, blocks) = tasks[task];
+            let ranges = blocks.iter().map(|(_, block)| block.offset..block.offset + u64::from(block.length));
+            let note = |found: io::Result<Vec<Bytes>>| {
+                let found = found.map_err(naming(path))?;
+                if let Some(mut hashes) = hashes.map(lock) {
+                    blocks
+                        .iter()
+                        .zip(&found)
+                        .for_each(|((block, _), hash)| hashes[*block].copy_from_slice(hash));
+                }
+                io::Result::Ok(found)
+            };
+            if blocks.first().is_some_and(|(_, block)| logs.contains(&(block.entry as usize))) {
+                let log = self.open(path).map_err(naming(path))?;
+                let read = |at, into: &mut [u8]| log.read_exact_at(into, at).map_err(changed_if_short);
+                let found = note(ranges.map(|range| hash_by_reading(&range, read)).collect())?;
+                lock(&versions)[task] = Ticket(hash_of(found));
+                return Ok(());
+            }
             let source = self.open(path).and_then(Source::of).map_err(naming(path))?;
             // A lease that is kept only saves hashing again, and takes a descriptor.
             if source.lease().is_some_and(|lease| lease.ticket.is_some()) && keeps_leases.load(Relaxed) {
@@ -274,12 +199,8 @@ impl Tree {
                 *latest = latest.max(Some(at));
             }
             lock(&versions)[task] = source.ticket();
-            let Some(hashes) = hashes else { return Ok(()) };
-            for &(number, block) in blocks {
-                let hash = source
-                    .hash(&(block.offset..block.offset + u64::from(block.length)))
-                    .map_err(naming(path))?;
-                lock(hashes)[number].copy_from_slice(&hash);
+            if hashes.is_some() {
+                note(ranges.map(|range| source.hash(&range)).collect())?;
             }
             Ok(())
         })?;
@@ -287,13 +208,16 @@ impl Tree {
     }
 }
 
-/// An error that may pass is left as it is. Any other loses its kind, since a missing file within a folder must not read as a
-/// missing folder.
-fn naming(path: &str) -> impl Fn(io::Error) -> io::Error {
-    move |error| {
-        if is_shortage(&error) || error.kind() == io::ErrorKind::StaleNetworkFileHandle {
-            return error;
-        }
-        io::Error::other(format!("cannot read {:?}: {error}", if path.is_empty() { "." } else { path }))
+/// Whether two lists, with an item for each entry, differ only at `logs`.
+fn is_alike<T: PartialEq>(one: &[T], other: &[T], logs: &Logs) -> bool {
+    one.len() == other.len()
+        && (0..one.len()).all(|entry| one[entry] == other[entry] || logs.contains(&entry))
+}
+
+fn changed_if_short(error: io::Error) -> io::Error {
+    if error.kind() == io::ErrorKind::UnexpectedEof {
+        io::ErrorKind::StaleNetworkFileHandle.into()
+    } else {
+        error
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::logs::Logs;
 use super::manifest::{ManifestId, Part};
 use crate::error::AttemptError;
 use crate::link::Link;
@@ -16,7 +17,8 @@ pub(super) use crate::message::{decode, encode};
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id and an offset in, and up to [`MANIFEST_PART_BYTES`] of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
-/// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out.
+/// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out, and then perhaps whether
+/// the folder seems to have changed.
 pub const JOIN: &str = "lanebreak.folder.join";
 /// A push's ticket and a [`Push`] in, and its [`Stage`] out.
 pub const PUSH: &str = "lanebreak.folder.push";
@@ -70,6 +72,10 @@ pub struct Details {
     pub settles_in: Option<Duration>,
     /// Of the folder that is being hashed, or zero.
     pub total_bytes: u64,
+    /// Stands for the mounts that the folder is on, in this run of the server.
+    pub mounts: Option<u64>,
+    /// Of the version that is ready.
+    pub logs: Logs,
 }
 
 #[derive(Default, Serialize, Deserialize)]

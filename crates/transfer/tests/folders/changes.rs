@@ -25,6 +25,12 @@ fn remove_the_last_shard(host: &Host) {
     fs::remove_file(host.path("model/shard-3")).unwrap();
 }
 
+/// Goes on with that removal, after a pause in which any other change would have settled.
+fn remove_the_rest_later(host: &Host) {
+    std::thread::sleep(Duration::from_secs(7));
+    (0..3).for_each(|shard| fs::remove_file(host.path(&format!("model/shard-{shard}"))).unwrap());
+}
+
 fn add_an_index(host: &Host) {
     write(host.path("model/index"), 10);
 }
@@ -40,6 +46,7 @@ fn a_pull_does_not_take_the_remains_of_its_folder_for_a_version() {
     let pull = client.pull(&server, "latest", "copy");
     has_begun(&pull);
     remove_the_last_shard(&server);
+    remove_the_rest_later(&server);
     let result = finish(pull);
     assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
     assert!(!client.path("copy").exists());
@@ -135,11 +142,10 @@ fn wait_for_a_reader(path: &Path) {
 #[test]
 fn a_removal_that_begins_while_a_folder_is_hashed_fails_its_copy() {
     let (host, other) = (sender(), Host::server(builder()));
-    let pulled = finish(during_the_survey(
-        &host,
-        || other.pull(&host, "model", "copy"),
-        || remove_the_last_shard(&host),
-    ));
+    let pull =
+        during_the_survey(&host, || other.pull(&host, "model", "copy"), || remove_the_last_shard(&host));
+    remove_the_rest_later(&host);
+    let pulled = finish(pull);
     assert!(matches!(pulled, Err(TransferError::Changed)), "{pulled:?}");
     let host = sender();
     let pushed = finish(during_the_survey(
@@ -336,38 +342,59 @@ fn a_subfolder_that_has_lost_every_file_is_no_version_unless_they_were_renamed()
     }
 }
 
-/// Adds a line to `log` five times a second during a copy. Gives nothing if the host was too busy to keep that up.
-fn amid_logging<T>(log: &Path, start: impl Fn() -> Transfer<T>) -> Option<Result<(), TransferError>> {
-    let append = || {
-        let (began, mut file) = (Instant::now(), fs::File::options().append(true).open(log).unwrap());
-        std::io::Write::write_all(&mut file, b"line\n").unwrap();
-        began
-    };
-    let (mut appended_at, mut copy, mut is_steady) = (append(), start(), true);
-    loop {
-        let result = lanebreak::block_for(std::pin::Pin::new(&mut copy), Duration::from_millis(200));
-        is_steady &= std::mem::replace(&mut appended_at, append()).elapsed() < Duration::from_millis(900);
-        if let Some(result) = result {
-            return is_steady.then(|| result.map(drop));
-        }
-    }
+#[test]
+fn a_folder_that_has_lost_a_file_for_good_arrives_without_it() {
+    let (client, server) = (Host::client(), sender());
+    let pull = || client.pull(&server, "model", "copy");
+    finish(during_the_survey(&server, pull, || remove_the_last_shard(&server))).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
 }
 
 #[test]
-fn a_small_folder_with_a_live_log_is_copied_between_two_lines() {
-    let push = |_| {
-        let (client, server) = (Host::client(), Host::server(builder()));
-        write(client.path("run/log"), 10);
-        let result = amid_logging(&client.path("run/log"), || client.push(&server, "run", "copy"))?;
-        Some((result, client, server))
-    };
-    let (result, client, server) = (0..20).find_map(push).expect("the log was never written steadily");
-    assert_eq!(result.is_ok(), server.path("copy").exists());
-    lanebreak_test_support::expect_failure(
-        "bug-a-folder-with-a-live-log-cannot-be-copied",
-        "Changed",
-        || result.unwrap(),
-    );
-    finish(client.push(&server, "run", "copy")).unwrap();
-    assert!(server.has("copy", &contents(&client.path("run"))));
+fn a_pull_does_not_take_a_folder_whose_volume_is_unmounted_under_a_live_server() {
+    lanebreak_test_support::in_own_network(|| {
+        let (client, server) = (Host::client(), sender());
+        write(server.path("volume/shard"), MIB);
+        write(server.path("model/rank1/not mounted"), 10);
+        assert!(sh(server.root.path(), "mount --bind volume model/rank1"));
+        let pull = client.pull(&server, "model", "copy");
+        has_begun(&pull);
+        assert!(sh(server.root.path(), "umount -l model/rank1"));
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    });
+}
+
+#[test]
+fn a_pull_whose_server_died_while_hashing_misses_no_volume_however_small() {
+    let (client, mut server) = (Host::client(), sender());
+    write(server.path("model/rank1/shard"), 1_000);
+    let second_request = answer_one_listing(&server);
+    let mut pull = client.pull(&server, "model", "copy");
+    let _unanswered = second_request.recv_timeout(Duration::from_secs(20)).unwrap();
+    server.endpoint.close();
+    assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+    fs::remove_file(server.path("model/rank1/shard")).unwrap();
+    write(server.path("model/rank1/.keep"), 0);
+    server.restart();
+    pull.resume();
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+}
+
+#[test]
+fn a_folder_that_loses_a_file_while_its_server_is_down_arrives_without_it() {
+    let (client, mut server) = (Host::client(), sender());
+    let mut pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    server.endpoint.close();
+    assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+    remove_the_last_shard(&server);
+    server.restart();
+    pull.resume();
+    let result = finish(pull);
+    assert_eq!(result.is_ok(), client.path("copy").exists());
+    expect_failure("bug-a-pull-fails-if-its-folder-shrinks-in-a-restart", "Changed", || _ = result.unwrap());
+    finish(client.pull(&server, "model", "copy")).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
 }

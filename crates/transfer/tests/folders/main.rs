@@ -6,6 +6,7 @@ mod changes;
 mod copying;
 mod crowds;
 mod limits;
+mod logs;
 mod outages;
 mod paths;
 mod peers;
@@ -54,6 +55,10 @@ fn names(folder: &Path) -> Vec<String> {
     );
     names.sort();
     names
+}
+
+fn sh(folder: &Path, line: &str) -> bool {
+    std::process::Command::new("sh").args(["-c", line]).current_dir(folder).output().unwrap().status.success()
 }
 
 fn eventually(what: &str, happened: impl Fn() -> bool) {

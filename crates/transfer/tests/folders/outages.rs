@@ -7,10 +7,6 @@ use lanebreak_test_support::{in_own_network, skip};
 
 use super::*;
 
-fn sh(folder: &Path, line: &str) -> bool {
-    Command::new("sh").args(["-c", line]).current_dir(folder).output().unwrap().status.success()
-}
-
 fn is_silent<T>(result: &Result<T, TransferError>) -> bool {
     matches!(result, Err(TransferError::Silent { .. }))
 }

@@ -73,3 +73,29 @@ fn drafts_of_every_release_are_left_out() {
     finish(client.push(&server, "model", "copy")).unwrap();
     assert!(names(&server.path("copy")).is_empty());
 }
+
+#[test]
+fn a_served_model_gives_its_own_blobs_of_a_hubs_shared_store_and_nothing_else_outside_it() {
+    let (client, server) = (Host::client(), Host::client());
+    for name in ["blobs/f5/f548", "token", "models--c--d/blobs/2e", "models--a--b/blobs/3d"] {
+        write(server.path(name), 10);
+    }
+    let (model, snapshot) = (server.path("models--a--b"), server.path("models--a--b/snapshots/main"));
+    fs::create_dir_all(&snapshot).and_then(|()| symlink("../../token", server.path("blobs/f5/f5"))).unwrap();
+    server.endpoint.serve(Folder::open(&model).unwrap());
+    let pull_with = |first: &str, second: &str| {
+        for (target, link) in [(first, snapshot.join("weights")), (second, model.join("blobs/1f"))] {
+            let _ = fs::remove_file(&link);
+            symlink(target, link).unwrap();
+        }
+        finish(client.pull(&server, "snapshots/main", "copy"))
+    };
+    let (own, shared) = ("../../blobs/1f", "../../blobs/f5/f548");
+    let others = ["token", "models--c--d/blobs/2e", "blobs/../token", "blobs/f5", "blobs/f5/f5", "blobs/"];
+    let others = others.map(|target| pull_with(own, &format!("../../{target}")));
+    for result in others.into_iter().chain([pull_with("../../../blobs/f5/f548", shared)]) {
+        assert!(result.as_ref().is_err_and(|error| error.to_string().contains("stay within")), "{result:?}");
+    }
+    pull_with(own, shared).unwrap();
+    assert!(client.has("copy", &contents(&snapshot)));
+}

@@ -94,3 +94,36 @@ fn a_puller_calls_its_peers_in_the_role_in_which_it_calls_its_source() {
     let roles = scene.roles.lock().unwrap().clone();
     assert!(roles.iter().all(|role| role.as_deref() == Some("reader")), "{roles:?}");
 }
+
+#[test]
+fn a_puller_in_a_crowd_does_not_finish_without_files_that_came_before_its_source_died() {
+    let (client, mut scene) = (Host::client(), Scene::new(builder, Duration::ZERO));
+    // The peer serves the same folder, and says what a source would. Its answers are passed on with one introduction.
+    let (peer, callers) = (scene._peer.address(), [(); 2].map(|()| Host::client()));
+    let (warn, warnings) = std::sync::mpsc::channel();
+    let introduce = move |request: Request| {
+        let join =
+            |host: &Host| host.endpoint.call(peer, "lanebreak.folder.join", request.body().clone()).wait();
+        let answer = join(&callers[0]).and(join(&callers[1])).unwrap();
+        let (_, rest) =
+            postcard::take_from_bytes::<(Vec<std::net::SocketAddr>, usize, usize)>(&answer).unwrap();
+        if rest == [1] {
+            let _ = warn.send(());
+        }
+        Ok([&*encode((vec![peer], 1_usize, 1_usize)), rest].concat().into())
+    };
+    scene.source.endpoint.handle("lanebreak.folder.join", Handler::blocking(introduce));
+    let mut pull = client.pull(&scene.source, "model", "copy");
+    scene.wait_until_the_peer_is_asked();
+    write(scene.source.path("model/index"), 10);
+    // It asks again only once it has read the last answer.
+    (0..2).for_each(|_| _ = warnings.recv_timeout(Duration::from_secs(10)));
+    scene.source.endpoint.close();
+    scene.peer_gives.store(true, SeqCst);
+    let result = pull.wait();
+    assert!(matches!(result, Err(TransferError::Silent { .. })), "{result:?}");
+    scene.source.restart();
+    pull.resume();
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&scene.source.path("model"))));
+}

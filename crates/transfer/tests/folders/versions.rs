@@ -234,11 +234,6 @@ fn a_folder_that_is_replaced_by_a_much_smaller_one_during_a_pull_arrives_as_that
     has_begun(&pull);
     let (here, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
     rustix::fs::renameat_with(here, server.path("model"), here, server.path("next"), swap).unwrap();
-    let result = finish(pull);
-    assert!(result.is_ok() || !client.path("copy").exists());
-    lanebreak_test_support::expect_failure("bug-a-pull-fails-if-its-folder-shrinks", "Changed", || {
-        assert!(!matches!(result, Err(TransferError::Changed)), "it ended as Changed");
-    });
-    finish(client.pull(&server, "model", "copy")).unwrap();
+    finish(pull).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
 }

@@ -107,8 +107,21 @@ fn a_backup_by_hard_links_fails_no_push_of_another_users_file() {
     with_another_users_writer(|host, _| {
         let (archive, source) = (Host::server(builder()), Source::file(host.path("spare-0")).unwrap());
         fs::hard_link(host.path("spare-0"), host.path("backup")).unwrap();
-        let result = finish(host.endpoint.push(archive.endpoint.address(), "copy", source));
-        assert_eq!(result.is_ok(), archive.path("copy").exists());
-        expect_failure("bug-a-backup-fails-the-push-of-an-unleased-file", "Changed", || _ = result.unwrap());
+        finish(host.endpoint.push(archive.endpoint.address(), "copy", source)).unwrap();
+        assert!(archive.path("copy").exists());
+    });
+}
+
+#[test]
+fn a_folder_with_another_users_live_log_is_copied() {
+    with_another_users_writer(|host, _| {
+        fs::create_dir(host.path("run")).unwrap();
+        fs::rename(host.path("spare-0"), host.path("run/log")).unwrap();
+        let archive = Host::server(builder());
+        let result = crate::logs::amid_steady_writes(&host.path("run/log"), b"line\n", |name| {
+            host.push(&archive, "run", name)
+        });
+        assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
+        expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
     });
 }

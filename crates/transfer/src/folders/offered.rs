@@ -1,0 +1,75 @@
+//! One version that a server offers, and the hosts that pull it.
+//!
+//! Hosts that pull together can finish without their source, and so without its last word. So while they pull, it keeps looking at
+//! the folder, and tells them if that has changed.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use super::holder::Holder;
+use super::members::{JOIN_EVERY, Members};
+use super::survey::Survey;
+use super::tree::Tree;
+use super::wire::Introductions;
+use crate::lock;
+
+/// The rest between two looks is so many times as long as a look, at least.
+const RESTS_A_LOOK: u32 = 4;
+
+pub struct Offered {
+    pub holder: Arc<Holder>,
+    survey: Mutex<Arc<Survey>>,
+    members: Mutex<Members>,
+    lookout: Mutex<Lookout>,
+}
+
+struct Lookout {
+    /// `None` during a look.
+    due_at: Option<Instant>,
+    has_seen_a_change: bool,
+}
+
+impl Offered {
+    pub fn new(tree: Tree, survey: Survey) -> Self {
+        let now = Instant::now();
+        Self {
+            holder: Holder::of_all(survey.manifest.clone(), tree).into(),
+            survey: Arc::new(survey).into(),
+            members: Members::new(now).into(),
+            lookout: Lookout { due_at: Some(now), has_seen_a_change: false }.into(),
+        }
+    }
+
+    pub fn survey(&self) -> Arc<Survey> {
+        lock(&self.survey).clone()
+    }
+
+    /// For a survey that has found the same version.
+    pub fn renew(&self, survey: Survey) {
+        *lock(&self.survey) = survey.into();
+    }
+
+    /// It also says whether the folder seems to have changed, and waits for no disk.
+    pub fn join(self: &Arc<Self>, host: SocketAddr, is_pulling: bool) -> (Introductions, bool) {
+        self.holder.make_offers();
+        let (mut members, now) = (lock(&self.members), Instant::now());
+        if !members.sweep(now) {
+            self.holder.forget_what_was_given();
+        }
+        let (introductions, mut lookout) = (members.join(host, is_pulling, now), lock(&self.lookout));
+        if introductions.others > 0 && lookout.due_at.is_some_and(|at| at <= now) {
+            let offered = self.clone();
+            let look = std::thread::Builder::new().name("lb-lookout".into()).spawn(move || offered.look());
+            lookout.due_at.take_if(|_| look.is_ok());
+        }
+        (introductions, lookout.has_seen_a_change)
+    }
+
+    fn look(&self) {
+        let began = Instant::now();
+        let has_seen_a_change = !self.holder.tree.seems_to_hold(&self.survey());
+        let rest = Duration::max(JOIN_EVERY, RESTS_A_LOOK * began.elapsed());
+        *lock(&self.lookout) = Lookout { due_at: Some(Instant::now() + rest), has_seen_a_change };
+    }
+}

@@ -1,0 +1,173 @@
+//! A folder that is here: how its files are opened and listed, and where its links may lead.
+
+use std::collections::BTreeSet;
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+
+use super::hub::open_shared_blob;
+use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
+use crate::descriptors::{is_shortage, patiently};
+use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
+use crate::file_times::unwritten_for;
+use crate::lease::Keeper;
+use crate::locality::mount_of;
+use crate::page_cache::fresh_metadata;
+use crate::root::Root;
+use crate::scaffold::{MARK, Scaffold};
+use crate::source::hash_of;
+use crate::store::if_found;
+
+/// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
+pub const AT_REST_AFTER: Duration = Duration::from_secs(1);
+
+/// A folder, within another that its symbolic links cannot lead out of.
+pub struct Tree {
+    pub root: Dir,
+    pub path: PathBuf,
+    /// If the root is a model in a [hub's cache](super::hub), the blobs that it shares with others.
+    pub shared_blobs: Option<Dir>,
+    /// If the root is served, it may be used only while its path leads to it.
+    pub served: Option<Arc<Root>>,
+    pub leases: Arc<Keeper>,
+}
+
+pub struct Walk {
+    pub entries: Vec<Entry>,
+    /// For each entry that is a file.
+    pub written_at: Vec<Option<SystemTime>>,
+    pub at_rest_at: Instant,
+    /// Stands for the set of mounts that its folders are on.
+    pub mounts: u64,
+}
+
+impl Tree {
+    pub fn of(folder: Dir) -> Self {
+        Self { root: folder, path: ".".into(), shared_blobs: None, served: None, leases: Arc::default() }
+    }
+
+    pub fn open(&self, path: &str) -> io::Result<File> {
+        // Opening a named pipe would otherwise wait for a writer.
+        self.open_as(path, libc::O_NONBLOCK)
+    }
+
+    fn open_as(&self, path: &str, flags: i32) -> io::Result<File> {
+        let mut options = OpenOptions::new();
+        options.read(true).custom_flags(flags);
+        patiently(|| {
+            let path = self.way_to(path)?;
+            self.root.open_with(&path, &options).or_else(|error| match &self.shared_blobs {
+                Some(blobs) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    open_shared_blob(&self.root, &path, blobs, &options)?.ok_or(error)
+                }
+                _ => Err(error),
+            })
+        })
+        .map(cap_std::fs::File::into_std)
+    }
+
+    /// From the root.
+    fn way_to(&self, path: &str) -> io::Result<PathBuf> {
+        self.served.as_deref().map(Root::folder).transpose()?;
+        Ok(self.path.join(path))
+    }
+
+    /// Reads `part`, and does not check it.
+    pub fn read(&self, manifest: &Manifest, part: Part, into: &mut [u8]) -> io::Result<()> {
+        manifest.layout(part).try_for_each(|(block, place)| {
+            let file = self.open(manifest.path_of(block))?;
+            std::os::unix::fs::FileExt::read_exact_at(&file, &mut into[place], manifest.blocks[block].offset)
+        })
+    }
+
+    pub fn walk(&self) -> io::Result<Vec<Entry>> {
+        self.dated_walk().map(|walk| walk.entries)
+    }
+
+    /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
+    pub fn dated_walk(&self) -> io::Result<Walk> {
+        let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
+        let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeSet::new());
+        while let Some(folder) = folders.pop() {
+            let items = match patiently(|| self.root.read_dir(self.way_to(&folder)?)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
+                    return Err(error);
+                }
+                items => if_found(items).map_err(naming(&folder))?,
+            };
+            for item in items.into_iter().flatten() {
+                let name = item?
+                    .file_name()
+                    .into_string()
+                    .map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it")))?;
+                if name == MARK && Scaffold::at(&self.root, &self.way_to(&folder)?).is_some() {
+                    let path = folder.strip_suffix('/').ok_or(io::ErrorKind::NotFound)?;
+                    found.retain(|(entry, _): &(Entry, _)| entry.path != path);
+                }
+                if let Some(rest) = name.strip_prefix(DRAFT_PREFIX) {
+                    // What 0.1.0 left has fewer digits.
+                    if is_a_drafts_name(&name) || rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 16
+                    {
+                        continue;
+                    }
+                    return Err(io::Error::other(format!(
+                        "the name {:?} is reserved for drafts; rename it",
+                        folder + &name
+                    )));
+                }
+                let Some((entry, facts)) = self.look_at(folder.clone() + &name)? else { continue };
+                let written_at = facts.modified().ok().filter(|_| facts.is_file());
+                unchanged_for = unchanged_for.min(unwritten_for(&facts));
+                folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
+                found.push((entry, written_at));
+                if found.len() > MAX_ENTRIES {
+                    return Err(too_large());
+                }
+            }
+            let folder = self.open_as(&folder, libc::O_PATH);
+            mounts.extend(folder.as_ref().map(mount_of));
+            let facts = folder.and_then(|folder| folder.metadata());
+            unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
+        }
+        found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
+        let (entries, written_at) = found.into_iter().unzip();
+        let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
+        Ok(Walk { entries, written_at, at_rest_at, mounts: hash_of(mounts) })
+    }
+
+    /// A circle of links ends at the kernel's limit on links in one path.
+    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Metadata)>> {
+        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| fresh_metadata(&file));
+        let facts = if_found(facts.map_err(|error| self.explain(error, &self.path.join(&path))));
+        let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
+        if !facts.is_file() && !facts.is_dir() {
+            return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
+        }
+        Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, facts)))
+    }
+
+    fn explain(&self, error: io::Error, path: &Path) -> io::Error {
+        if !is_shortage(&error) && self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
+            io::Error::other(format!(
+                "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed"
+            ))
+        } else {
+            error
+        }
+    }
+}
+
+/// An error that may pass is left as it is. Any other loses its kind, since a missing file within a folder must not read as a
+/// missing folder.
+pub fn naming(path: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        if is_shortage(&error) || error.kind() == io::ErrorKind::StaleNetworkFileHandle {
+            return error;
+        }
+        io::Error::other(format!("cannot read {:?}: {error}", if path.is_empty() { "." } else { path }))
+    }
+}
