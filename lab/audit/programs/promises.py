@@ -113,6 +113,7 @@ TABLE = [
     ("P184", "check.ready", "watching"),
     ("P185", "folder.right folder.whole check.durable check.refusal", "checkpoints trees"),
     ("P185", "folder.needless", "trees"),
+    ("P185", "folder.right folder.whole folder.needless check.durable", "chores writebacks blackouts"),
     ("P186", "folder.needless check.shared process.hang process.lives", "checkpoints"),
     ("P187", "check.confined", "trees"),
     ("P210", "check.late", "cases"),

@@ -44,13 +44,13 @@ def write_folder(folder, files):
 class Copy:
     """`lands` is where the copy appears. It is `owed` success, and may bring one of `versions`, or else a published one."""
 
-    def __init__(self, source, to, lands=None, options=(), owed=True, **fields):
+    def __init__(self, source, to, lands=None, options=(), owed=True, inside=(), **fields):
         self.lands, self.said = Path(lands or to), ""
         self.entry = Entry(
             "copy", name=str(self.lands), before=digest_of_folder(self.lands), owed=owed, **fields
         )
         self.process = subprocess.Popen(
-            [os.environ["AUDIT_COMMAND"], "cp", "-r", *options, "--", source, to],
+            [*inside, os.environ["AUDIT_COMMAND"], "cp", "-r", *options, "--", source, to],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,

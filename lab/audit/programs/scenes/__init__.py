@@ -1,6 +1,6 @@
 """The scenes, by name, worst harm first. Each is a function that is given a `Stage`."""
 
-from scenes import caches, cases, exchanges, folders, operating, pools, quarters, services, storage
+from scenes import caches, cases, exchanges, folders, operating, pools, quarters, services, storage, upkeep
 
 SCENES = {
     scene.__name__: scene
@@ -16,7 +16,7 @@ SCENES = {
             storage.forks,
             storage.movers,
         ),
-        *(folders.checkpoints, folders.trees),
+        *(folders.checkpoints, folders.trees, upkeep.chores, upkeep.writebacks, upkeep.blackouts),
         *(caches.caches, caches.epochs, caches.witnesses, caches.connector),
         *(
             exchanges.proxies,
