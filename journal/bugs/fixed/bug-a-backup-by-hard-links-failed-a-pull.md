@@ -14,7 +14,7 @@ The file's change time moved, which failed its hashing. The survey tried again o
 
 A survey hashes again, up to three times, if no name, length or time of writing has changed. For a pull, the server also begins again after any other change but a removal.
 
-A local file whose lease stands has not been written to, so its time of change no longer counts, unless it has lost its last name. [Without a lease, a file's push still fails](../open/bug-a-backup-fails-the-push-of-an-unleased-file.md).
+A local file whose lease stands has not been written to, so its time of change no longer counts, unless it has lost its last name. [A file without a lease was mended later](bug-a-backup-fails-the-push-of-an-unleased-file.md).
 
 ## Test
 

@@ -20,4 +20,9 @@ In `folders/remains.rs`, a folder is also remains if a subfolder is still there 
 
 ## Cost
 
-A pull [fails, and must be run again](../open/bug-a-pull-fails-if-its-folder-shrinks.md), if all of a subfolder's files are deliberately removed during it, though others take their place.
+A pull [fails, and must be run again](bug-a-pull-fails-if-its-folder-shrinks.md), if all of a subfolder's files are deliberately removed during it, though others take their place.
+
+## Before the first manifest
+
+If the server died while it hashed, the pull knew only the folder's size, and took anything over half of that. Now any smaller size after a restart fails it.
+`a_pull_whose_server_died_while_hashing_misses_no_volume_however_small` failed without that.

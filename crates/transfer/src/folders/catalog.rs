@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use super::hub::tree_within;
 use super::manifest::{ManifestId, total_bytes};
 use super::offered::Offered;
 use super::parallel::Stop;
@@ -163,8 +162,12 @@ impl Catalog {
 
     fn survey(&self, path: &Path, earlier: Option<Arc<Offered>>, stop: Stop<'_>) -> Surveyed {
         let root = self.root.folder()?.try_clone()?;
-        let tree =
-            Tree { served: Some(self.root.clone()), leases: self.leases.clone(), ..tree_within(root, path)? };
+        let tree = Tree {
+            served: Some(self.root.clone()),
+            leases: self.leases.clone(),
+            path: path.into(),
+            ..Tree::of(root)
+        };
         for tries in 0..TRIES {
             if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
                 return Ok(earlier);

@@ -1,4 +1,4 @@
-//! The one way in which a link may lead out of a folder that is pushed or served. Any other could give away any file.
+//! The one way in which a link may lead out of a folder that is pushed. Any other could give away any file of the sender's.
 //!
 //! A model hub's cache keeps a folder as `MODEL/snapshots/REVISION`, with links into `MODEL/blobs`. A blob there may itself be a
 //! link, `../../blobs/XX/HASH`, into a store beside `MODEL` that all models share. Only such a link is followed out of `MODEL`,
@@ -13,7 +13,7 @@ use cap_std::fs::{Dir, File, OpenOptions};
 use super::tree::Tree;
 use crate::descriptors::is_shortage;
 
-const SNAPSHOTS: &str = "snapshots";
+pub const SNAPSHOTS: &str = "snapshots";
 const BLOBS: &str = "blobs";
 
 /// `folder` was opened by `path`.
@@ -21,22 +21,12 @@ pub fn tree_to_push(folder: Dir, path: &Path) -> io::Result<Tree> {
     let path = real_path(&folder).or_else(|_| path.canonicalize()).unwrap_or_default();
     let snapshots = path.ancestors().find(|it| it.ends_with(SNAPSHOTS) && it.with_file_name(BLOBS).is_dir());
     let Some(model) = snapshots.and_then(Path::parent) else { return Ok(Tree::of(folder)) };
-    let within = path.strip_prefix(model).expect("it is an ancestor");
-    tree_within(Dir::open_ambient_dir(model, cap_std::ambient_authority())?, within)
-}
-
-/// The folder at `path`, which has no link in it.
-pub fn tree_within(root: Dir, path: &Path) -> io::Result<Tree> {
+    let open = |path: &Path| Dir::open_ambient_dir(path, cap_std::ambient_authority());
     // The hub names a model's folder like `models--OWNER--NAME`.
-    let is_a_model =
-        |name: &str| ["models--", "datasets--", "spaces--"].iter().any(|it| name.starts_with(it));
-    let model =
-        real_path(&root).ok().filter(|it| it.file_name().is_some_and(|it| is_a_model(&it.to_string_lossy())));
-    let open =
-        |model: PathBuf| Dir::open_ambient_dir(model.with_file_name(BLOBS), cap_std::ambient_authority());
-    let shared_blobs =
-        model.filter(|_| path.starts_with(SNAPSHOTS)).map_or(Ok(None), |it| if_any(open(it)))?;
-    Ok(Tree { path: path.into(), shared_blobs, ..Tree::of(root) })
+    let is_in_a_cache = model.file_name().is_some_and(|name| name.to_string_lossy().contains("--"));
+    let shared_blobs = if_any(open(&model.with_file_name(BLOBS)))?.filter(|_| is_in_a_cache);
+    let path = path.strip_prefix(model).expect("it is an ancestor").into();
+    Ok(Tree { path, shared_blobs, ..Tree::of(open(model)?) })
 }
 
 /// Opens the shared blob that `path` leads to, if it is a link to one of `model`'s blobs, and that is a link into `shared`.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
-use super::hub::open_shared_blob;
+use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
@@ -152,8 +152,10 @@ impl Tree {
 
     fn explain(&self, error: io::Error, path: &Path) -> io::Error {
         if !is_shortage(&error) && self.root.symlink_metadata(path).is_ok_and(|facts| facts.is_symlink()) {
+            let is_a_snapshot = self.served.is_some() && path.starts_with(SNAPSHOTS);
+            let advice = if is_a_snapshot { ", so serve a model hub's whole cache" } else { "" };
             io::Error::other(format!(
-                "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed"
+                "this link cannot be followed ({error}); it must be relative, and stay within the folder that is served or pushed{advice}"
             ))
         } else {
             error
