@@ -9,17 +9,20 @@
 use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
 use lanebreak_proto::{Damage, Keys, ParseKeyError, Time};
 
 use crate::BindError;
 use crate::express::{Lanes, Reload};
+use crate::roles::Freshness;
 
 const READ_EVERY: Duration = Duration::from_millis(250);
+/// How often the clock is looked at during a reading.
+const TICK: Duration = Duration::from_millis(100);
 /// A new text counts once it is still the same after this long. The first lines of a file are a valid file too.
 const SETTLE_FOR: Duration = Duration::from_millis(100);
 /// While the file keeps changing, a key is gone once so many readings in a row lack it. They fit in the promised second.
@@ -50,8 +53,7 @@ impl KeyFile {
 
     /// Comments may be in any encoding.
     fn read(path: PathBuf) -> Self {
-        let text = lanebreak_udp::read_without_descriptors(&path)
-            .map(|bytes| String::from_utf8_lossy(&bytes).into());
+        let text = crate::paths::read_afresh(&path).map(|bytes| String::from_utf8_lossy(&bytes).into());
         Self { text: text.map_err(|error| error.to_string()), path }
     }
 
@@ -70,16 +72,12 @@ impl KeyFile {
         let (sender, reloads) = mpsc::channel();
         lanes.key_reloads.get_or_init(|| sender);
         lanes.keyring.freshness.confirm(lanes.clock.now());
-        let lanes = Arc::downgrade(lanes);
-        thread::Builder::new().name("lb-keys".into()).spawn(move || self.run(&lanes, &reloads)).map(drop)
+        let (reader, weak) = (Reader::start(self.path.clone(), lanes)?, Arc::downgrade(lanes));
+        spawn("lb-keys", lanes, move || self.run(&weak, &reader, &reloads))
     }
 
-    fn run(mut self, lanes: &Weak<Lanes>, reloads: &Receiver<Reload>) {
+    fn run(mut self, lanes: &Weak<Lanes>, reader: &Reader, reloads: &Receiver<Reload>) {
         let open_lanes = || lanes.upgrade().filter(|lanes| !lanes.is_closed());
-        lanes
-            .upgrade()
-            .map(|lanes| lanes.settings.on_thread_start.clone())
-            .inspect(|hook| hook(crate::Role::Worker));
         // The latest readings of a file that has not settled.
         let (mut changing, mut reload) = (VecDeque::<Reading>::new(), None);
         loop {
@@ -89,19 +87,19 @@ impl KeyFile {
             }
             // Dropping the endpoint ends that wait, and then it must open no file.
             let Some(freshness) = open_lanes().map(|lanes| lanes.keyring.freshness.clone()) else { return };
-            let identify = || self.path.metadata().ok().map(|facts| (facts.ino(), facts.created().ok()));
-            let (file, identity) = freshness.during(|| (Self::read(self.path.clone()), identify()));
+            let Some(((file, identity), ended)) = reader.read(&freshness) else { return };
             let Some(lanes) = open_lanes() else { return };
+            let at = lanes.clock.now() - ended.elapsed();
             if file == *changing.back().map_or(&self, |last| &last.file) {
                 // Though it is as before, keys may have left it meanwhile.
                 if !std::mem::take(&mut changing).is_empty() || reload.is_some() {
                     self = file;
                     self.apply(&lanes, reload.take());
                 }
-                freshness.confirm(lanes.clock.now());
+                freshness.confirm(at);
                 continue;
             }
-            changing.push_back(Reading { file, identity, at: lanes.clock.now() });
+            changing.push_back(Reading { file, identity, at });
             if changing.len() == GONE_AFTER_READINGS {
                 let is_being_written = changing.iter().all(|reading| reading.identity == identity);
                 let damage = is_being_written.then_some(Damage::Unfinished);
@@ -113,8 +111,7 @@ impl KeyFile {
     }
 
     fn damage(&self) -> Option<Damage> {
-        let has_ended = self.text.as_ref().is_ok_and(|text| text.ends_with(['\n', '\r']));
-        self.keys().is_err().then_some(if has_ended { Damage::BadLine } else { Damage::Unfinished })
+        Damage::of(self.text.as_ref().ok()?)
     }
 
     fn apply(&self, lanes: &Arc<Lanes>, reload: Option<Reload>) {
@@ -129,10 +126,54 @@ impl KeyFile {
     }
 }
 
+/// It changes when the file is replaced, and not when that is written in place.
+type Identity = Option<(u64, Option<SystemTime>)>;
+
+/// A thread that does the reading. The one that waits for it can so tell a slow file from a pause of the process.
+struct Reader {
+    ask: Sender<()>,
+    answers: Receiver<(KeyFile, Identity)>,
+}
+
+impl Reader {
+    fn start(path: PathBuf, lanes: &Lanes) -> io::Result<Self> {
+        let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        spawn("lb-keys-reader", lanes, move || {
+            let identify = || path.metadata().ok().map(|facts| (facts.ino(), facts.created().ok()));
+            _ = asked.iter().try_for_each(|()| answer.send((KeyFile::read(path.clone()), identify())));
+        })?;
+        Ok(Self { ask, answers })
+    }
+
+    /// A reading in which the process was not paused, and when it ended. Keys that are fresh stay so while the file is slow.
+    fn read(&self, freshness: &Freshness) -> Option<((KeyFile, Identity), Instant)> {
+        self.ask.send(()).ok()?;
+        let (mut ticked_at, mut was_paused) = (Instant::now(), false);
+        loop {
+            let (answer, now) = (self.answers.recv_timeout(TICK), Instant::now());
+            let waited = now - std::mem::replace(&mut ticked_at, now);
+            match waited > TICK + READ_EVERY {
+                true => was_paused = true,
+                false => freshness.extend(waited),
+            }
+            match answer {
+                Ok(_) if std::mem::take(&mut was_paused) => self.ask.send(()).ok()?,
+                Ok(answer) => return Some((answer, now)),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+        }
+    }
+}
+
+fn spawn(name: &str, lanes: &Lanes, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let hook = lanes.settings.on_thread_start.clone();
+    thread::Builder::new().name(name.into()).spawn(move || (hook(crate::Role::Worker), work()).1).map(drop)
+}
+
 struct Reading {
     file: KeyFile,
-    /// It changes when the file is replaced, and not when that is written in place.
-    identity: Option<(u64, Option<SystemTime>)>,
+    identity: Identity,
     at: Time,
 }
 

@@ -13,3 +13,15 @@ pub fn lasting_path(path: &Path) -> io::Result<PathBuf> {
     whole.extend(parts);
     Ok(whole)
 }
+
+/// Reads a file that is followed. An NFS client remembers where a name leads for up to a minute, unless it learns that the folder
+/// has changed. So the server is first asked about each folder on the way.
+pub(crate) fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    let real = path.canonicalize().ok().filter(|real| real != path);
+    for folder in real.as_deref().into_iter().chain([path]).flat_map(|path| path.ancestors().skip(1)) {
+        // If this fails, the read tells why.
+        _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+    }
+    lanebreak_udp::read_without_descriptors(path)
+}

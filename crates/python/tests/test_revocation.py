@@ -7,6 +7,7 @@ import sys
 import textwrap
 import threading
 import time
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -206,7 +207,7 @@ def test_a_request_that_waited_through_a_pause_does_not_start_if_its_key_was_rem
         assert server.communicate()[0] == ""
 
 
-def test_a_server_that_was_paused_amid_a_reading_runs_no_call_of_a_key_removed_meanwhile(keys, request):
+def test_a_server_that_was_paused_amid_a_reading_runs_no_call_of_a_key_removed_meanwhile(keys):
     command, path = [sys.executable, "-c", textwrap.dedent(PAUSED_SERVER)], os.environ["LANEBREAK_KEY_FILE"]
     with (
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server,
@@ -228,11 +229,13 @@ def test_a_server_that_was_paused_amid_a_reading_runs_no_call_of_a_key_removed_m
                 os.waitpid(server.pid, os.WUNTRACED)
                 rewrite(keys["writer"])
                 time.sleep(1.1)
+                # The call waits in the server's socket.
+                served = futures.ThreadPoolExecutor(1).submit(is_served, reader)
+                time.sleep(0.05)
             finally:
                 server.send_signal(signal.SIGCONT)
-            was_served = is_served(reader)
+        was_served = served.result()
         eventually(lambda: not is_served(reader))
         assert is_served(writer)
         server.communicate()
-    request.applymarker(pytest.mark.xfail(reason="bug-a-pause-amid-a-reading-lets-a-removed-key-in"))
     assert not was_served

@@ -47,3 +47,6 @@ Three more tests failed before that. So a file's last key that is removed in pla
 A second review found more (again-2): a cut file in which the last key had moved to the top, and one that ended with the fetcher's error. Both shut out the later roles.
 A key is now gone from a damaged text only if its old neighbours are there in order, or it alone is missing at one end. The test is `a_cut_file_removes_no_key_though_one_has_moved_up_or_an_error_follows`.
 An error that stands in the place of exactly one key still removes that key, since a mistyped replacement looks the same.
+
+A third review (admin-1) showed that this went too far. A typo anywhere made the text count as cut, so two keys that left one end survived, and so did one that left a sorted file.
+A cut spoils only the end. A text whose last line is a key's, even with a slip, is now whole. A key behind `//` or `;` is gone too. The test is `a_whole_file_with_a_slip_loses_every_key_that_has_left_it`.

@@ -38,16 +38,9 @@ impl Freshness {
         self.renewed.notify_all();
     }
 
-    /// Keys that are fresh stay so during `read`, which may hang.
-    pub fn during<T>(&self, read: impl FnOnce() -> T) -> T {
-        let left = Time(self.until.load(Acquire)) - self.clock.now();
-        if left.is_zero() {
-            return read();
-        }
-        self.confirm(Time::NEVER);
-        let output = read();
-        self.until.store((self.clock.now() + left).0, Release);
-        output
+    /// The file has been slow for so long, which does not count.
+    pub fn extend(&self, time: Duration) {
+        _ = self.until.fetch_update(Release, Acquire, |until| until.checked_add(time.as_nanos() as u64));
     }
 
     #[inline]

@@ -34,7 +34,7 @@ pub(super) fn follow(service: &Service, path: &Path) -> Result<(), ServiceError>
 
 fn read(path: &Path) -> Result<String, String> {
     let bytes = fs::metadata(path).and_then(|found| match found.is_file() && found.len() <= MAX_FILE_BYTES {
-        true => lanebreak_udp::read_without_descriptors(path),
+        true => crate::paths::read_afresh(path),
         false => Err(io::Error::other(format!("give a plain file of at most {} MiB", MAX_FILE_BYTES >> 20))),
     });
     String::from_utf8(bytes.map_err(|error| error.to_string())?)

@@ -266,3 +266,22 @@ fn a_file_whose_writer_rests_between_two_lines_keeps_its_later_keys() {
         assert!(halfway, "the later key was shut out")
     });
 }
+
+#[test]
+fn a_whole_file_with_a_slip_loses_every_key_that_has_left_it() {
+    let lines = |keys: &[u8]| String::from_iter(keys.iter().map(|&key| format!("role{key} {}\n", hex(key))));
+    let slip = format!("new {}\n", &hex(9)[1..]);
+    for (text, kept) in [
+        (slip.clone() + &lines(&[3, 4]), &[3, 4][..]),
+        (lines(&[1, 2]) + &slip, &[1, 2]),
+        (lines(&[4, 3]) + &slip + &lines(&[1]), &[1, 3, 4]),
+        (slip.clone() + lines(&[1, 2, 3]).trim_end(), &[1, 2, 3]),
+        (format!("// {}; {}{}", lines(&[1]), lines(&[2]), lines(&[3, 4])), &[3, 4]),
+        (format!("{}// {}", lines(&[1, 2, 3]), lines(&[4])), &[1, 2, 3]),
+    ] {
+        let server = Server::with(&lines(&[1, 2, 3, 4]));
+        server.replace(&text);
+        server.reload();
+        assert_eq!(Vec::from_iter((1..=4).filter(|&key| server.accepts(key))), kept, "{text}");
+    }
+}

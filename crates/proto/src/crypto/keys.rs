@@ -158,7 +158,9 @@ impl Keys {
     #[doc(hidden)]
     pub fn less_those_gone_from(&self, text: &str, damage: Option<Damage>) -> Option<Self> {
         const NOT_IN_THE_FILE: usize = usize::MAX;
-        let (place_of, line_of) = (finder_in([text].into_iter()), finder_in(lines_without_comments(text)));
+        let is_meant = |line: &&str| !line.trim_start().starts_with(['/', ';']);
+        let (place_of, line_of) =
+            (finder_in([text].into_iter()), finder_in(lines_without_comments(text).filter(is_meant)));
         let (mut left, mut listed): (Vec<_>, Vec<_>) =
             self.by_id.values().partition(|it| it.position == NOT_IN_THE_FILE);
         listed.sort_by_key(|it| it.position);
@@ -258,12 +260,30 @@ impl FromStr for Keys {
     }
 }
 
-/// What is wrong with a text of keys.
+/// How the end of a text of keys shows that it may have been cut.
 #[doc(hidden)]
 #[derive(Clone, Copy, PartialEq)]
 pub enum Damage {
     BadLine,
     Unfinished,
+}
+
+impl Damage {
+    /// A cut spoils only the end. So a text is whole if its last line is a key's, even one with a slip.
+    pub fn of(text: &str) -> Option<Self> {
+        let last = lines_without_comments(text).filter(|line| !line.trim().is_empty()).last()?;
+        let has_ended = !text.ends_with(last) || text.ends_with(['\n', '\r']);
+        let is_nearly_a_key = |word: &str| {
+            let digits = word.bytes().filter(u8::is_ascii_hexdigit).count();
+            digits >= 60 && word.len() <= digits + 2
+        };
+        match last.parse::<Keys>() {
+            Ok(_) => None,
+            Err(_) if !has_ended => Some(Self::Unfinished),
+            Err(_) if last.split_whitespace().last().is_some_and(is_nearly_a_key) => None,
+            Err(_) => Some(Self::BadLine),
+        }
+    }
 }
 
 /// Tells where `texts` first have a key, perhaps with a slip in it.

@@ -41,6 +41,7 @@ fn main() {
         println!("{name}: {scene} ({:.1} s)", began.elapsed().as_secs_f64());
     };
     run("a replaced name never vanishes", &|| name_never_vanishes(&site()));
+    run("a key file that an editor has replaced is read anew", &|| edited_keys(&site()));
     run("a replacement keeps its rights", &|| rights_are_kept(&site()));
     run("a folder that is renamed in a commit keeps its old file", &|| renamed_folder(&site()));
     run("a dead host's turn is named", &|| dead_hosts_turn(&site()));
@@ -86,6 +87,22 @@ fn name_never_vanishes(site: &Site) {
         assert_ne!(event.file_name(), Some(c"a"), "the name has vanished");
     }
     assert_eq!(fs::read_dir(&site.truth).unwrap().count(), 1, "something is left");
+}
+
+/// The editor keeps the old file under another name.
+fn edited_keys(site: &Site) {
+    for byte in 1..=3 {
+        let (path, key) = (site.truth.join("a"), Key::from([byte; 32]));
+        let changed_at = || fs::metadata(&site.truth).unwrap().modified().unwrap();
+        let before = changed_at();
+        // NFS 3 tells a folder's change by a coarse time.
+        for backup in (0..).take_while(|_| changed_at() == before) {
+            fs::rename(&path, site.truth.join(format!("{byte}.{backup}"))).unwrap();
+            fs::write(&path, key.to_hex()).unwrap();
+        }
+        let read = lanebreak::read_keys(site.hosts[1].join("a")).unwrap();
+        assert_eq!(read.fingerprints(), lanebreak::Keys::from(key).fingerprints());
+    }
 }
 
 fn rights_are_kept(site: &Site) {
