@@ -113,7 +113,8 @@ impl Streams {
         let mut calling = lock(&self.calling);
         let runtime = calling.clone().map_or_else(|| Runtime::start().map(Arc::new), Ok)?;
         *calling = Some(runtime.clone());
-        let opening = Aborting(runtime.handle.spawn(async move { client.stream(request).await }));
+        let opening =
+            Aborting(runtime.handle.spawn(async move { client.stream_once_answered(request).await }));
         let closed = |_| CallError::new(None, Failure::Unknown(Doubt::Closed));
         let opened = async move { (&mut { opening }.0).await.map_err(closed)? };
         let keeping_runtime = move |item| {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use lanebreak::CallError;
+use lanebreak::{CallError, Failure, Fault, Outcome, Status};
 use tokio::sync::Notify;
 
 use crate::wire::{CHUNK_BYTES, Chunk, End, FIRST_BYTES, Malformed, PIECE_BYTES, Piece, WHOLE_FIRST_BYTES};
@@ -36,6 +36,7 @@ struct Contents {
     end: Option<End>,
     /// The piece that was written last continues, so no good end may follow it.
     is_mid_item: bool,
+    has_had_pieces: bool,
     /// The application has let go of its end: it will read no more, or has written its last.
     is_abandoned: bool,
     reader: Option<Waker>,
@@ -103,6 +104,7 @@ impl Pipe {
         self.add(pieces, end);
     }
 
+    /// An `end` that the pieces before it belie becomes a failure.
     pub fn add(&self, pieces: impl IntoIterator<Item = Piece>, end: Option<End>) {
         let mut contents = self.contents();
         if contents.end.is_some() {
@@ -110,11 +112,15 @@ impl Pipe {
         }
         for piece in pieces {
             contents.cost += piece.cost();
-            contents.is_mid_item = piece.continues;
+            (contents.is_mid_item, contents.has_had_pieces) = (piece.continues, true);
             contents.pieces.push_back(piece);
         }
         contents.end = match end {
             Some(Ok(_)) if contents.is_mid_item => Some(Err(CallError::new(None, Malformed.into()))),
+            Some(Err(error)) if contents.has_had_pieces && error.outcome() == Outcome::NotExecuted => {
+                let mistake = Status::new(0, "it said that it had not started, after it had sent items");
+                Some(Err(CallError::new(error.peer, Failure::Executed(Fault::Handler(mistake)))))
+            }
             end => end,
         };
         let (reader, has_ended) = (contents.reader.take(), contents.end.is_some());

@@ -20,6 +20,8 @@ mod refusals;
 mod restarts;
 #[path = "streams/roles.rs"]
 mod roles;
+#[path = "streams/starts.rs"]
+mod starts;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

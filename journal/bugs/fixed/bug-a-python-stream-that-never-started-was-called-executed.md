@@ -13,6 +13,7 @@ A stream's handler in Rust only passes it to Python. Once the `Open` was answere
 ## Fix
 
 A handler may end its stream with `NotStarted`, and its client is told *not executed*. The binding does so for every stream that it drops before its generator starts.
+At first that [broke a promise](bug-a-stream-that-had-opened-ended-not-executed.md) to Rust's clients.
 
 ## Test
 

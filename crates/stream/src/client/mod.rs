@@ -106,7 +106,7 @@ impl Client {
 
     /// A long call: one request, and the handler's last item, or nothing if it sends none.
     pub async fn call(&self, request: impl Into<Bytes>) -> Result<Bytes, CallError> {
-        let (mut responses, mut last) = (self.stream(request).await?, Bytes::new());
+        let (mut responses, mut last) = (self.stream_once_answered(request).await?, Bytes::new());
         while let Some(item) = responses.recv().await? {
             last = item;
         }
@@ -120,10 +120,22 @@ impl Client {
         self.open(requests).await
     }
 
+    /// [`stream`](Self::stream), which counts as open only once its first item or its end has come. For a caller that would
+    /// wait for those anyway, and so can be told of a handler that has [not started](crate::NotStarted) however late that is.
+    #[doc(hidden)]
+    pub async fn stream_once_answered(&self, request: impl Into<Bytes>) -> Result<Receiver, CallError> {
+        let responses = self.stream(request).await?;
+        responses.pipe.readable().await;
+        match responses.pipe.end() {
+            Some((Err(error), _)) if error.outcome() == Outcome::NotExecuted => Err(error),
+            _ => Ok(responses),
+        }
+    }
+
     /// Items both ways. `requests` come from [`channel`], or from another stream. If they have ended
     /// already, and come to 64 KiB at most, they all go with the first call.
     ///
-    /// Only an error from here can be "not executed", unless the handler says that it has [not started](crate::NotStarted).
+    /// Only an error from here can be "not executed".
     pub async fn open(&self, mut requests: Receiver) -> Result<Receiver, CallError> {
         let first = requests.rewind().then(|| requests.pipe.take_first());
         let is_whole = |end: &End| end.is_ok() && !is_shutting_down();

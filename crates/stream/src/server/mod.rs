@@ -81,7 +81,8 @@ impl Presence {
     }
 }
 
-/// The error of a handler that has done none of its work and sent nothing. Its client is told "not executed".
+/// The error of a handler that has done none of its work and sent nothing. Its client is told "not executed", or "unknown" if
+/// [`open`](crate::Client::open) has returned by then. After an item, it is an error like any other.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum NotStarted {
     /// It had no room or no time for the work.
