@@ -13,6 +13,7 @@
 //! | Know a caller whose address changes | [`Request::caller`] |
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
 //! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
+//! | Let a binding's runtime end amid one-way messages | [`Endpoint::outwait_receipts`] |
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
@@ -92,6 +93,11 @@ impl Endpoint {
     /// Moves `name` on to its next address, if it would have for a call that ended with this `error`.
     pub fn report_to_name(&self, name: &str, error: &crate::CallError) {
         self.names().report(name, error);
+    }
+
+    /// Blocks until each one-way message whose handler has been started counts as delivered, as a close does first.
+    pub fn outwait_receipts(&self) {
+        self.lanes().receipts.finish();
     }
 
     /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,

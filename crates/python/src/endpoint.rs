@@ -13,7 +13,7 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::error::Name;
-use crate::exit::shielded;
+use crate::exit::{close_at_exit, shielded};
 use crate::fork::ThisProcess;
 use crate::inbox::{Inbox, Queue, Waiting};
 use crate::loan::{Loans, overlap};
@@ -36,7 +36,7 @@ pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
 pub struct Endpoint(ThisProcess<Running>);
 
 struct Running {
-    endpoint: lanebreak::Endpoint,
+    endpoint: Arc<lanebreak::Endpoint>,
     requests: Requests,
     streams: Streams,
     /// For the calls that do not say.
@@ -95,7 +95,7 @@ impl Endpoint {
             builder =
                 builder.handle(method.0, requests.handler(&method, number, is_stream.then_some(&streams))?);
         }
-        let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
+        let endpoint = py.detach(|| builder.bind(address)).map(Arc::new).map_err(error::setup)?;
         streams.waiting.get_or_init(|| endpoint.track_work());
         Ok(Self(ThisProcess::new(Running { endpoint, requests, streams, fails_fast })))
     }
@@ -119,6 +119,7 @@ impl Endpoint {
     fn inbox(&self) -> PyResult<Inbox> {
         let queue = self.0.get()?.requests.queue()?;
         queue.read_with(Reader::of_requests(self.get()?)?)?;
+        close_at_exit(&self.0.get()?.endpoint);
         Ok(Inbox(ThisProcess::new(queue)))
     }
 

@@ -41,8 +41,11 @@ pub enum Waiting {
 }
 
 impl Waiting {
-    /// `None` if its caller has given up.
+    /// `None` if its caller has given up, or the interpreter is exiting.
     fn start(self, py: Python<'_>) -> Option<PyResult<(Request, Duty)>> {
+        if !crate::exit::handlers_may_start() {
+            return None;
+        }
         Some(match self {
             Self::Call(job) => {
                 let (request, responder) = job.start()?;

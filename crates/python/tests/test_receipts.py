@@ -2,8 +2,11 @@
 
 import asyncio
 import itertools
+import subprocess
+import sys
 import time
 
+import pytest
 from support import eventually
 
 import lanebreak
@@ -34,3 +37,24 @@ def test_a_message_to_a_coroutine_succeeds_at_its_first_suspension_and_no_sooner
                 await asyncio.to_thread(eventually, lambda: succeeds_by_a_sign(client, server.address))
 
     asyncio.run(main())
+
+
+EXITS_UNCLOSED = """
+import lanebreak, sys, threading, time
+has_run = threading.Event()
+def note(_):
+    has_run.set()
+    time.sleep(float(sys.argv[1]))
+server = lanebreak.Endpoint("127.0.0.1:0", {"note": note})
+print(server.address, flush=True)
+has_run.wait()
+"""
+
+
+@pytest.mark.parametrize("handler_seconds", ["0", "60"])
+def test_a_message_whose_handler_makes_the_interpreter_exit_succeeds(client, handler_seconds):
+    command = [sys.executable, "-c", EXITS_UNCLOSED, handler_seconds]
+    for _ in range(5):
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+            client.send(server.stdout.readline().strip(), "note", b"")
+        assert server.returncode == 0

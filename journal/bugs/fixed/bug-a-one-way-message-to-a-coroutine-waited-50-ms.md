@@ -16,8 +16,7 @@ Found as: an independent review, again-3
 
 ## What is left
 
-A plain function gives no sign, so its message still waits for its return or for 50 ms. If the interpreter exits sooner without closing the endpoint, the message ends *unknown*, where the previous release said that it had succeeded.
-Sending those receipts at the exit was not attempted. The exit would have to outwait the 50 ms and the endpoint's threads, as `close` does.
+A plain function gives no sign, so its message still waits for its return or for 50 ms. An exit of the interpreter in that time [lost the receipt](bug-a-python-server-exited-without-its-receipts.md).
 
 ## Test
 
