@@ -70,6 +70,24 @@ func TestAHedgedCallRunsOnceOnAHealthyServerWhileTheOtherStops(t *testing.T) {
 	}
 }
 
+func TestAHedgedCallRunsOnceOnAServerThatHasBothAddresses(t *testing.T) {
+	var runs atomic.Int32
+	address := freeAddress(t)
+	at := func(host string) string { return strings.Replace(address, "127.0.0.1", host, 1) }
+	serve(t, lbgrpc.NewServer(), at("0.0.0.0"), func(context.Context) error {
+		runs.Add(1)
+		time.Sleep(300 * time.Millisecond)
+		return nil
+	})
+	both := must(lanebreak.NewService(address + "," + at("127.0.0.2")))
+	for nth, peer := range []lanebreak.Peer{lanebreak.At(address).Or(at("127.0.0.2")), both.Any().WithBackup()} {
+		expect(t.Context(), t, over(t, peer), codes.OK, "")
+		if count := runs.Swap(0); count != 1 {
+			t.Errorf("peer %d: %d runs", nth, count)
+		}
+	}
+}
+
 // There are more calls than the budget of hedges allows.
 func TestWithABackupADeadPeerCostsNoCall(t *testing.T) {
 	healthy := freeAddress(t)

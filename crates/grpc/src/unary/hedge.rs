@@ -11,6 +11,7 @@ use lanebreak::layers::HedgePolicy;
 use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
 use tokio::time::{Instant, sleep};
 
+use super::legs::HedgeId;
 use super::{Answer, Call, Peer};
 use crate::status::outcome;
 
@@ -22,8 +23,9 @@ const MAX_RECHECK: Duration = Duration::from_millis(500);
 /// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first answer
 /// of a handler wins. The outcome is "not executed" only if that is true of both.
 pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
-    let (began, first) = (Instant::now(), pin!(call.make(endpoint, peer).map(Some).left_future()));
-    let second = pin!(call_backup(call, endpoint, peer, backup).right_future());
+    let (began, id) = (Instant::now(), HedgeId::generate());
+    let first = pin!(call.make_as(Some(id), endpoint, peer).map(Some).left_future());
+    let second = pin!(call_backup(call, id, endpoint, peer, backup).right_future());
     let (earlier, other) = match select(first, pin!(is_late(call, endpoint, peer))).await {
         Either::Left((answer, _)) => (answer, second),
         Either::Right(((), first)) => select(first, second).await.into_inner(),
@@ -71,15 +73,21 @@ fn surety(answer: &Answer) -> u8 {
     }
 }
 
-/// `None` if the backup is only another name for the peer.
-async fn call_backup(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Option<Answer> {
+/// `None` if the backup is only another name for the peer's address, where a successor would not know of the first leg.
+async fn call_backup(
+    call: &Call,
+    id: HedgeId,
+    endpoint: &Endpoint,
+    peer: &Peer,
+    backup: &Peer,
+) -> Option<Answer> {
     let pinger = endpoint.with_timeout(call.time_left().unwrap_or(Duration::MAX));
     let [to_peer, mut to_backup] = [peer, backup].map(|whom| pinger.ping(whom, ""));
     let _ = (&mut to_backup).await;
     if to_peer.peer().is_some() && to_peer.peer() == to_backup.peer() {
         return None;
     }
-    Some(call.make(endpoint, backup).await)
+    Some(call.make_as(Some(id), endpoint, backup).await)
 }
 
 /// Returns once the backup may be called.

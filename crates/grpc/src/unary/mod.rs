@@ -4,6 +4,7 @@
 
 mod client;
 mod hedge;
+mod legs;
 mod server;
 
 use lanebreak::Method;

@@ -19,6 +19,7 @@ use tonic::transport::server::TcpConnectInfo;
 use tonic::{Code, Status};
 
 use super::PREFIX_BYTES;
+use super::legs::{Claim, HedgeId, Legs};
 use crate::Server;
 use crate::budget::{Budget, Charge};
 use crate::status::{self, Attempts};
@@ -64,6 +65,7 @@ impl Request {
 pub struct Responder {
     head: Option<oneshot::Sender<Result<HeaderMap, Status>>>,
     rest: Option<oneshot::Sender<(Bytes, HeaderMap)>>,
+    claim: Option<Claim>,
     _held: (OwnedSemaphorePermit, Charge),
 }
 
@@ -82,7 +84,10 @@ impl Responder {
 
     /// Ends the call as not executed, with one of gRPC's codes, unless its headers have been sent.
     pub fn refuse(&mut self, code: i32, why: &str) {
-        self.head.take().map(|head| head.send(Err(status::refused(code.into(), why))).is_ok());
+        if let Some(head) = self.head.take() {
+            self.claim.take().into_iter().for_each(Claim::give_up);
+            let _ = head.send(Err(status::refused(code.into(), why)));
+        }
         self.rest = None;
     }
 
@@ -99,6 +104,7 @@ pub fn serve(memory_bytes: usize, take: impl Fn(Request) + Send + Sync + 'static
         places: Arc::new(Semaphore::new(MAX_CALLS as usize)),
         memory: Budget::new(ALLOWANCE_BYTES, memory_bytes.min(Semaphore::MAX_PERMITS)),
         max_message_bytes: memory_bytes.min(MAX_MESSAGE_BYTES),
+        legs: Legs::default(),
         take: Box::new(take),
     });
     Server::new(tower::service_fn(move |request| intake.clone().handle(request))).max_calls(MAX_CALLS)
@@ -108,6 +114,7 @@ struct Intake {
     places: Arc<Semaphore>,
     memory: Budget,
     max_message_bytes: usize,
+    legs: Legs,
     take: Box<dyn Fn(Request) + Send + Sync>,
 }
 
@@ -116,16 +123,18 @@ impl Intake {
         self: Arc<Self>,
         request: http::Request<tonic::body::Body>,
     ) -> Result<http::Response<impl Body<Data = Bytes, Error = Status>>, Status> {
-        let (http::request::Parts { uri, headers, extensions, .. }, body) = request.into_parts();
+        let (http::request::Parts { uri, mut headers, extensions, .. }, body) = request.into_parts();
         let attempts: &Attempts = extensions.get().expect("the server adds it");
         let peer = extensions.get().and_then(TcpConnectInfo::remote_addr).expect("the server adds it");
         let &Deadline(deadline) = extensions.get().expect("the server adds it");
         let client = extensions.get().cloned().expect("the server adds it");
         attempts.count_begun();
         let (message, _held) = self.admit(body).await.inspect_err(|_| attempts.count_refused())?;
+        let claim = HedgeId::take_from(&mut headers).map(|id| self.legs.claim(id));
+        let claim = claim.transpose().inspect_err(|_| attempts.count_refused())?;
 
         let ((head, has_head), (rest, has_rest)) = (oneshot::channel(), oneshot::channel());
-        let responder = Responder { head: Some(head), rest: Some(rest), _held };
+        let responder = Responder { head: Some(head), rest: Some(rest), claim, _held };
         (self.take)(Request {
             method: crate::roles::method_of(&uri).into(),
             headers,
