@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"net/url"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -39,8 +38,8 @@ func newBridge(s *Server, local net.Addr) *bridge {
 			b.isUnary["/"+name+"/"+method.Name] = !method.IsClientStream && !method.IsServerStream
 		}
 	}
-	b.takesUnknownMethod = *setting[*grpc.StreamDesc](s.Server, "opts", "unknownStreamDesc") != nil
-	if limit := *setting[*uint32](s.Server, "opts", "maxHeaderListSize"); limit != nil {
+	b.takesUnknownMethod = *s.fields.unknownMethods.of(s.Server) != nil
+	if limit := *s.fields.maxHeaderBytes.of(s.Server); limit != nil {
 		b.maxHeaderBytes = *limit
 	}
 	return b

@@ -50,6 +50,9 @@ func NewClient(target string, options ...grpc.DialOption) (*grpc.ClientConn, err
 	if err != nil {
 		return nil, err
 	}
+	if _, err := findConnFields(); err != nil {
+		return nil, err
+	}
 	shared.Lock()
 	defer shared.Unlock()
 	if shared.endpoint == nil {
@@ -103,6 +106,7 @@ func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 type unaryCall struct {
 	endpoint *lanebreak.Endpoint
 	conn     *grpc.ClientConn
+	fields   *connFields
 
 	codec               encoding.CodecV2
 	contentType         string
@@ -114,7 +118,11 @@ type unaryCall struct {
 	encoding          string
 }
 
-func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, reply any, options []grpc.CallOption) error {
+func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, reply any, options []grpc.CallOption) (err error) {
+	if c.fields, err = findConnFields(); err != nil {
+		c.trailers = metadata.Pairs(OutcomeKey, notExecuted)
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	if err := c.configure(ctx, call.Method, options); err != nil {
 		return err
 	}
@@ -195,7 +203,7 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	}
 	c.headers, response = parseLines(response)
 	c.trailers, body = parseLines(response)
-	limit := *setting[*uint32](c.conn, "dopts", "copts", "MaxHeaderListSize")
+	limit := *c.fields.maxHeaderBytes.of(c.conn)
 	if limit != nil && max(headerBytes(c.headers), headerBytes(c.trailers)) > *limit && c.trailers[OutcomeKey] == nil {
 		c.headers, c.trailers = nil, nil
 		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's metadata is over the client's limit of %d bytes", *limit)

@@ -19,8 +19,8 @@ func (keyInfo) AuthType() string { return "lanebreak" }
 
 // addCredentials adds the metadata of the connection's credentials, and then that of the call's own, if it has any.
 func (c *unaryCall) addCredentials(ctx context.Context, method string, own credentials.PerRPCCredentials) error {
-	all := *setting[[]credentials.PerRPCCredentials](c.conn, "dopts", "copts", "PerRPCCredentials")
-	if bundle := *setting[credentials.Bundle](c.conn, "dopts", "copts", "CredsBundle"); bundle != nil && bundle.PerRPCCredentials() != nil {
+	all := *c.fields.credentials.of(c.conn)
+	if bundle := *c.fields.bundle.of(c.conn); bundle != nil && bundle.PerRPCCredentials() != nil {
 		all = append(slices.Clip(all), bundle.PerRPCCredentials())
 	}
 	for _, creds := range all {
@@ -43,7 +43,7 @@ func (c *unaryCall) ask(ctx context.Context, method string, creds credentials.Pe
 		return status.Error(codes.Unauthenticated, "lbgrpc: these credentials need an endpoint that has keys")
 	}
 	info := credentials.RequestInfo{Method: method, AuthInfo: keyInfo{credentials.CommonAuthInfo{SecurityLevel: level}}}
-	audience := "https://" + strings.TrimSuffix(*setting[string](c.conn, "authority"), ":443") + path.Dir(method)
+	audience := "https://" + strings.TrimSuffix(*c.fields.authority.of(c.conn), ":443") + path.Dir(method)
 	added, err := creds.GetRequestMetadata(credentials.NewContextWithRequestInfo(ctx, info), audience)
 	if _, isStatus := status.FromError(err); !isStatus {
 		return status.Errorf(code, "lbgrpc: the call's credentials failed: %v", err)

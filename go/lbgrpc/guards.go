@@ -2,10 +2,12 @@ package lbgrpc
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
+	"reflect"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -27,15 +29,22 @@ func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.C
 
 // ServeHTTP is that of [grpc.Server], with the same rules for a caller that has no key as the HTTP/2 listener has.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	if !s.allowsWithoutKey(request.URL.Path) {
-		response.Header().Set("Content-Type", "application/grpc")
-		response.Header().Set("Grpc-Status", number(codes.PermissionDenied))
-		response.Header().Set("Grpc-Message", lacksKey)
-		return
+	switch {
+	case s.unsupported != nil:
+		refuse(response, codes.FailedPrecondition, s.unsupported.Error())
+	case !s.allowsWithoutKey(request.URL.Path):
+		refuse(response, codes.PermissionDenied, lacksKey)
+	default:
+		request = request.Clone(request.Context())
+		request.Header.Del(roleHeader)
+		s.Server.ServeHTTP(response, request)
 	}
-	request = request.Clone(request.Context())
-	request.Header.Del(roleHeader)
-	s.Server.ServeHTTP(response, request)
+}
+
+func refuse(response http.ResponseWriter, code codes.Code, why string) {
+	response.Header().Set("Content-Type", "application/grpc")
+	response.Header().Set("Grpc-Status", number(code))
+	response.Header().Set("Grpc-Message", why)
 }
 
 func (s *Server) allowsWithoutKey(method string) bool {
@@ -59,5 +68,15 @@ func (s *Server) admit(ctx context.Context, call *tap.Info) (context.Context, er
 
 // needsHTTP2 reports whether the server's credentials may refuse a client, which they can do only in their own handshake.
 func (s *Server) needsHTTP2() bool {
-	return !s.KeysReplaceCredentials && !admitsAnyClient(*setting[credentials.TransportCredentials](s.Server, "opts", "creds"))
+	return !s.KeysReplaceCredentials && !s.admitsAnyClient()
+}
+
+// admitsAnyClient reports whether the server's credentials are known to ask nothing of a client.
+func (s *Server) admitsAnyClient() bool {
+	creds := *s.fields.credentials.of(s.Server)
+	if reflect.TypeOf(creds) != tlsType {
+		return creds == nil || creds == insecure.NewCredentials()
+	}
+	config := *s.fields.tlsConfig.of(creds)
+	return config.ClientAuth == tls.NoClientCert && config.GetConfigForClient == nil && config.VerifyConnection == nil
 }

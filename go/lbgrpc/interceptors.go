@@ -7,23 +7,22 @@ import (
 )
 
 // surround puts an interceptor outside all of a server's own. No option comes before [grpc.UnaryInterceptor].
-func surround(server *grpc.Server) {
-	unary := setting[grpc.UnaryServerInterceptor](server, "opts", "unaryInt")
-	stream := setting[grpc.StreamServerInterceptor](server, "opts", "streamInt")
+func (f *serverFields) surround(server *grpc.Server) {
+	unary, stream := f.unaryInterceptor.of(server), f.streamInterceptor.of(server)
 	usersUnary, usersStream := *unary, *stream
 	*unary = func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-		if noteEncodings(ctx); usersUnary == nil {
+		if f.noteEncodings(ctx); usersUnary == nil {
 			response, err = handler(ctx, request)
 		} else {
 			response, err = usersUnary(ctx, request, info, handler)
 		}
-		return response, sendable(ctx, err)
+		return response, f.sendable(ctx, err)
 	}
 	*stream = func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if noteEncodings(stream.Context()); usersStream == nil {
-			return sendable(stream.Context(), handler(service, stream))
+		if f.noteEncodings(stream.Context()); usersStream == nil {
+			return f.sendable(stream.Context(), handler(service, stream))
 		}
-		return sendable(stream.Context(), usersStream(service, stream, info, handler))
+		return f.sendable(stream.Context(), usersStream(service, stream, info, handler))
 	}
 }
 

@@ -68,11 +68,9 @@ func acceptedEncodings() string {
 }
 
 // noteEncodings tells the gRPC server which compressors a call's client has, as ServeHTTP does not.
-func noteEncodings(ctx context.Context) {
-	if runOf(ctx) == nil {
-		return
-	}
-	if known := findField[string](grpc.ServerTransportStreamFromContext(ctx), "clientAdvertisedCompressors"); known != nil {
+func (f *serverFields) noteEncodings(ctx context.Context) {
+	if runOf(ctx) != nil {
+		known := f.encodings.of(grpc.ServerTransportStreamFromContext(ctx))
 		*known = strings.Join(metadata.ValueFromIncomingContext(ctx, "grpc-accept-encoding"), ",")
 	}
 }

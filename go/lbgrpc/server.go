@@ -30,6 +30,9 @@ type Server struct {
 	// Without it, such a server takes every call by HTTP/2.
 	KeysReplaceCredentials bool
 
+	fields *serverFields
+	// unsupported says why nothing can be served with this version of grpc-go.
+	unsupported error
 	// tap is the user's own tap handle, if there is one.
 	tap tap.ServerInHandle
 	// running ends with Stop.
@@ -46,15 +49,24 @@ func NewServer(options ...grpc.ServerOption) *Server {
 	first, last := []grpc.ServerOption{grpc.StatsHandler(observer{})}, []grpc.ServerOption{grpc.ChainUnaryInterceptor(startInTime)}
 	s := &Server{Server: grpc.NewServer(slices.Concat(first, options, last)...)}
 	s.running, s.cancel = context.WithCancel(context.Background())
-	handle := setting[tap.ServerInHandle](s.Server, "opts", "inTapHandle")
+	if s.fields, s.unsupported = findServerFields(); s.unsupported != nil {
+		// It could be reached past this package, and would have no guards.
+		s.Server.Stop()
+		return s
+	}
+	handle := s.fields.tap.of(s.Server)
 	s.tap, *handle = *handle, s.admitWithoutKey
-	surround(s.Server)
+	s.fields.surround(s.Server)
 	return s
 }
 
 // Serve serves HTTP/2 on the listener, and Lanebreak on the UDP port of the same number and the next. A listener that has no
-// port, such as bufconn's or a Unix socket, gets only HTTP/2.
+// port, such as bufconn's or a Unix socket, gets only HTTP/2. It fails at once with a version of grpc-go that is not supported.
 func (s *Server) Serve(listener net.Listener) error {
+	if s.unsupported != nil {
+		listener.Close()
+		return s.unsupported
+	}
 	if listener.Addr().Network() != "tcp" {
 		return s.Server.Serve(listener)
 	}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -21,9 +19,9 @@ const notExecuted, outcomeUnknown = "not-executed", "unknown"
 // sendable makes a handler's error fit to be sent. The outcome of a call that the handler made says nothing of its own. The
 // library knows that too, but does not see the calls of the HTTP/2 listener. And ServeHTTP panics on a status that has details,
 // and text that is not UTF-8.
-func sendable(ctx context.Context, err error) error {
+func (f *serverFields) sendable(ctx context.Context, err error) error {
 	given, _ := status.FromError(err)
-	isPassedOn := withdrawOutcome(ctx, given.Code())
+	isPassedOn := f.withdrawOutcome(ctx, given.Code())
 	if given.Code() == codes.OK {
 		return err
 	}
@@ -40,12 +38,12 @@ func sendable(ctx context.Context, err error) error {
 
 // withdrawOutcome takes another call's outcome out of the trailers that a handler has set. It reports whether the handler has
 // that call's code too, and the one that clients retry.
-func withdrawOutcome(ctx context.Context, code codes.Code) bool {
+func (f *serverFields) withdrawOutcome(ctx context.Context, code codes.Code) bool {
 	stream := grpc.ServerTransportStreamFromContext(ctx)
-	mutex := setting[sync.Mutex](stream, "hdrMu")
+	mutex := f.trailersMutex.of(stream)
 	mutex.Lock()
 	defer mutex.Unlock()
-	trailers := *setting[metadata.MD](stream, "trailer")
+	trailers := *f.trailers.of(stream)
 	if take(trailers, OutcomeKey) == "" || code != codes.Unavailable {
 		return false
 	}

@@ -73,4 +73,4 @@ Transport credentials, tap handles and `MaxHeaderListSize` are applied by grpc-g
 |---|---|
 | Have the user state them again | A guard that is forgotten is a hole |
 | Feed each call through an HTTP/2 connection in memory | Not built. It is `proxy out` written again in Go, with its doubts about outcomes, and TLS would need a handshake with itself |
-| Read the server's fields by reflection | Chosen. It is one function, which checks each field's type. A grpc-go that renames one makes `lbgrpc` panic at its first use, and not skip the guard |
+| Read the server's fields by reflection | Chosen. It is one function, which checks each field's type. A grpc-go that renames one makes `lbgrpc` [fail at its start](../bugs/fixed/bug-an-upgrade-of-grpc-go-could-make-lbgrpc-panic.md), and not skip the guard |
