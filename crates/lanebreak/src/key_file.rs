@@ -147,8 +147,8 @@ impl Reader {
 
     /// A reading in which the process was not paused, and when it ended. Keys that are fresh stay so while the file is slow.
     fn read(&self, freshness: &Freshness) -> Option<((KeyFile, Identity), Instant)> {
-        self.ask.send(()).ok()?;
         let (mut ticked_at, mut was_paused) = (Instant::now(), false);
+        self.ask.send(()).ok()?;
         loop {
             let (answer, now) = (self.answers.recv_timeout(TICK), Instant::now());
             let waited = now - std::mem::replace(&mut ticked_at, now);

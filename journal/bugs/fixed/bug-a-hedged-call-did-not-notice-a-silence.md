@@ -27,4 +27,8 @@ A timer every 25 ms for a slow hedged call. A peer that is paused for over 0.1 s
 An independent review showed that this cost broke P35. A pause of 0.25 s made the backup's error win over the peer's success (hedges-2), and so did a silence that had ended 3 s before (hedges-1).
 The error now ends the pair only if the other peer is suspect, and a suspect is probed until it answers. So in a dead peer's first two seconds, a backup's error still waits.
 
-`a_paused_peers_success_beats_its_backups_error` failed before that. The second test above demanded the early end, and now demands it once the peer is suspect. No review has seen this change.
+`a_paused_peers_success_beats_its_backups_error` failed before that. The second test above demanded the early end, and now demands it once the peer is suspect.
+
+A second review found that a suspect's success still lost, if it returned in time (fleet-3), and that a peer's own error still waited for a dead backup (fleet-4). No rule can both keep P35 and spare a backup's error its wait.
+So a call with a backup now ends no worse than one without: a backup's error waits for the peer, and the peer's own error does not wait for a silent backup.
+`a_suspect_that_returns_in_time_beats_its_backups_error` and `a_peers_own_error_does_not_wait_for_a_dead_backup` replace the second test, which demanded what fleet-3 shows to be wrong.

@@ -20,6 +20,7 @@ It was an expected failure in `crates/python/tests/test_revocation.py`. A FIFO t
 ## Fix
 
 A second thread now does the reading, and the first looks at the clock every 100 ms while it waits. Only time that it has seen pass is excused, and a reading with a gap in it is made again.
+At first it looked at the clock only after it had asked, and so missed a pause in one run of twenty.
 The watchdog was not used, since an idle endpoint's must not wake.
 
 The test kept its file hanging until the call had ended. A file that hangs keeps its keys (P122), so the reading now ends when the server wakes, and the call already waits in the socket.

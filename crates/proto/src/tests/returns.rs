@@ -57,21 +57,52 @@ fn a_slow_methods_backup_is_called_as_soon_as_its_peer_is_silent() {
 
 /// Rule F7.
 #[test]
-fn a_backups_error_does_not_wait_for_a_dead_peer() {
+fn a_peers_own_error_does_not_wait_for_a_dead_backup() {
     let mut network = Network::new(3);
-    network.echo(0, 1, 10);
+    network.echo(0, 2, 10);
+    network.hosts[2].frozen = true;
+    let call = hedged(&mut network, [1, 2], HOLD);
+    network
+        .run_until(network.now + 1_000 * MS, |network| network.hosts[0].express.counters().hedges_sent == 1);
+    let answered = network.now;
+    answer_the_last(&mut network, Answer::Error("no".into()));
+    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
+    assert!(network.ended_at(call) - answered < 200 * MS);
+    network.assert_nothing_is_left();
+}
+
+/// Rule F7.
+#[test]
+fn a_suspect_that_returns_in_time_beats_its_backups_error() {
+    let mut network = Network::new(3);
     network.hosts[1].frozen = true;
-    let mut time_to_its_error = || {
-        network.executed.clear();
-        let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
-        network.run_until(began + 1_000 * MS, |network| network.executed.len() == 1);
-        answer_the_last(&mut network, Answer::Error("no".into()));
-        assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
-        network.ended_at(call) - began
-    };
-    // Until it is suspect, the peer may only be paused.
-    let times = [(); 3].map(|()| time_to_its_error());
-    assert!(times[2] < 200 * MS, "{times:?}");
+    for _ in 0..2 {
+        let call = network.call(0, 1, ECHO, payload(10));
+        network.finish(call).unwrap_err();
+    }
+    assert_eq!(network.hosts[0].express.suspects().count(), 1);
+    let (began, call) = (network.now, network.new_call(1, HOLD, payload(10)));
+    let (call, _) = network.start(0, NewCall { backup: Some(address(2)), ..call });
+    network.run_until(began + 1_000 * MS, |network| network.executed.len() == 1);
+    answer_the_last(&mut network, Answer::Error("no".into()));
+    network.run(400 * MS);
+    network.hosts[1].frozen = false;
+    network.run_until(began + 1_500 * MS, |network| network.executed.len() == 2);
+    answer_the_last(&mut network, Answer::Response(payload(3).into()));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+}
+
+/// Rule F4.
+#[test]
+fn a_server_that_has_both_addresses_of_a_hedged_call_runs_it_once() {
+    let alias = ([10, 0, 1, 1], 7400).into();
+    let mut network = Network::with(2, Config { aliases: vec![alias], ..Network::new(0).config });
+    let (call, _) =
+        network.start(0, NewCall { backup: Some(alias), ..network.new_call(1, HOLD, payload(10)) });
+    network.run(1_500 * MS);
+    assert_eq!((network.hosts[0].express.counters().hedges_sent, network.executed.len()), (1, 1));
+    answer_the_last(&mut network, Answer::Response(payload(3).into()));
+    assert_eq!(network.finish(call), Ok(payload(3)));
     network.assert_nothing_is_left();
 }
 

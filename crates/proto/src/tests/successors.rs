@@ -242,3 +242,20 @@ fn a_long_request_that_its_server_never_saw_succeeds_at_the_successor() {
         network.assert_nothing_is_left();
     }
 }
+
+/// Rules K8 and S6.
+#[test]
+fn a_successor_takes_calls_over_though_their_callers_first_key_has_changed() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
+    let call = network.call(0, 1, ECHO, payload(20));
+    network.run(300 * MS);
+    let rotated = Keys::from(key(2)).also(key(1));
+    network.hosts[0].express.set_keys(rotated.clone());
+    network.restart(1);
+    network.hosts[1].express.set_keys(rotated);
+    assert_eq!(network.finish(call), Ok(payload(20)));
+    assert_eq!(network.executed.len(), 2);
+    network.assert_nothing_is_left();
+}
