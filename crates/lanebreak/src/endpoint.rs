@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, RoleId, Time};
+use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
 use tracing::Span;
 
 use crate::express::{Command, Lanes, Partition, dialled};
 use crate::found::Found;
+use crate::found::KeptRole;
 use crate::layers::Extensions;
 use crate::memory::Lent;
 use crate::names::Names;
@@ -37,7 +38,7 @@ pub struct Endpoint {
     pub(crate) is_urgent: bool,
     pub(crate) is_for_streams: bool,
     /// In place of the role of each call's address.
-    pub(crate) role: Option<RoleId>,
+    pub(crate) role: KeptRole,
     metadata: Option<Bytes>,
 }
 
@@ -73,7 +74,7 @@ impl Endpoint {
             fails_fast: false,
             is_urgent: false,
             is_for_streams: false,
-            role: None,
+            role: KeptRole::Nothing,
             metadata: None,
         })
     }
@@ -267,12 +268,7 @@ impl Endpoint {
         role: &str,
         peers: impl IntoIterator<Item = SocketAddr>,
     ) -> Result<RoleGuard, BindError> {
-        let lanes = &self.inner.lanes;
-        Keys::check_role(role).map_err(|error| BindError::Setting(error.to_string()))?;
-        if lanes.keyring.keys().fingerprints().iter().all(|&(held, _)| held != Some(role)) {
-            return Err(BindError::NoSuchRole(role.into()));
-        }
-        Ok(RoleGuard::new(lanes, role, peers))
+        RoleGuard::new(&self.inner.lanes, role, &Vec::from_iter(peers.into_iter().map(Into::into)), false)
     }
 
     /// Where the [admin port](Builder::admin) listens, if there is one.
@@ -372,8 +368,8 @@ impl Endpoint {
 
     fn issue(&self, slot: &Slot, call: &NewCall) {
         slot.timeline.on_issue(call);
-        if let Some(role) = self.role {
-            [false, true].into_iter().for_each(|is_backup| slot.set_role(is_backup, role));
+        if let KeptRole::Role(role) = self.role {
+            slot.keep_role(role);
         }
     }
 

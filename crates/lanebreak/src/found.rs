@@ -18,12 +18,19 @@ pub(crate) struct Found {
 }
 
 /// What gives a call its role.
-#[derive(Clone, Copy)]
 pub(crate) enum RoleFrom {
     Address,
-    Service(RoleId),
-    /// Its address too, but not by a service that the address has left.
-    ServiceWithoutRole,
+    Name(Arc<str>),
+    Service(Option<RoleId>),
+}
+
+/// What an endpoint's calls keep of the peer that a stream or a transfer began with.
+#[derive(Clone, Copy)]
+pub(crate) enum KeptRole {
+    Nothing,
+    /// It was a name or a service with no role, and its address is not known yet.
+    Roleless,
+    Role(RoleId),
 }
 
 impl Found {
@@ -33,11 +40,16 @@ impl Found {
             is_backup,
             self.lookup.map(|(began_at, checker)| (lanes.clock.time(began_at), checker)),
         );
-        match self.role {
-            RoleFrom::Address => {}
-            RoleFrom::Service(role) => slot.set_role(is_backup, role),
-            RoleFrom::ServiceWithoutRole => lanes.forget_departed(self.address),
-        }
+        let role = match self.role {
+            RoleFrom::Address => return dialled(self.address),
+            RoleFrom::Name(name) => slot.kept_role().or_else(|| lanes.role_of(&*name)),
+            RoleFrom::Service(Some(role)) => Some(role),
+            RoleFrom::Service(None) => {
+                lanes.forget_departed(self.address);
+                slot.kept_role()
+            }
+        };
+        slot.set_role(is_backup, role.unwrap_or_else(|| lanes.role_of_found(self.address)));
         dialled(self.address)
     }
 }

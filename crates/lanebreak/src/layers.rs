@@ -26,6 +26,7 @@ use std::time::Instant;
 pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 use crate::express::dialled;
+use crate::found::KeptRole;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
@@ -72,22 +73,25 @@ impl Endpoint {
         endpoint
     }
 
-    /// The same endpoint, with calls that keep the [role](Self::call_as) in which it calls `peer` now, if there is one. That
-    /// holds for any address, and outlasts the guard or the membership that gave the role. A name has no role of its own.
+    /// The same endpoint, with calls that keep the [role](Self::call_as) in which it calls `peer` now. That holds for any address,
+    /// and outlasts the guard or the membership that gave the role. For a name or a service, ask again with the address that it led to.
     #[must_use]
     pub fn in_role_of(&self, peer: impl ToPeer) -> Self {
-        let mut endpoint = self.clone();
-        endpoint.role = match peer.to_peer() {
-            Peer::Address(address) => self.role.or_else(|| self.lanes().role_of(dialled(address))),
-            Peer::Name(_) => self.role,
-            Peer::Service(choice) => choice.role_of(self.lanes()).or(self.role),
+        let (mut endpoint, lanes) = (self.clone(), self.lanes());
+        let (role, otherwise) = match (peer.to_peer(), self.role) {
+            (Peer::Service(choice), _) => (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless),
+            (_, KeptRole::Role(_)) => (None, self.role),
+            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless),
+            (Peer::Address(address), KeptRole::Roleless) => (Some(lanes.role_of_found(address)), self.role),
+            (Peer::Address(address), KeptRole::Nothing) => (lanes.role_of(address), self.role),
         };
+        endpoint.role = role.map_or(otherwise, KeptRole::Role);
         endpoint
     }
 
     /// The role that [`in_role_of`](Self::in_role_of) has given it, if any.
     pub fn kept_role(&self) -> Option<RoleId> {
-        self.role
+        if let KeptRole::Role(role) = self.role { Some(role) } else { None }
     }
 
     /// Moves `name` on to its next address, if it would have for a call that ended with this `error`.

@@ -69,6 +69,8 @@ pub(crate) struct Cell {
     looked_up_at: [AtomicCell<LookupTime>; 2],
     /// In which role the peer is called, and the backup.
     roles: [AtomicCell<OwnRole>; 2],
+    /// The one that the call's endpoint keeps.
+    kept_role: AtomicCell<OwnRole>,
     pub timeline: Timeline,
 }
 
@@ -232,6 +234,14 @@ impl Cell {
                 std::mem::swap(&mut contents.checkers[leg], &mut checker);
             }
         }
+    }
+
+    pub fn keep_role(&self, role: RoleId) {
+        self.roles.iter().chain([&self.kept_role]).for_each(|cell| cell.store(OwnRole(Some(role))));
+    }
+
+    pub fn kept_role(&self) -> Option<RoleId> {
+        self.kept_role.load().0
     }
 
     pub fn set_role(&self, is_backup: bool, role: RoleId) {

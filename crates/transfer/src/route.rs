@@ -46,8 +46,9 @@ impl<P: ToPeer> From<P> for Route {
 impl Route {
     /// `endpoint`, in the role in which it calls the peer that was found at this address.
     pub fn caller(&self, endpoint: &Endpoint, peer: SocketAddr) -> Endpoint {
-        let by_service = lock(&self.0).choice.as_ref().map(|choice| endpoint.in_role_of(choice));
-        by_service.as_ref().unwrap_or(endpoint).in_role_of(peer)
+        let known = lock(&self.0);
+        let by_service = known.choice.as_ref().map(|choice| endpoint.in_role_of(choice));
+        by_service.unwrap_or_else(|| endpoint.in_role_of(&known.name)).in_role_of(peer)
     }
 
     /// Where the peer was last found.

@@ -13,7 +13,7 @@ use super::reachable::{self, Miss, too_slow};
 use super::{Check, Occupant, Resolver};
 use crate::clock::Clock;
 use crate::express::{Lanes, dialled};
-use crate::found::Found;
+use crate::found::{Found, RoleFrom};
 use crate::slot::{Failover, Slot};
 
 /// After a failure or a restart, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
@@ -100,7 +100,8 @@ impl Name {
 
     fn found(self: &Arc<Self>, (address, began_at): (SocketAddr, Instant)) -> Found {
         let name = self.clone();
-        Found { lookup: Some((began_at, Box::new(|check| name.check(check)))), ..address.into() }
+        let role = RoleFrom::Name(self.text.clone());
+        Found { address, lookup: Some((began_at, Box::new(|check| name.check(check)))), role }
     }
 
     /// For a call that has waited for an answer with a new address. A server that welcomes the hello which follows, `within`
@@ -120,7 +121,7 @@ impl Name {
             drop(state);
             check.answer(Ok(name.found(answer)));
         };
-        Found { lookup: Some((answer.1, Box::new(checker))), ..answer.0.into() }
+        Found { lookup: Some((answer.1, Box::new(checker))), ..self.found(answer) }
     }
 
     /// Answers a held call, once the name has been looked up with its server in place.

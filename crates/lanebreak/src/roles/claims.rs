@@ -1,22 +1,46 @@
-//! The role in which each address is called, by a call that has no role of its own.
+//! The roles that have been given to addresses and names.
 //!
-//! Each guard *claims* some addresses. What must stay true: a claim keeps its rank while its guard's others change, and one for a
-//! member that has left outranks no other.
+//! Each guard *claims* some addresses, and each service with a role claims its members. What must stay true: a claim keeps its
+//! rank while its guard's others change, and one for a member that has left outranks no other. A service's claim counts only
+//! for a call that was addressed to just that, and never for one whose own name or service has led there.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::RoleId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::express::dialled;
+
 /// A member that has left keeps its role for so long, for calls by its address that follow one through its service.
 const LINGER: Duration = Duration::from_secs(60);
+
+/// What a call is addressed to.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Addressee {
+    Address(SocketAddr),
+    Name(Arc<str>),
+}
+
+impl From<SocketAddr> for Addressee {
+    fn from(address: SocketAddr) -> Self {
+        Self::Address(dialled(address))
+    }
+}
+
+impl From<&str> for Addressee {
+    fn from(text: &str) -> Self {
+        text.parse::<SocketAddr>().map_or_else(|_| Self::Name(text.to_ascii_lowercase().into()), Self::from)
+    }
+}
 
 /// Names a guard.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Claimant {
     number: u64,
     pub role: RoleId,
+    is_service: bool,
 }
 
 struct Claim {
@@ -31,24 +55,24 @@ pub(super) struct Claims {
     /// A [`RoleId`] is an index into this.
     pub roles: Vec<String>,
     /// Oldest first.
-    by_peer: FxHashMap<SocketAddr, Vec<Claim>>,
+    by_peer: FxHashMap<Addressee, Vec<Claim>>,
     claimants: u64,
 }
 
 impl Claims {
-    pub fn new_claimant(&mut self, role: &str) -> Claimant {
+    pub fn new_claimant(&mut self, role: &str, is_service: bool) -> Claimant {
         let index = self.roles.iter().position(|known| known == role).unwrap_or_else(|| {
             self.roles.push(role.into());
             self.roles.len() - 1
         });
         self.claimants += 1;
-        Claimant { number: self.claimants, role: RoleId(index as u32) }
+        Claimant { number: self.claimants, role: RoleId(index as u32), is_service }
     }
 
-    pub fn claim(&mut self, by: Claimant, peers: &[SocketAddr]) -> bool {
+    pub fn claim(&mut self, by: Claimant, peers: &[Addressee]) -> bool {
         let mut has_changed = false;
-        for &peer in peers {
-            let claims = self.by_peer.entry(peer).or_default();
+        for peer in peers {
+            let claims = self.by_peer.entry(peer.clone()).or_default();
             if !claims.iter().any(|claim| claim.by == by && claim.lapses_at.is_none()) {
                 claims.retain(|claim| claim.by != by);
                 claims.push(Claim { by, lapses_at: None });
@@ -59,7 +83,7 @@ impl Claims {
     }
 
     /// Lets a claimant's claims lapse, but for those of its `members`.
-    pub fn retire(&mut self, by: Claimant, members: &FxHashSet<SocketAddr>, now: Instant) -> bool {
+    pub fn retire(&mut self, by: Claimant, members: &FxHashSet<Addressee>, now: Instant) -> bool {
         let others = self.by_peer.iter_mut().filter(|(peer, _)| !members.contains(peer));
         let mut has_changed = false;
         for claim in others.flat_map(|(_, claims)| claims).filter(|it| it.by == by && it.lapses_at.is_none())
@@ -75,7 +99,7 @@ impl Claims {
 
     /// Ends the claims for the members that have left `peer`.
     pub fn forget_departed(&mut self, peer: SocketAddr) -> bool {
-        let claims = self.by_peer.get_mut(&peer);
+        let claims = self.by_peer.get_mut(&peer.into());
         claims.is_some_and(|claims| claims.extract_if(.., |claim| claim.lapses_at.is_some()).count() > 0)
     }
 
@@ -83,12 +107,20 @@ impl Claims {
         self.by_peer.values().flatten().filter_map(|claim| claim.lapses_at).min()
     }
 
-    pub fn role_of(&self, peer: SocketAddr) -> Option<RoleId> {
-        Some(self.by_peer.get(&peer)?.iter().max_by_key(|claim| claim.lapses_at.is_none())?.by.role)
+    pub fn role_of(&self, peer: &Addressee) -> Option<RoleId> {
+        Some(self.by_peer.get(peer)?.iter().max_by_key(|claim| claim.lapses_at.is_none())?.by.role)
+    }
+
+    /// The role that the application has given to `address` itself.
+    pub fn guarded_role_of(&self, address: SocketAddr) -> Option<RoleId> {
+        Some(self.by_peer.get(&address.into())?.iter().rfind(|claim| !claim.by.is_service)?.by.role)
     }
 
     pub fn roles_by_peer(&self) -> impl Iterator<Item = (SocketAddr, RoleId)> {
-        self.by_peer.keys().filter_map(|&peer| Some((peer, self.role_of(peer)?)))
+        self.by_peer.keys().filter_map(|peer| match peer {
+            Addressee::Address(address) => Some((*address, self.role_of(peer)?)),
+            Addressee::Name(_) => None,
+        })
     }
 
     fn remove(&mut self, is_over: impl Fn(&mut Claim) -> bool) -> bool {

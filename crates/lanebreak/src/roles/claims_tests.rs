@@ -2,15 +2,14 @@ use super::*;
 
 #[test]
 fn a_member_that_has_left_keeps_its_role_for_a_minute_and_outranks_no_other_claim() {
-    let (mut claims, peer, now) =
-        (Claims::default(), SocketAddr::from(([10, 0, 0, 1], 7_400)), Instant::now());
-    let [older, newer] = ["older", "newer"].map(|role| claims.new_claimant(role));
-    assert!(claims.claim(older, &[peer]) && claims.claim(newer, &[peer]) && !claims.claim(older, &[peer]));
-    assert_eq!(claims.role_of(peer), Some(newer.role));
+    let (mut claims, peers, now) = (Claims::default(), [Addressee::from("10.0.0.1:7400")], Instant::now());
+    let [older, newer] = ["older", "newer"].map(|role| claims.new_claimant(role, true));
+    assert!(claims.claim(older, &peers) && claims.claim(newer, &peers) && !claims.claim(older, &peers));
+    assert_eq!(claims.role_of(&peers[0]), Some(newer.role));
     assert!(claims.retire(newer, &FxHashSet::default(), now));
-    assert_eq!(claims.role_of(peer), Some(older.role));
+    assert_eq!(claims.role_of(&peers[0]), Some(older.role));
     assert!(claims.withdraw(older));
-    assert_eq!((claims.role_of(peer), claims.next_lapse()), (Some(newer.role), Some(now + LINGER)));
+    assert_eq!((claims.role_of(&peers[0]), claims.next_lapse()), (Some(newer.role), Some(now + LINGER)));
     assert!(claims.retire(newer, &FxHashSet::default(), now + LINGER));
     assert!(claims.by_peer.is_empty());
 }

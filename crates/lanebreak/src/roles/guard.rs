@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use lanebreak_proto::RoleId;
+use lanebreak_proto::{Keys, RoleId};
 use rustc_hash::FxHashSet;
 
-use super::claims::{Claimant, Claims};
-use crate::express::{Command, Lanes, dialled};
+use super::claims::{Addressee, Claimant, Claims};
+use crate::BindError;
+use crate::express::{Command, Lanes};
 
 /// While this is kept, its endpoint [calls some peers as a role](crate::Endpoint::call_as).
 #[must_use = "the peers are called with the first key again once this is dropped"]
@@ -19,12 +20,20 @@ pub struct RoleGuard {
 }
 
 impl RoleGuard {
-    pub(crate) fn new(lanes: &Arc<Lanes>, role: &str, peers: impl IntoIterator<Item = SocketAddr>) -> Self {
-        let (claimant, peers) =
-            (lanes.keyring.new_claimant(role), Vec::from_iter(peers.into_iter().map(dialled)));
+    pub(crate) fn new(
+        lanes: &Arc<Lanes>,
+        role: &str,
+        peers: &[Addressee],
+        is_service: bool,
+    ) -> Result<Self, BindError> {
+        Keys::check_role(role).map_err(|error| BindError::Setting(error.to_string()))?;
+        if lanes.keyring.keys().fingerprints().iter().all(|&(held, _)| held != Some(role)) {
+            return Err(BindError::NoSuchRole(role.into()));
+        }
+        let claimant = lanes.keyring.new_claimant(role, is_service);
         // With no peers, the partitions must still learn of the role.
-        lanes.change_claims(|claims| claims.claim(claimant, &peers) || peers.is_empty());
-        Self { lanes: Arc::downgrade(lanes), claimant }
+        lanes.change_claims(|claims| claims.claim(claimant, peers) || peers.is_empty());
+        Ok(Self { lanes: Arc::downgrade(lanes), claimant })
     }
 
     pub(crate) fn role(&self) -> RoleId {
@@ -35,12 +44,12 @@ impl RoleGuard {
         &self.lanes
     }
 
-    pub(crate) fn add(&self, peers: &[SocketAddr]) {
+    pub(crate) fn add(&self, peers: &[Addressee]) {
         self.change(|claims| claims.claim(self.claimant, peers));
     }
 
     /// Lets all of its peers lapse but the `members`. Returns when to do that again.
-    pub(crate) fn retire(&self, members: &FxHashSet<SocketAddr>, now: Instant) -> Option<Instant> {
+    pub(crate) fn retire(&self, members: &FxHashSet<Addressee>, now: Instant) -> Option<Instant> {
         self.change(|claims| claims.retire(self.claimant, members, now));
         self.lanes.upgrade()?.keyring.read_claims(Claims::next_lapse)
     }
@@ -51,9 +60,15 @@ impl RoleGuard {
 }
 
 impl Lanes {
-    /// The role of a call to `peer` that has none of its own.
-    pub fn role_of(&self, peer: SocketAddr) -> Option<RoleId> {
-        self.keyring.has_claims().then(|| self.keyring.read_claims(|claims| claims.role_of(peer)))?
+    /// The role of a call that is addressed to `peer`.
+    pub fn role_of(&self, peer: impl Into<Addressee>) -> Option<RoleId> {
+        self.keyring.has_claims().then(|| self.keyring.read_claims(|claims| claims.role_of(&peer.into())))?
+    }
+
+    /// The role of a call whose name or service has none, and has led to `address`.
+    pub fn role_of_found(&self, address: SocketAddr) -> RoleId {
+        let guarded = || self.keyring.read_claims(|claims| claims.guarded_role_of(address));
+        self.keyring.has_claims().then(guarded).flatten().unwrap_or(RoleId::FIRST_KEY)
     }
 
     /// Learns that `peer` is a member of a service that has no role, so it must not be shown the key of one that it has left.

@@ -57,9 +57,9 @@ impl Keyring {
         held.next_version()
     }
 
-    pub(super) fn new_claimant(&self, role: &str) -> Claimant {
+    pub(super) fn new_claimant(&self, role: &str, is_service: bool) -> Claimant {
         self.has_claims.store(true, Release);
-        self.held().claims.new_claimant(role)
+        self.held().claims.new_claimant(role, is_service)
     }
 
     pub(super) fn has_claims(&self) -> bool {

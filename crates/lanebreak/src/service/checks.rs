@@ -43,7 +43,7 @@ impl Service {
             (as_of, Box::new(checker) as Checker)
         });
         let role = caller.and_then(|caller| members.role_of(caller));
-        Found { address, lookup, role: role.map_or(RoleFrom::ServiceWithoutRole, RoleFrom::Service) }
+        Found { address, lookup, role: RoleFrom::Service(role) }
     }
 }
 

@@ -20,6 +20,7 @@ use super::checks::MembersCheck;
 use super::members::Member;
 use super::{Service, resolving};
 use crate::express::{Command, Partition};
+use crate::found::{Found, RoleFrom};
 use crate::slot::{Ending, Slot};
 use crate::{Bytes, Call};
 
@@ -67,7 +68,7 @@ impl Keeper {
                 false if probes.is_empty() => Duration::MAX,
                 false => PROBE_INTERVALS.0,
             };
-            let next_lapse = service.roles().retire(|| service.read().addresses(), now);
+            let next_lapse = service.roles().retire(|| service.addressees(), now);
             resolving::start_due(service, now).min(next_lapse).min(next_check)
         })?;
         let _ = service.0.keeper.thread.set(thread);
@@ -198,15 +199,17 @@ impl Probe {
                 return false;
             }
             self.next_ping_at = now + ((now - self.began) / 4).clamp(PROBE_INTERVALS.0, PROBE_INTERVALS.1);
-            self.ping = Some(ping(&self.partition, address));
+            self.ping = Some(ping(service, &self.partition, address));
         }
         true
     }
 }
 
-fn ping(partition: &Partition, peer: SocketAddr) -> Call<()> {
+fn ping(service: &Service, partition: &Partition, peer: SocketAddr) -> Call<()> {
     let call = NewCall::new(peer, Method::PING, Bytes::new().into(), partition.lanes().clock.now());
     let slot = Slot::until(call.issued + MAX_TIMEOUT);
+    let role = RoleFrom::Service(service.read().role_of(partition.lanes()));
+    Found { address: peer, lookup: None, role }.give_to(&slot, false, partition.lanes());
     partition.call(peer, Some(call), Ending::new(slot.clone()));
     Call::new(slot, partition.clone(), None, |_, _| ()).detached()
 }

@@ -43,8 +43,8 @@ use self::members::Members;
 use self::placement::Placement;
 use self::roles::Roles;
 use crate::error::unresolved;
-use crate::express::dialled;
-use crate::{BindError, Endpoint};
+use crate::roles::Addressee;
+use crate::{BindError, Endpoint, RoleGuard};
 
 /// A set of servers, its *members*, that are called as one.
 ///
@@ -147,8 +147,7 @@ impl Service {
     /// See [`Endpoint::call_as`].
     pub fn call_as(&self, endpoint: &Endpoint, role: &str) -> Result<(), BindError> {
         let mut roles = self.roles();
-        let addresses = self.read().addresses();
-        let callers = roles.add(endpoint.call_as(role, addresses)?);
+        let callers = roles.add(RoleGuard::new(endpoint.lanes(), role, &self.addressees(), true)?);
         self.write().roles = callers;
         Ok(())
     }
@@ -213,7 +212,7 @@ impl Service {
         }
         let (count, placement) = (names.len(), Placement::new(&names));
         let roles = self.roles();
-        roles.admit(names.iter().flat_map(|name| name.parse().map(dialled)));
+        roles.admit(names.iter().map(String::as_str));
         self.write().replace(names, placement);
         drop((roles, changing));
         tracing::info!(service = %self, members = count, "the members have changed");
@@ -242,6 +241,13 @@ impl Service {
         (!self.0.process.is_an_ancestor())
             .then_some(())
             .ok_or_else(|| unresolved("the service", "it was made before a fork; make one in this process"))
+    }
+
+    /// The members' addresses and names, and the name that lists them.
+    fn addressees(&self) -> Vec<Addressee> {
+        let (members, listing) = (self.read(), self.0.source.as_ref().and_then(|it| it.strip_prefix("dns:")));
+        let names = members.names.iter().map(String::as_str).chain(listing);
+        names.map(Addressee::from).chain(members.addresses().into_iter().map(Addressee::from)).collect()
     }
 
     fn wake_follower(&self) {

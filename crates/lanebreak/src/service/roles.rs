@@ -1,9 +1,8 @@
-//! The endpoints that call a service as a role. A call through the service carries that role. For calls by a member's address,
-//! the endpoints are told each address.
+//! The endpoints that call a service as a role. A call through the service carries that role. For calls by a member's address
+//! or name, the endpoints are told those.
 //!
 //! What must stay true: an endpoint knows of an address before any call can go there.
 
-use std::net::SocketAddr;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
@@ -12,6 +11,7 @@ use rustc_hash::FxHashSet;
 
 use crate::RoleGuard;
 use crate::express::Lanes;
+use crate::roles::Addressee;
 
 /// One guard for each endpoint.
 #[derive(Default)]
@@ -25,14 +25,14 @@ impl Roles {
         self.0.iter().map(|guard| (guard.lanes().clone(), guard.role())).collect()
     }
 
-    /// Takes addresses that members are about to have.
-    pub fn admit(&self, addresses: impl IntoIterator<Item = SocketAddr>) {
-        let addresses = Vec::from_iter(addresses);
-        self.0.iter().for_each(|guard| guard.add(&addresses));
+    /// Takes addresses or names that members are about to have.
+    pub fn admit(&self, peers: impl IntoIterator<Item: Into<Addressee>>) {
+        let peers = Vec::from_iter(peers.into_iter().map(Into::into));
+        self.0.iter().for_each(|guard| guard.add(&peers));
     }
 
     /// Lets all addresses lapse but those of the `members`. Returns how long it is until the next does.
-    pub fn retire(&self, members: impl FnOnce() -> Vec<SocketAddr>, now: Instant) -> Duration {
+    pub fn retire(&self, members: impl FnOnce() -> Vec<Addressee>, now: Instant) -> Duration {
         if self.0.is_empty() {
             return Duration::MAX;
         }

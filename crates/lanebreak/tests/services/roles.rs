@@ -79,7 +79,37 @@ fn a_service_without_a_role_shows_the_first_key_though_another_still_lists_its_m
     let role = who(&caller, kv.any()).unwrap();
     kv.call_as(&caller, "admin").unwrap();
     assert_eq!(who(&caller, kv.any()).unwrap(), "admin");
-    lanebreak_test_support::expect_failure("bug-a-service-without-a-role-takes-anothers", "weights", || {
-        assert_eq!(role, "admin");
-    });
+    assert_eq!(role, "admin");
+}
+
+#[test]
+fn a_name_has_the_role_of_a_service_that_lists_it_and_not_of_one_that_lists_its_address() {
+    let (caller, server) = (endpoint(), endpoint());
+    let name = format!("localhost:{}", server.address().port());
+    let _weights = service_as("weights", &caller, server.address());
+    assert_eq!(who(&caller, &name).unwrap(), "admin");
+    let kv = Service::new([&name]).unwrap();
+    kv.call_as(&caller, "kv").unwrap();
+    let _newer = service_as("weights", &caller, server.address());
+    assert_eq!(caller.step([(&name, "who", ""); 2]).wait(), [Ok("kv".into()), Ok("kv".into())]);
+}
+
+#[test]
+fn what_goes_on_by_address_keeps_the_key_of_its_name_or_service() {
+    let (caller, server) = (endpoint(), endpoint());
+    let _weights = service_as("weights", &caller, server.address());
+    let (kv, name) =
+        (Service::new([server.address()]).unwrap(), format!("localhost:{}", server.address().port()));
+    for began in [caller.in_role_of(kv.any()), caller.in_role_of(name)] {
+        assert_eq!(who(&began.in_role_of(server.address()), server.address()).unwrap(), "admin");
+    }
+}
+
+#[test]
+fn an_address_that_was_given_a_role_keeps_it_whatever_roleless_name_or_service_leads_there() {
+    let (caller, server) = (endpoint(), endpoint());
+    let _guard = caller.call_as("kv", [server.address()]).unwrap();
+    let _weights = service_as("weights", &caller, server.address());
+    assert_eq!(who(&caller, Service::new([server.address()]).unwrap().any()).unwrap(), "kv");
+    assert_eq!(who(&caller, format!("localhost:{}", server.address().port())).unwrap(), "kv");
 }

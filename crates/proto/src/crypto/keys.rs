@@ -83,6 +83,11 @@ impl fmt::Display for KeyId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RoleId(pub u32);
 
+impl RoleId {
+    /// A call with this shows the first key, whichever role its address has.
+    pub const FIRST_KEY: Self = Self(u32::MAX);
+}
+
 /// The keys that an endpoint holds. It calls with the first, and accepts callers with any.
 ///
 /// A key may have a name, which is the role of whoever calls with it. As text, each line has a key, or a role and a key.
