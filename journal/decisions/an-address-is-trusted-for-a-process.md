@@ -23,12 +23,22 @@ A process that had an address before a lookup began, and still has it when the r
 A welcome already carried an `incarnation`. All partitions of a server now give the same one, so a name knows a process again in a further session. Without that, each endpoint, partition, key rotation and idle half minute would cost a lookup.
 A server of the previous release has one for each partition, which costs only such lookups.
 
-## Where it gives way
+## A resolver that is down
 
-- **A resolver that fails or is silent.** Nothing can then tell a restarted member from a stranger. P164 says that the last members stay, so they do.
-- **A name's very first answer** serves the calls that waited for it, if the server answers their first hello. That is as much as a TCP connection has, and spares a first call a second lookup.
-- **`dns:` that lists nobody** keeps its members, but calls only the processes that it has met.
-  At first it refused only a process that was known to have followed another. The audit's scene `pools` then had 128 of 9,967 calls run on a stranger, against 3,303 of 15,216 before any fix.
+At first the last answer then served for any process, to keep P164, and [strangers were called](../bugs/fixed/bug-a-failing-resolver-lets-a-stranger-be-called.md). Now none does for a process that came after it.
+
+| For a process that the caller has never met | Fault |
+|---|---|
+| Call it | A service's first call reaches a stranger. With a denial alone, the audit's scene `pools` had 128 of 9,967 calls do so, against 3,303 of 15,216 before any fix |
+| Refuse it | An outage of DNS takes away every healthy member that has not been called yet |
+| Tell its age by the clock in its welcome | That has 32 bits of microseconds, and says nothing of an address that the host gained later |
+| Give the welcome a field for its age | A hello must be as long, and every packet of a caller is padded to that |
+| **Put it in the watermark's bits, which are free on first contact** | |
+
+That also spares a first call its second lookup, and replaced two constants by which a plain name guessed the same.
+A call that has waited for the lookup gives a server that answers its first hello the benefit of that round trip. That is still less than a TCP connection gives.
+
+What is left is [a resolver that gives an old record](../bugs/open/bug-a-stale-record-lets-a-stranger-be-called.md).
 
 ## One resolver
 

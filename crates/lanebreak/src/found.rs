@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lanebreak_proto::RoleId;
+use lanebreak_proto::{RoleId, Time};
 
 use crate::express::{Lanes, dialled};
 use crate::names::Checker;
@@ -12,8 +12,8 @@ use crate::slot::Slot;
 
 pub(crate) struct Found {
     pub address: SocketAddr,
-    /// If it was looked up: when that began, and who looks it up again.
-    pub lookup: Option<(Instant, Checker)>,
+    /// If it was looked up: up to when its sessions have been checked, and who checks a later one.
+    pub lookup: Option<(Option<Instant>, Checker)>,
     pub role: RoleFrom,
 }
 
@@ -38,7 +38,7 @@ impl Found {
     pub fn give_to(self, slot: &Slot, is_backup: bool, lanes: &Arc<Lanes>) -> SocketAddr {
         slot.set_lookup(
             is_backup,
-            self.lookup.map(|(began_at, checker)| (lanes.clock.time(began_at), checker)),
+            self.lookup.map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
         );
         let role = match self.role {
             RoleFrom::Address => return dialled(self.address),

@@ -35,7 +35,7 @@ pub use ecn::Ecn;
 pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use lasting_file::LastingFile;
-pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, source_toward};
+pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, own_ips, source_toward};
 pub use listener::defer_accept;
 pub use memory::{MemoryNetwork, MemorySocket};
 pub use own_descriptors::read_without_descriptors;

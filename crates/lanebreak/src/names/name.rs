@@ -10,18 +10,20 @@ use lanebreak_proto::{Failure, Outcome, Refusal, Time};
 
 use super::lookups::Lookups;
 use super::reachable::{self, Miss, too_slow};
-use super::{Check, Occupant, Resolver};
+use super::{Arrival, Check, Checker, Occupant, Resolver};
 use crate::clock::Clock;
+use crate::error::unresolved;
 use crate::express::{Lanes, dialled};
 use crate::found::{Found, RoleFrom};
 use crate::slot::{Failover, Slot};
 
-/// After a failure or a restart, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767).
+/// After a failure, a call waits so long for the resolver, or half of its time. Then the last answer serves (RFC 8767), but only for a
+/// process that had its address by then.
 const SERVE_STALE_AFTER: Duration = Duration::from_millis(200);
-/// An answer also speaks for a server that welcomes the first hello this soon. Else a name whose answers rotate would never settle.
-const AT_ONCE: Duration = Duration::from_millis(20);
-/// A name's first answer does for this long, but only for the calls that waited for it.
-const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
+/// A server states its tenure in these.
+const TENURE_STEP: Duration = Duration::from_millis(1);
+/// A held call gives up with `1 / TOO_LATE_PARTS` of its time left, so that its error can say why.
+const TOO_LATE_PARTS: u32 = 16;
 /// The most addresses of the last answer that are kept to serve stale.
 const MAX_STALE_ADDRESSES: usize = 8;
 
@@ -35,7 +37,7 @@ pub(crate) struct Name {
 
 #[derive(Default)]
 struct State {
-    /// The address in use, and when its lookup began.
+    /// The address in use, and when the resolver was last asked or given up on.
     address: Option<(SocketAddr, Instant)>,
     occupant: Occupant,
     resolver: Resolver,
@@ -43,6 +45,8 @@ struct State {
     failed: Option<SocketAddr>,
     /// The last answer, from the address that was chosen on.
     stale: Vec<SocketAddr>,
+    /// When the lookup of that answer began.
+    as_of: Option<Instant>,
     /// A lookup is under way.
     looking: bool,
     /// When it began, if it has.
@@ -57,8 +61,8 @@ struct Waiting {
     slot: Slot,
     stale_at: Time,
     deadline: Time,
-    /// A held call has no use for a lookup that began before this.
-    not_before: Option<Instant>,
+    /// The process that it is held for. It has no use for a lookup that began before that came.
+    held_for: Option<Arrival>,
     resume: Box<dyn FnOnce(Result<Found, Failure>) + Send>,
 }
 
@@ -70,7 +74,7 @@ impl Waiting {
         resume: impl FnOnce(Result<Found, Failure>) + Send + 'static,
     ) -> Self {
         let stale_at = now + SERVE_STALE_AFTER.min((deadline - now) / 2);
-        Self { slot, stale_at, deadline, not_before: None, resume: Box::new(resume) }
+        Self { slot, stale_at, deadline, held_for: None, resume: Box::new(resume) }
     }
 }
 
@@ -89,52 +93,44 @@ impl Name {
     ) -> bool {
         let mut state = self.state();
         let needs_lookup = state.fresh_address().is_none() && !std::mem::replace(&mut state.looking, true);
-        if let Some(address) = state.address {
+        if let Some((address, _)) = state.address {
+            let found = self.found(&state, address, false);
             drop(state);
-            resume(Ok(self.found(address)));
+            resume(Ok(found));
         } else {
             state.calls.push(Waiting::new(clock.now(), deadline, slot, resume));
         }
         needs_lookup
     }
 
-    fn found(self: &Arc<Self>, (address, began_at): (SocketAddr, Instant)) -> Found {
+    /// If the call `has_waited` for this answer, a server that welcomes its first hello has the benefit of that round trip.
+    /// Else one that started just before the lookup would cost a second one.
+    fn found(self: &Arc<Self>, state: &State, address: SocketAddr, has_waited: bool) -> Found {
         let name = self.clone();
-        let role = RoleFrom::Name(self.text.clone());
-        Found { address, lookup: Some((began_at, Box::new(|check| name.check(check)))), role }
-    }
-
-    /// For a call that has waited for an answer with a new address. A server that welcomes the hello which follows, `within`
-    /// this time, is the one meant.
-    fn just_found(self: &Arc<Self>, answer: (SocketAddr, Instant), within: Duration) -> Found {
-        let (name, answered_at) = (self.clone(), Instant::now());
-        let checker = move |check: Check| {
-            let waited = answered_at.elapsed();
-            if !check.held.was_prompt || waited > within {
-                return name.check(check);
+        let checker: Checker = Box::new(move |mut check| {
+            let doubt = check.held.prompt_rtt.filter(|_| has_waited);
+            if let Some((tenant, rtt)) = check.held.tenant.as_mut().zip(doubt) {
+                tenant.tenure += rtt + TENURE_STEP;
             }
-            let mut state = name.state();
-            let since = state.occupant.meet(&check);
-            if waited <= AT_ONCE && state.address == Some(answer) {
-                state.address = Some((answer.0, since.max(answer.1)));
-            }
-            drop(state);
-            check.answer(Ok(name.found(answer)));
-        };
-        Found { lookup: Some((answer.1, Box::new(checker))), ..self.found(answer) }
+            name.check(check);
+        });
+        let cleared_until = state.as_of.and_then(|as_of| state.occupant.cleared_until(address, as_of));
+        Found { address, lookup: Some((cleared_until, checker)), role: RoleFrom::Name(self.text.clone()) }
     }
 
     /// Answers a held call, once the name has been looked up with its server in place.
     fn check(self: Arc<Self>, check: Check) {
         let mut state = self.state();
-        let since = state.occupant.meet(&check);
-        if let Some(address) = state.fresh_address().filter(|&(_, began_at)| since <= began_at) {
+        let arrival = state.occupant.meet(&self.text, &check);
+        if let Some((address, _)) = state.address.filter(|&(address, _)| state.speaks_for(arrival, address)) {
+            let found = self.found(&state, address, false);
             drop(state);
-            return check.answer(Ok(self.found(address)));
+            return check.answer(Ok(found));
         }
         let (now, slot) = (check.partition.lanes().clock.now(), check.slot.clone());
-        let waiting = Waiting::new(now, slot.deadline(), slot, |found| check.answer(found));
-        state.calls.push(Waiting { not_before: Some(since), ..waiting });
+        let until = slot.deadline() - (slot.deadline() - now) / TOO_LATE_PARTS;
+        let waiting = Waiting::new(now, until, slot, |found| check.answer(found));
+        state.calls.push(Waiting { held_for: Some(arrival), stale_at: Time::NEVER, ..waiting });
         if let Some(lookups) = self.lookups.upgrade().filter(|_| !state.looking) {
             state.looking = true;
             drop(state);
@@ -150,7 +146,8 @@ impl Name {
     }
 
     pub(super) fn if_fresh(self: &Arc<Self>) -> Option<Found> {
-        self.state().fresh_address().map(|address| self.found(address))
+        let state = self.state();
+        state.fresh_address().map(|address| self.found(&state, address, false))
     }
 
     pub(super) fn has_resolved(&self) -> bool {
@@ -183,16 +180,15 @@ impl Name {
         }
     }
 
-    /// Takes the result of a lookup, and sends or fails the calls that waited for it. Returns whether some need a later
-    /// lookup, which none does after a miss.
+    /// Takes the result of a lookup, and sends or fails the calls that waited for it. Returns whether some need a later one.
     pub(super) fn settle(self: &Arc<Self>, found: Result<Vec<SocketAddr>, Miss>) -> bool {
         let mut state = self.state();
-        let before = state.stale.first().copied();
-        let began_at = state.began_at.take().filter(|_| found.is_ok()).unwrap_or_else(Instant::now);
+        let began_at = state.began_at.take().unwrap_or_else(Instant::now);
         match &found {
             Ok(addresses) => {
                 let from_chosen = addresses.iter().cycle().skip(state.choose(addresses));
                 state.stale = from_chosen.take(addresses.len().min(MAX_STALE_ADDRESSES)).copied().collect();
+                state.as_of = Some(began_at);
             }
             Err(miss) if miss.is_denial => (state.address, state.stale) = (None, Vec::new()),
             Err(_) => {}
@@ -205,39 +201,42 @@ impl Name {
                 state.address.map(|(address, _)| address).or(state.stale_address()).ok_or(failure.clone())
             }
         };
-        let chosen = chosen.map(|address| (address, began_at));
-        let calls = Vec::from_iter(state.calls.extract_if(.., |call| call.not_before <= Some(began_at)));
+        let is_served = |call: &mut Waiting| call.held_for.is_none_or(|arrival| arrival.since <= began_at);
+        let calls = Vec::from_iter(state.calls.extract_if(.., is_served));
         let (listeners, goes_on) = (std::mem::take(&mut state.listeners), !state.calls.is_empty());
-        (state.address, state.looking) = (chosen.as_ref().ok().copied(), goes_on);
+        (state.address, state.looking) = (chosen.as_ref().ok().map(|&it| (it, Instant::now())), goes_on);
+        let verdict = |call: &Waiting| match (chosen.clone()?, call.held_for) {
+            (address, Some(arrival)) if !state.speaks_for(arrival, address) => {
+                Err(found.clone().err().unwrap_or_else(|| unresolved(&self.text, Arrival::WHY_DOUBTED)))
+            }
+            (address, _) => Ok(self.found(&state, address, found.is_ok())),
+        };
+        let verdicts = Vec::from_iter(calls.iter().map(verdict));
         drop(state);
         listeners.into_iter().for_each(|(listener, _)| _ = listener.send(found.clone()));
-        let give = |answer: (SocketAddr, Instant)| match before {
-            None => self.just_found(answer, FIRST_CALLS_WITHIN),
-            Some(address) if address != answer.0 => self.just_found(answer, AT_ONCE),
-            Some(_) => self.found(answer),
-        };
-        calls.into_iter().for_each(|call| (call.resume)(chosen.clone().map(give)));
+        calls.into_iter().zip(verdicts).for_each(|(call, verdict)| (call.resume)(verdict));
         goes_on
     }
 
-    /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed. Sends the
-    /// rest by the last answer, once one of them has waited long enough for a new one.
+    /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed. Sends those
+    /// that are not held by the last answer, once one of them has waited long enough for a new one.
     pub(super) fn expire(self: &Arc<Self>, lanes: &Lanes) {
         let (now, is_closed, mut state) = (lanes.clock.now(), lanes.is_closed(), self.state());
         state.listeners.retain(|&(_, deadline)| now < deadline);
         let stale = state.stale_address().filter(|_| state.calls.iter().any(|call| now >= call.stale_at));
-        let stale = stale.map(|address| (address, Instant::now()));
-        state.address = stale.or(state.address);
+        state.address = stale.map(|address| (address, Instant::now())).or(state.address);
+        let stale_for = |call: &Waiting| stale.filter(|_| call.held_for.is_none());
         let is_over = |call: &mut Waiting| {
-            stale.is_some() || is_closed || now >= call.deadline || call.slot.is_cancelled()
+            stale_for(call).is_some() || is_closed || now >= call.deadline || call.slot.is_cancelled()
         };
-        let over: Vec<_> = state.calls.extract_if(.., is_over).collect();
+        let over = Vec::from_iter(state.calls.extract_if(.., is_over));
+        let found = Vec::from_iter(over.iter().map(|call| Some(self.found(&state, stale_for(call)?, false))));
         drop(state);
-        for Waiting { slot, resume, .. } in over {
+        for (Waiting { slot, resume, .. }, found) in over.into_iter().zip(found) {
             resume(match slot.is_cancelled() {
                 true => Err(Failure::NotExecuted(Refusal::Cancelled)),
                 false if is_closed => Err(Failure::NotExecuted(Refusal::Closed)),
-                false => stale.map(|address| self.found(address)).ok_or_else(|| too_slow(&self.text)),
+                false => found.ok_or_else(|| too_slow(&self.text)),
             });
         }
     }
@@ -262,8 +261,15 @@ impl Failover for Name {
 }
 
 impl State {
-    fn fresh_address(&self) -> Option<(SocketAddr, Instant)> {
-        self.address.filter(|&(_, began_at)| Instant::now() <= self.occupant.refresh_at(began_at))
+    fn fresh_address(&self) -> Option<SocketAddr> {
+        let (address, asked_at) = self.address?;
+        (Instant::now() <= self.occupant.refresh_at(asked_at)).then_some(address)
+    }
+
+    /// Whether the last answer may send a call to `address`, if that is held for this `arrival`.
+    fn speaks_for(&self, arrival: Arrival, address: SocketAddr) -> bool {
+        Some(if dialled(address) == arrival.address { arrival.believed_from } else { arrival.since })
+            <= self.as_of
     }
 
     fn stale_address(&self) -> Option<SocketAddr> {

@@ -38,9 +38,7 @@ impl Service {
                     service.0.keeper.hold_check(left);
                 }
             };
-            // A member's first session is always checked, so that its process is known again while its name is denied.
-            let as_of = if members.all[index].occupant.is_known() { lookup.as_of } else { lookup.made_at };
-            (as_of, Box::new(checker) as Checker)
+            (members.all[index].occupant.cleared_until(address, lookup.as_of), Box::new(checker) as Checker)
         });
         let role = caller.and_then(|caller| members.role_of(caller));
         Found { address, lookup, role: RoleFrom::Service(role) }
@@ -65,18 +63,16 @@ impl MembersCheck {
         };
         let member = &mut members.all[index];
         if member.is_at(peer) {
-            let since = member.occupant.meet(&self.check);
-            // Unless the process is known to have changed, a slow resolver must not cost the call.
-            let hurries = !member.occupant.is_successor()
-                && self.check.partition.lanes().clock.now() >= self.hurries_at;
+            let arrival = member.occupant.meet(service.listing_name().unwrap_or(name), &self.check);
+            let hurries = self.check.partition.lanes().clock.now() >= self.hurries_at;
             let Some(verdict) =
-                member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(since, hurries)
+                member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(arrival, hurries)
             else {
                 service.wake_follower();
                 return None;
             };
-            if let Err(denial) = verdict {
-                (member.addresses, member.avoided_for) = (Err(denial), None);
+            if let Err(miss) = verdict {
+                (member.addresses, member.avoided_for) = (Err(miss), None);
             }
         }
         let caller = Some(&**self.check.partition.lanes());

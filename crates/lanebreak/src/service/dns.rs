@@ -68,7 +68,8 @@ impl Follower {
         }
         let _ = self.answered.send(());
         self.not_before = now + MIN_INTERVAL;
-        self.expires_at - Instant::now()
+        let soon = service.read().all.iter().filter_map(|member| member.occupant.recheck_at(now)).min();
+        soon.map_or(self.expires_at, |soon| soon.min(self.expires_at)) - Instant::now()
     }
 
     fn refresh(&mut self, service: &Service) -> Option<Vec<SocketAddr>> {

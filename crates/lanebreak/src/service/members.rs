@@ -159,7 +159,7 @@ impl Member {
             (LOOK_UP_EVERY, self.occupant.refresh_at(ended_at));
         let due = match self.usable_addresses() {
             _ if lookup.is_awaited.load(Relaxed) => ended_at + while_awaited,
-            Some(_) if !lookup.is_doubted.load(Relaxed) && !lookup.has_missed => refresh_at,
+            Some(_) if !lookup.is_doubted.load(Relaxed) && !lookup.has_missed() => refresh_at,
             _ => refresh_at.min(ended_at + while_failing),
         };
         Some(due - now)

@@ -245,9 +245,13 @@ impl Service {
 
     /// The members' addresses and names, and the name that lists them.
     fn addressees(&self) -> Vec<Addressee> {
-        let (members, listing) = (self.read(), self.0.source.as_ref().and_then(|it| it.strip_prefix("dns:")));
-        let names = members.names.iter().map(String::as_str).chain(listing);
+        let members = self.read();
+        let names = members.names.iter().map(String::as_str).chain(self.listing_name());
         names.map(Addressee::from).chain(members.addresses().into_iter().map(Addressee::from)).collect()
+    }
+
+    fn listing_name(&self) -> Option<&str> {
+        self.0.source.as_ref()?.strip_prefix("dns:")
     }
 
     fn wake_follower(&self) {

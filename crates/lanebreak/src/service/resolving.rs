@@ -27,7 +27,7 @@ pub(super) fn start_due(service: &Service, now: Instant) -> Duration {
     let due = members.all.iter_mut().zip(&*names).filter(|(member, _)| member.next_lookup(now) == next);
     let mut due =
         Vec::from_iter(due.filter_map(|(it, name)| Some((it.lookup.as_mut()?, &it.resolver, name))));
-    due.sort_by_key(|(lookup, ..)| (!lookup.is_needed, lookup.has_missed, lookup.ended_at));
+    due.sort_by_key(|(lookup, ..)| (!lookup.is_needed, lookup.has_missed(), lookup.ended_at));
     let begun = Vec::from_iter(due.into_iter().take(room).map(|(lookup, resolver, name)| {
         lookup.begin();
         Job { name: name.clone(), resolver: resolver.clone(), began_at: lookup.running_since }

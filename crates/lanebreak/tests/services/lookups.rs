@@ -5,7 +5,7 @@ use lanebreak::{Outcome, Service};
 use lanebreak_test_support::in_own_network;
 
 use crate::name_server::{NameServer, Reply, SystemFile};
-use crate::{builder, caller, eventually, server_at, who};
+use crate::{builder, caller, eventually, old_server_at, server_at, who};
 
 /// It knows no name yet.
 fn with_search_list() -> NameServer {
@@ -134,7 +134,7 @@ fn a_name_moves_on_from_a_server_of_another_version() {
 #[test]
 fn a_first_call_with_a_short_timeout_outlives_a_silent_name_server() {
     in_own_network(|| {
-        let (names, _server) = (NameServer::start(300), server_at("127.0.0.2:7400", "kv"));
+        let (names, _server) = (NameServer::start(300), old_server_at("127.0.0.2:7400", "kv"));
         names.list([2]);
         let services = [Service::new(["kv.example:7400"]), Service::dns("kv.example:7400")];
         names.set("kv.example", Reply::Silence);
@@ -166,18 +166,11 @@ fn a_name_that_has_moved_to_a_live_server_is_not_looked_up_as_after_a_restart() 
 #[test]
 fn a_live_member_that_was_never_called_outlasts_a_denial_of_its_name() {
     in_own_network(|| {
-        let (hosts, _server) = (SystemFile::hosts("127.0.0.2 kv"), server_at("127.0.0.2:7400", "kv"));
-        let member = Service::new(["kv:7400"]).unwrap().any();
+        let (hosts, _server) = (SystemFile::hosts("127.0.0.2 kv"), old_server_at("127.0.0.2:7400", "kv"));
+        let services = [Service::new(["kv:7400"]), Service::dns("kv:7400")];
         hosts.write("");
-        let answer = who(&caller().fail_fast(), &member).map_err(|error| error.failure);
-        hosts.write("127.0.0.2 kv");
-        assert_eq!(who(&caller(), &member).unwrap(), "kv");
-        lanebreak_test_support::expect_failure(
-            "bug-a-denied-name-hides-a-member-that-was-never-called",
-            "NotExecuted",
-            || {
-                assert_eq!(answer, Ok("kv".into()));
-            },
-        );
+        for service in services {
+            assert_eq!(who(&caller().fail_fast(), service.unwrap().any()).unwrap(), "kv");
+        }
     });
 }

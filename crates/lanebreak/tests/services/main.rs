@@ -29,6 +29,13 @@ fn server_at(address: impl ToSocketAddrs, title: &'static str) -> Endpoint {
     builder().handle("who", Handler::inline(move |_| Ok(title.into()))).bind(address).unwrap()
 }
 
+/// A server is known to be older than a lookup only to within a round trip, which a busy machine can make long.
+fn old_server_at(address: impl ToSocketAddrs, title: &'static str) -> Endpoint {
+    let server = server_at(address, title);
+    std::thread::sleep(Duration::from_secs(2));
+    server
+}
+
 fn server(title: &'static str) -> Endpoint {
     server_at("127.0.0.1:0", title)
 }

@@ -1,11 +1,11 @@
 //! An address passes from one server to another, and no call follows it there (rule S10).
 
 use hickory_resolver::proto::op::ResponseCode;
-use lanebreak::{Bytes, Endpoint, Failure, Refusal, Service, Target, ToPeer};
+use lanebreak::{Bytes, Endpoint, Failure, Outcome, Refusal, Service, Target, ToPeer};
 use lanebreak_test_support::{expect_failure, in_own_network};
 
 use crate::name_server::{NameServer, Reply, SystemFile};
-use crate::{caller, eventually, key_of, server_at, silent_peer, who};
+use crate::{caller, eventually, key_of, old_server_at, server_at, silent_peer, who};
 
 const NAMES: [&str; 2] = ["kv-0:7400", "kv-1:7400"];
 
@@ -192,7 +192,7 @@ fn a_stranger_at_an_address_that_dns_no_longer_lists_is_not_called_whatever_the_
 }
 
 #[test]
-fn a_server_that_restarts_while_the_name_server_fails_is_called_at_its_last_address() {
+fn a_server_that_restarts_while_the_name_server_fails_is_called_as_soon_as_that_answers() {
     in_own_network(|| {
         let (names, caller, old) = (NameServer::start(300), caller(), server_at("127.0.0.2:7400", "old"));
         names.list([2]);
@@ -204,6 +204,9 @@ fn a_server_that_restarts_while_the_name_server_fails_is_called_at_its_last_addr
         *names.addresses.lock().unwrap() = None;
         close(&old, &caller);
         let _new = server_at("127.0.0.2:7400", "new");
+        assert_unresolved(&caller, name);
+        [&listed, &found].into_iter().for_each(|member| assert_unresolved(&caller, member));
+        names.list([2]);
         assert_eq!(answers(), ["new"; 3]);
     });
 }
@@ -223,22 +226,116 @@ fn while_dns_lists_nobody_only_a_process_that_is_known_as_a_member_is_called() {
     });
 }
 
+/// A host that is called by its plain name, as a listed member, and through `dns:`.
+struct ThreeWays([Service; 2], Endpoint);
+
+impl ThreeWays {
+    const NAME: &str = "kv-0.test:7400";
+
+    fn new() -> Self {
+        Self([Service::new([Self::NAME]), Service::dns(Self::NAME)].map(Result::unwrap), caller())
+    }
+
+    fn answers(&self) -> [Result<Bytes, Outcome>; 3] {
+        let [listed, found] = self.0.each_ref().map(|service| self.1.call(service.any(), "who", ""));
+        [self.1.call(Self::NAME, "who", ""), listed, found].map(|call| call.wait().map_err(|it| it.outcome()))
+    }
+
+    fn all_reach(&self, title: &str) -> bool {
+        self.answers().into_iter().all(|answer| answer.is_ok_and(|it| it == title))
+    }
+
+    fn assert_none_runs(&self) {
+        (0..2).for_each(|_| assert_eq!(self.answers(), [const { Err(Outcome::NotExecuted) }; 3]));
+    }
+}
+
 #[test]
-fn a_stranger_is_not_called_while_the_resolver_fails() {
+fn a_stranger_is_not_called_while_the_resolver_fails_or_is_silent() {
     in_own_network(|| {
-        let (names, caller, name) = (NameServer::start(1), caller(), "kv-0.test:7400");
-        names.set("kv-0.test", Reply::host(2));
-        let server = server_at(("127.0.0.2", 7400), name);
-        assert_eq!(who(&caller, name).unwrap(), name);
-        close(&server, &caller);
+        let names = NameServer::start(300);
+        names.settings.write("nameserver 127.0.0.1\noptions timeout:3 attempts:1");
+        for (fault, has_met) in [Reply::Code(ResponseCode::ServFail), Reply::Silence]
+            .into_iter()
+            .flat_map(|it| [(it.clone(), true), (it, false)])
+        {
+            names.set("kv-0.test", Reply::host(2));
+            let (server, ways) = (server_at("127.0.0.2:7400", "kv-0"), ThreeWays::new());
+            assert!(if has_met { ways.all_reach("kv-0") } else { ways.1.resolve(ThreeWays::NAME).is_ok() });
+            close(&server, &ways.1);
+            names.set("kv-0.test", fault);
+            let _stranger = server_at("127.0.0.2:7400", "a stranger");
+            ways.assert_none_runs();
+            let _moved = server_at("127.0.0.3:7400", "kv-0");
+            names.set("kv-0.test", Reply::host(3));
+            eventually("calls follow the name again", || ways.all_reach("kv-0"));
+        }
+    });
+}
+
+#[test]
+fn a_call_that_may_move_leaves_a_member_which_a_silent_resolver_cannot_confirm() {
+    in_own_network(|| {
+        let (names, other) = (NameServer::start(300), server_at("127.0.0.3:7400", "another member"));
+        names.list([2]);
+        let (caller, name) = (caller(), ThreeWays::NAME);
+        let service = Service::new([name, "127.0.0.3:7400"]).unwrap();
+        caller.resolve(name).unwrap();
+        names.set("kv-0.test", Reply::Silence);
+        let _stranger = server_at("127.0.0.2:7400", "a stranger");
+        assert_eq!(who(&caller, name.or(other.address())).unwrap(), "another member");
+        assert_eq!(who(&caller, service.by_key(key_of(&service, name)).or_next()).unwrap(), "another member");
+    });
+}
+
+#[test]
+fn an_old_server_that_is_given_a_floating_address_is_new_there() {
+    in_own_network(|| {
+        let (names, _stranger) = (NameServer::start(300), old_server_at("0.0.0.0:7400", "a stranger"));
+        names.set("kv-0.test", Reply::Addresses(vec![[10, 0, 0, 2].into()]));
+        let member = Service::new([ThreeWays::NAME]).unwrap().any();
         names.set("kv-0.test", Reply::Code(ResponseCode::ServFail));
-        let _stranger = server_at(("127.0.0.2", 7400), "a stranger");
-        let answer = who(&caller, name);
-        expect_failure("bug-a-failing-resolver-lets-a-stranger-be-called", "a stranger", || {
-            answer.unwrap_err();
-        });
-        let _moved = server_at(("127.0.0.3", 7400), name);
-        names.set("kv-0.test", Reply::host(3));
-        eventually("calls follow the name again", || who(&caller, name).is_ok_and(|it| it == name));
+        let added = std::process::Command::new("ip").args("address add 10.0.0.2 dev lo".split(' ')).status();
+        assert!(added.unwrap().success());
+        assert_unresolved(&crate::builder().bind("0.0.0.0:0").unwrap(), member);
+    });
+}
+
+/// A server at 127.0.0.2, on a host with this name.
+fn server_on(host: &'static str) -> Endpoint {
+    let start = move || {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWUTS).unwrap();
+        rustix::system::sethostname(host.as_bytes()).unwrap();
+        server_at("127.0.0.2:7400", host)
+    };
+    std::thread::spawn(start).join().unwrap()
+}
+
+#[test]
+fn a_stale_record_of_a_hosts_own_name_does_not_lead_to_another_host() {
+    in_own_network(|| {
+        NameServer::start(300).list([2]);
+        let (mut server, ways) = (server_on("kv-0"), ThreeWays::new());
+        assert!(ways.all_reach("kv-0"));
+        for host in ["kv-0", "kv-1", "kv-2", "kv-0"] {
+            close(&server, &ways.1);
+            server = server_on(host);
+            if host == "kv-0" { assert!(ways.all_reach(host)) } else { ways.assert_none_runs() }
+        }
+    });
+}
+
+#[test]
+fn a_stale_record_of_any_other_name_does_not_lead_to_a_stranger() {
+    in_own_network(|| {
+        let names = NameServer::start(300);
+        names.list([2]);
+        let (server, ways) = (server_on("pod-a"), ThreeWays::new());
+        assert!(ways.all_reach("pod-a"));
+        close(&server, &ways.1);
+        let (_stranger, _moved) = (server_on("pod-b"), server_at("127.0.0.3:7400", "moved"));
+        expect_failure("bug-a-stale-record-lets-a-stranger-be-called", "pod-b", || ways.assert_none_runs());
+        names.list([3]);
+        eventually("calls follow the name again", || ways.all_reach("moved"));
     });
 }

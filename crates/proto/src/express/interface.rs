@@ -150,8 +150,10 @@ pub struct Held {
     pub incarnation: Incarnation,
     /// When the session was opened.
     pub opened_at: Time,
-    /// The server answered the session's first hello.
-    pub was_prompt: bool,
+    /// What the server said of itself then.
+    pub tenant: Option<crate::Tenant>,
+    /// How long the session's first hello took, if that is the one which was answered.
+    pub prompt_rtt: Option<Duration>,
 }
 
 /// Names a serving endpoint. It is new after a restart (rule S2).

@@ -2,6 +2,8 @@
 //!
 //! No answer is longer than the packet that provokes it (rule K7).
 
+use std::time::Duration;
+
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -10,6 +12,7 @@ use super::frame::Reading;
 use super::terms::RawTerms;
 use super::{Features, Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
+use crate::tenant::{HostId, Tenant};
 use crate::units::{Seq, WireAddress};
 
 /// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer them.
@@ -74,11 +77,26 @@ pub(crate) struct Succession(U64);
 
 impl Succession {
     const IS_KEPT: u64 = 1 << 62;
-    const NO_WATERMARK: u64 = Self::IS_KEPT - 1;
+    /// Puts what follows above any call's number. That is a [`Tenant`], unless the next bit is set too.
+    const NO_WATERMARK: u64 = 1 << 61;
+    const NO_TENANT: u64 = 1 << 60;
+    const TENURE_BITS: u32 = 60 - HostId::BITS;
+    const MAX_TENURE: u64 = (1 << Self::TENURE_BITS) - 1;
 
-    pub fn new(is_kept: bool, watermark: Option<Seq>) -> Self {
-        let watermark = watermark.map_or(Self::NO_WATERMARK, |seq| seq.0.min(Self::NO_WATERMARK));
-        Self((if is_kept { Self::IS_KEPT | watermark } else { watermark }).into())
+    /// A watermark takes the `tenant`'s place. It says by itself that the server is new, and on its predecessor's host.
+    pub fn new(is_kept: bool, watermark: Option<Seq>, tenant: Tenant) -> Self {
+        let millis = tenant.tenure.as_millis().min(Self::MAX_TENURE.into()) as u64;
+        let tenant = Self::NO_WATERMARK | u64::from(tenant.host.0) << Self::TENURE_BITS | millis;
+        let rest = watermark.map(|seq| seq.0).filter(|&seq| seq < Self::NO_WATERMARK).unwrap_or(tenant);
+        Self((if is_kept { Self::IS_KEPT | rest } else { rest }).into())
+    }
+
+    pub fn tenant(self) -> Option<Tenant> {
+        let bits = self.0.get();
+        (bits & (Self::NO_WATERMARK | Self::NO_TENANT) == Self::NO_WATERMARK).then(|| Tenant {
+            host: HostId::from_low_bits(bits >> Self::TENURE_BITS),
+            tenure: Duration::from_millis(bits & Self::MAX_TENURE),
+        })
     }
 
     /// Whether the server keeps a watermark of the welcomed session.
@@ -88,7 +106,7 @@ impl Succession {
 
     /// No call of the previous session from this one on has run, or ever will.
     pub fn watermark(self) -> Option<Seq> {
-        Some(self.0.get() & Self::NO_WATERMARK).filter(|&seq| seq != Self::NO_WATERMARK).map(Seq)
+        Some(self.0.get() % Self::IS_KEPT).filter(|&seq| seq < Self::NO_WATERMARK).map(Seq)
     }
 }
 

@@ -29,7 +29,8 @@ impl<T> Caller<T> {
             peer: session.channel.peer,
             incarnation: session.incarnation,
             opened_at: session.opened_at,
-            was_prompt: session.was_prompt,
+            tenant: session.tenant,
+            prompt_rtt: session.prompt_rtt,
         }));
         let peer = call.peer;
         self.congestion.release(Gate::Peer(peer), &mut call.slot);

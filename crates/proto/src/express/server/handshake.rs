@@ -17,6 +17,7 @@ use crate::express::idle::tidy_at;
 use crate::express::return_address::ReturnAddress;
 use crate::path::Path;
 use crate::route::Route;
+use crate::tenant::Tenant;
 use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
@@ -63,13 +64,14 @@ impl Server {
             None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
-        let channel = &self.sessions[&id].channel;
+        let tenure = self.later_addresses.tenure(now, to.ip(), &shared.config.first_ips);
+        let (channel, tenant) = (&self.sessions[&id].channel, Tenant { host: shared.config.host, tenure });
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: self.incarnation,
-            succession: self.succession(id, hello),
+            succession: self.succession(id, hello, tenant),
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
@@ -81,10 +83,14 @@ impl Server {
     }
 
     /// What a welcome to session `id` says of watermarks (rule S8).
-    fn succession(&self, id: SessionId, hello: &Hello) -> Succession {
+    fn succession(&self, id: SessionId, hello: &Hello, tenant: Tenant) -> Succession {
         let (previous, check) = (SessionId(hello.previous.get()), hello.previous_check.get());
         let inherited = self.common.watermarks.as_ref().and_then(|it| it.inherited(previous, check));
-        Succession::new(self.common.watermarks.is_some() && self.sessions[&id].slot.is_some(), inherited)
+        Succession::new(
+            self.common.watermarks.is_some() && self.sessions[&id].slot.is_some(),
+            inherited,
+            tenant,
+        )
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).

@@ -76,7 +76,7 @@ impl Member {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: [7; 8],
-            succession: Succession::new(true, Some(crate::units::Seq(1))),
+            succession: Succession::new(true, Some(crate::units::Seq(1)), Default::default()),
             parameters,
             clock: Reading::ZERO,
             terms: RawTerms::default(),
