@@ -94,6 +94,12 @@ impl Endpoint {
         if let KeptRole::Role(role) = self.role { Some(role) } else { None }
     }
 
+    /// A code for `claim` under each key that the endpoint holds now. Only a holder of that key can make it, so it lets a claim
+    /// pass through hands that are not trusted. It tells nothing of the key.
+    pub fn vouchers(&self, claim: &[u8]) -> Vec<[u8; 16]> {
+        self.lanes().keyring.keys().vouchers(claim)
+    }
+
     /// Moves `name` on to its next address, if it would have for a call that ended with this `error`.
     pub fn report_to_name(&self, name: &str, error: &crate::CallError) {
         self.names().report(name, error);

@@ -10,6 +10,7 @@ import torch
 
 import lanebreak
 from lanebreak.errors import SetupError
+from lanebreak.vllm._introductions import Introductions
 from lanebreak.vllm._offer import Engine
 from lanebreak.vllm._pools import HostPool, StagedPool, plan_reads
 from lanebreak.vllm._scheduler import Scheduler
@@ -37,7 +38,7 @@ class Side:
             StagedPool(self.gpu) if self.gpu else HostPool(layers),
             Engine("127.0.0.1", next(PORTS), 1),
         )
-        self.scheduler = Scheduler(engine, "id", SHAPE["N"], prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(engine, "id", SHAPE["N"], Introductions({"key": KEY}), prefills=prefills, decodes=not prefills)
         source, destination = (pool, None) if prefills else (None, pool)
         self.worker = Worker(
             engine, 0, {}, source=source, destination=destination, lease_s=60, settings={"key": KEY}

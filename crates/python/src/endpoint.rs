@@ -237,6 +237,10 @@ impl Endpoint {
         Ok(())
     }
 
+    fn vouchers(&self, claim: &[u8]) -> PyResult<Vec<[u8; 16]>> {
+        Ok(self.get()?.vouchers(claim))
+    }
+
     fn call_service_as(&self, py: Python<'_>, role: &str, service: &crate::service::Service) -> PyResult<()> {
         let (endpoint, service) = (self.get()?, service.0.get()?);
         py.detach(|| service.call_as(endpoint, role)).map_err(error::setup)

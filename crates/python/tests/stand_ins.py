@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import numpy
 from support import eventually
 
+from lanebreak.vllm._introductions import Introductions
 from lanebreak.vllm._offer import Engine
 from lanebreak.vllm._pools import HostPool, Layer, StagedPool
 from lanebreak.vllm._scheduler import Scheduler
@@ -95,10 +96,10 @@ class Watched:
 class FakeEngine:
     """Like vLLM, it acts on a request once every rank has reported it, and a second report is an error."""
 
-    def __init__(self, address, *, prefills, seed, ranks=1, pool=in_place, lease_s=600, layout=LAYOUT):
+    def __init__(self, address, *, prefills, seed, ranks=1, pool=in_place, lease_s=600, layout=LAYOUT, introductions=None):
         host, port = address.split(":")
         self.address, engine = address, Engine(host, int(port), ranks)
-        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, introductions or Introductions({}), prefills=prefills, decodes=not prefills)
         self.kv = [random_kv([seed, rank]) for rank in range(ranks)]
         self.workers = []
         for rank, kv in enumerate(self.kv):
@@ -151,6 +152,7 @@ class FakeEngine:
         self.step()
 
     def close(self):
+        self.scheduler.close()
         for worker in self.workers:
             worker.close()
 

@@ -29,7 +29,9 @@ from stand_ins import (
 )
 from support import becomes_readable, eventually
 
+import lanebreak
 from lanebreak.vllm import _pools
+from lanebreak.vllm._introductions import Introductions
 from lanebreak.vllm._offer import Engine, Offer
 from lanebreak.vllm._prefill import OPEN, READ, READ_REQUEST
 from lanebreak.vllm._scheduler import Scheduler
@@ -205,6 +207,9 @@ def test_a_client_cannot_point_an_offer_at_other_blocks(prefill, decode, caplog)
         {"remote_block_ids": None},
         {"remote_block_ids": [[1], [2]]},
         {"remote_port": float("inf")},
+        {"remote_port": 1 << 20},
+        {"remote_engine_id": None},
+        {"remote_engine_id": "id@\ud800@\ud800"},
         {"remote_num_tokens": -5},
         {"tp_size": 2},
     ],
@@ -220,6 +225,7 @@ def test_parameters_that_make_no_sense_mean_recomputing(prefill, decode, change)
         ("remote_port", 10**4_299),
         ("remote_host", "a" * 1_000_000),
         ("remote_host", reduce(lambda inner, _: [inner], range(5_000), [])),
+        ("remote_engine_id", "id@" + "a" * 1_000_000 + "@b"),
         ("remote_num_tokens", 1 << 64),
         ("remote_block_ids", [[1 << 64]]),
         ("remote_block_ids", [[0] * 2_000_000]),
@@ -231,17 +237,18 @@ def test_parameters_that_make_no_sense_mean_recomputing(prefill, decode, change)
     ids=lambda _: "",
 )
 def test_nothing_unbounded_that_a_client_writes_reaches_a_worker_or_the_log(caplog, name, value):
-    scheduler = Scheduler(Engine("127.0.0.1", 5600, 2), "id", BLOCK_TOKENS, prefills=True, decodes=True)
+    scheduler = Scheduler(Engine("127.0.0.1", 5600, 2), "id", BLOCK_TOKENS, Introductions({}), prefills=True, decodes=True)
     params = scheduler.finished(request("p", {"do_remote_decode": True}), OFFERED, completed=True)
     scheduler.take_orders()
     scheduler.arrived(request("d", params | {name: value}))
+    scheduler.close()
     assert not scheduler.take_orders()
     assert name in caplog.text and len(caplog.text) < 500
 
 
-@pytest.mark.parametrize("change", [{"remote_port": 1 << 20}, {"remote_host": "\ud800"}])
-def test_an_address_that_cannot_be_called_fails_the_load(prefill, decode, change):
-    decode.decode(prefill.prefill() | change, MINE)
+def test_an_address_that_cannot_be_called_fails_the_load(prefill, start_engine):
+    decode = start_engine(prefills=False, introductions=Introductions({}, ["\ud800"]))
+    decode.decode(prefill.prefill() | {"remote_host": "\ud800"}, MINE)
     assert decode.wait("d") == "failed"
 
 
@@ -414,14 +421,44 @@ def test_loads_that_wait_for_a_host_that_serves_nothing_fail_with_the_first(star
     assert asked <= set(OFFERED)
 
 
-def test_a_client_cannot_choose_whom_its_decoder_calls(prefill, decode, request):
+@pytest.mark.parametrize("altered", ["remote_port", "remote_host", "remote_engine_id"])
+def test_a_client_cannot_choose_whom_its_decoder_calls(prefill, decode, altered):
+    params, host = prefill.prefill(), own_address().split(":")[0]
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-        stranger.bind(("127.0.0.1", 0))
-        before, port = decode.kv[0].copy(), stranger.getsockname()[1]
-        decode.decode(prefill.prefill() | {"remote_host": "127.0.0.1", "remote_port": port}, MINE)
-        assert decode.wait("d") == "failed" and numpy.array_equal(decode.kv[0], before)
-        request.applymarker(pytest.mark.xfail(reason="bug-a-vllm-client-chooses-whom-its-decoder-calls"))
+        stranger.bind((params["remote_host"], 0) if altered == "remote_port" else (host, params["remote_port"]))
+        if altered == "remote_engine_id":
+            params[altered] = params[altered].replace(params["remote_host"], host)
+        params["remote_host"], params["remote_port"] = stranger.getsockname()
+        outcome = decode.decode(params, MINE) and decode.wait("d")
         assert not becomes_readable(stranger, 0)
+        assert outcome == ("loaded" if altered == "remote_host" else 0)
+
+
+@pytest.mark.parametrize(
+    ("host", "listed", "is_called"),
+    [
+        ("127.0.0.1", [], False),
+        ("127.0.0.1", ["10.0.0.0/8", "localhost"], False),
+        ("127.0.0.1", ["127.0.0.0/8"], True),
+        ("localhost", ["10.0.0.0/8", "LocalHost"], True),
+    ],
+)
+def test_a_proxy_may_name_a_listed_host(start_engine, caplog, host, listed, is_called):
+    with lanebreak.Endpoint("0.0.0.0:0") as free:
+        anywhere = "0.0.0.0:" + free.address.rpartition(":")[2]
+    prefill = start_engine(anywhere, prefills=True)
+    decode = start_engine(prefills=False, introductions=Introductions({}, listed))
+    outcome = decode.decode(prefill.prefill() | {"remote_host": host}, MINE) and decode.wait("d")
+    assert outcome == ("loaded" if is_called else 0)
+    assert ("not in prefill_hosts" in caplog.text) != is_called
+
+
+def test_any_key_that_both_engines_hold_vouches_for_an_address_and_no_other(start_engine):
+    old, new, other = (lanebreak.generate_key() for _ in range(3))
+    prefill = start_engine(prefills=True, introductions=Introductions({"key": f"{old}\n{new}"}))
+    for keys, tokens in [(f"{other}\n{new}", len(PROMPT)), (other, 0)]:
+        decode = start_engine(prefills=False, introductions=Introductions({"key": keys}))
+        assert decode.decode(prefill.prefill(keys), MINE) == tokens
 
 
 def test_a_copy_from_the_gpu_that_outlives_its_call_keeps_its_buffer_and_its_blocks(start_engine, decode):

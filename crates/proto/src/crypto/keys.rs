@@ -195,6 +195,13 @@ impl Keys {
         Some(Self { first, by_id, ..Self::none() })
     }
 
+    /// A code for `claim` under each key.
+    #[doc(hidden)]
+    pub fn vouchers(&self, claim: &[u8]) -> Vec<[u8; 16]> {
+        let keys = self.by_id.values().filter(|it| it.signer.is_some());
+        keys.map(|it| expand(&it.key.0, &[b"lanebreak voucher", claim])).collect()
+    }
+
     pub(crate) fn first(&self) -> &Credential {
         &self.first
     }

@@ -21,6 +21,7 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
 from ._changes import Changes
+from ._introductions import Introductions
 from ._layout import Layout, check_engine, model_facts, unsupported, weights_of, weights_tag
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
@@ -65,7 +66,8 @@ class LanebreakConnector(KVConnectorBase_V1):
         self._engine = Engine(envs.VLLM_NIXL_SIDE_CHANNEL_HOST, port, ranks)
         self._worker: Worker | None = None
         self._receiving_gpu: Cuda | None = None
-        if role == KVConnectorRole.SCHEDULER:
+        self._is_scheduler = role == KVConnectorRole.SCHEDULER
+        if self._is_scheduler:
             # Late, since it imports the connectors.
             from vllm.v1.engine.core import EngineCore
 
@@ -75,6 +77,7 @@ class LanebreakConnector(KVConnectorBase_V1):
                 self._engine,
                 transfer.engine_id,
                 self._block_tokens,
+                Introductions(self._extra.get("lanebreak", {}), self._extra.get("prefill_hosts", [])),
                 prefills=self._prefills,
                 decodes=self._decodes,
                 weights_for=self._weights_for,
@@ -178,6 +181,8 @@ class LanebreakConnector(KVConnectorBase_V1):
     def shutdown(self) -> None:
         if self._worker:
             self._worker.close()
+        if self._is_scheduler:
+            self._scheduler.close()
 
     def _layout(self, tensors: dict[str, Any]) -> Layout:
         first = next(iter(tensors.values()))

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
+from ._introductions import Introductions
 from ._offer import Engine, Offer, prompt_digest
 
 # Under vLLM's logger, to appear in the engine's log.
@@ -66,13 +67,14 @@ class Scheduler:
         engine: Engine,
         engine_id: str,
         block_tokens: int,
+        introductions: Introductions,
         *,
         prefills: bool,
         decodes: bool,
         weights_for: Callable[[Any], str] = lambda _: "",
     ):
         """`weights_for` names the weights that a request would get now, where the layout does not."""
-        self._weights_for = weights_for
+        self._weights_for, self._introductions = weights_for, introductions
         self.secret = secrets.token_bytes(32)
         self._engine, self._engine_id, self._block_tokens = engine, engine_id, block_tokens
         self._prefills, self._decodes = prefills, decodes
@@ -80,6 +82,9 @@ class Scheduler:
         self._claimed: dict[str, tuple[Offer, str]] = {}
         self._loaded: set[str] = set()
         self._orders: list[Order] = []
+
+    def close(self) -> None:
+        self._introductions.close()
 
     def take_orders(self) -> list[Order]:
         orders, self._orders = self._orders, []
@@ -97,6 +102,11 @@ class Scheduler:
         if engine.ranks != self._engine.ranks:
             sizes = engine.ranks, self._engine.ranks
             log.warning("Recomputing %s: tensor_parallel_size is %d there and %d here", request_id, *sizes)
+            return
+        try:
+            engine = self._introductions.whom_to_call(engine, params.get("remote_engine_id"))
+        except ValueError as error:
+            log.warning("Recomputing %s: %s", request_id, error)
             return
         self._orders.append(Claim(request_id, engine, offer))
         weights, fits = self._weights_for(request), 0 < offer.tokens <= request.num_tokens
@@ -156,7 +166,7 @@ class Scheduler:
         return {
             "do_remote_prefill": True,
             "do_remote_decode": False,
-            "remote_engine_id": self._engine_id,
+            "remote_engine_id": self._introductions.introduce(self._engine, self._engine_id),
             **self._engine.to_params(),
             **offer.to_params(),
             "dcp_size": 1,

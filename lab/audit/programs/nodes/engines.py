@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import numpy
 from record import Entry, check, content, digest, now
 
+from lanebreak.vllm._introductions import Introductions
 from lanebreak.vllm._offer import Engine
 from lanebreak.vllm._pools import HostPool, Layer
 from lanebreak.vllm._scheduler import Scheduler
@@ -48,7 +49,7 @@ class StandIn:
             list(range(BLOCKS)),
             {},
         )
-        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, Introductions({}), prefills=prefills, decodes=not prefills)
         self.workers = []
         for rank, layers in enumerate(self.kv):
             pool = HostPool([Layer(layer, PAGE_BYTES) for layer in layers])
