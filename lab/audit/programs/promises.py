@@ -28,10 +28,11 @@ TABLE = [
     ("P66", "check.confined", "tampering"),
     ("P67", "check.still", PYTHON_TRANSFERS),
     ("P68 P103", "cache.whole", "caches"),
-    ("P69", "cache.saved", "caches"),
+    ("P69", "cache.saved", "caches histories"),
+    ("P69", "cache.kept", "histories"),
     ("P70", "check.buffers cache.whole", "caches"),
     ("P71", "cache.needless", "caches"),
-    ("P72", "cache.ends process.hang", "caches epochs witnesses"),
+    ("P72", "cache.ends process.hang", "caches epochs witnesses histories"),
     ("P73", "cache.restart", "caches"),
     ("P74", "check.placement", "caches"),
     ("P75", "check.eviction", "caches"),
@@ -104,7 +105,8 @@ TABLE = [
     ("P161 P163", "quarter.needless process.drains", "quarters"),
     ("P162", "service.placement", "services"),
     ("P162", "quarter.placement", "quarters"),
-    ("P17 P162", "pool.named", "pools"),
+    ("P17 P162", "pool.named", "pools resolvers"),
+    ("P161", "pool.needless", "resolvers"),
     ("P164", "check.members", "watching"),
     ("P165", "check.slow", "watching"),
     ("P180 P183", "role.seen", "roles"),
@@ -120,7 +122,7 @@ TABLE = [
     ("P211", "check.loss", "cases"),
     ("P230", "check.wakings", "watching"),
     ("P231", "check.polling", "watching"),
-    ("P270", "cache.whole cache.saved", "epochs witnesses"),
+    ("P270", "cache.whole cache.saved", "epochs witnesses histories"),
 ]
 
 

@@ -27,6 +27,7 @@ def sample():
 
     # A cache, which is restarted before it is used.
     fault("kill", "cache", 1, 2)
+    add("steady", 5, 100)
     batch = dict(names=["key"], needs=["cache"], fits=[True], results=[True])
     add("batch", 10, 10.1, operation="set", stored=["V"], **batch)
     add("batch", 11, 11.1, operation="get", loaded=["V"], **batch)
@@ -78,7 +79,8 @@ def sample():
     add("visit", 5, 5, node="member", call=f"{fan_out}/0")
 
     # A call to a name whose address is from a pool.
-    named = add("named", 5, 5.1, way="name", wanted="member", ok=True)
+    add("listed", 0, 100, name="member")
+    named = add("named", 5, 5.1, way="name", wanted="member", timeout=1, ok=True, giver="member")
     add("served", 5, 5, node="member", call=str(named))
 
     # A folder is published and pulled.

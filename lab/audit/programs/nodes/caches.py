@@ -166,3 +166,23 @@ def visitor(seed, servers, members):
         time.sleep(rng.uniform(0, 2))
 
     repeat_on_threads(seed, visit)
+
+
+def guest(seed, servers, number):
+    """A client of the file `members` that makes some batches, and ends."""
+    rng = random.Random(f"{seed} {number}")
+    with lanebreak.Cache(lanebreak.Service("file:members")) as cache:
+        for _ in range(30):
+            batch(cache, directly, servers, rng, moves=True)
+
+
+def resident(seed, servers):
+    """Three clients of the file `members`, which rest for up to a tenth of a second, five seconds and twenty."""
+
+    def use(cache, rest, rng):
+        for _ in range(3):
+            batch(cache, directly, servers, rng, moves=True)
+        time.sleep(rng.uniform(0, rest))
+
+    caches = {rest: lanebreak.Cache(lanebreak.Service("file:members")) for rest in (0.1, 5, 20)}
+    repeat_on_threads(seed, *[partial(use, cache, rest) for rest, cache in caches.items()])

@@ -17,11 +17,11 @@ WAYS = {
 KEYS, CALLS, LONG_BYTES = 500, 24, 50_000
 
 
-def member(address, seed):
+def member(address, seed, title=None):
     def get(request):
         call = bytes(request.body).rstrip().decode()
         note("served", call=call)
-        return f"{address} {call}".encode()
+        return f"{title or address} {call}".encode()
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lanebreak.Endpoint(address, {"get": get}, handler_threads=2) as endpoint:

@@ -93,9 +93,25 @@ def needless(record):
                 store.batch,
                 not store.ok and f"{store.name} was not stored, though {store.needs[0]} was well",
             )
+    yield from misses(record, lambda span: is_calm(record, span))
+
+
+@rule("cache.kept", setting(results=[False] * 6))
+def kept(record):
+    """While a service is `steady`, its members stay, nothing fails, and some client is open."""
+
+    def is_steady(span):
+        is_within = any(it.begin < span.begin and span.end < it.end for it in record.of("steady"))
+        return is_within and held(record, [span.node], span.begin - PROBE_SECONDS, span.end) < TIMEOUT_SECONDS / 2
+
+    yield from misses(record, is_steady)
+
+
+def misses(record, is_owed):
+    """Judges each load that `is_owed` a hit, when it is taken to begin with the last store of its key."""
     for load, writes in loads(record):
         stores = [it for it in writes if it.operation == "set" and it.ok and it.end < load.begin]
-        if stores and load.fits and is_calm(record, Item(load, begin=stores[-1].begin)):
+        if stores and load.fits and is_owed(Item(load, begin=stores[-1].begin)):
             may_be_gone = any(
                 (it.end if it.ok else it.end + SILENCE) > stores[-1].begin
                 for it in writes

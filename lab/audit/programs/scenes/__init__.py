@@ -17,7 +17,7 @@ SCENES = {
             storage.movers,
         ),
         *(folders.checkpoints, folders.trees, upkeep.chores, upkeep.writebacks, upkeep.blackouts),
-        *(caches.caches, caches.epochs, caches.witnesses, caches.connector),
+        *(caches.caches, caches.epochs, caches.witnesses, caches.histories, caches.connector),
         *(
             exchanges.proxies,
             exchanges.uploads,
@@ -27,6 +27,6 @@ SCENES = {
             exchanges.narrow,
         ),
         *(operating.keys, operating.roles, operating.watching),
-        *(services.services, quarters.quarters, pools.pools, cases.cases),
+        *(services.services, quarters.quarters, pools.pools, pools.resolvers, cases.cases),
     )
 }

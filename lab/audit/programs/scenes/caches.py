@@ -1,11 +1,12 @@
 """Scenes of KV: the cache as a command, and the connector for vLLM."""
 
+import contextlib
 import os
 import signal
 import time
 from pathlib import Path
 
-from record import note
+from record import Entry, note
 from stage import LONG_SECONDS, PORT
 
 MIB = 1 << 20
@@ -29,6 +30,11 @@ def cache(stage, name, mib, *options, **how):
         *options,
         **how,
     ), address
+
+
+def publish(*members):
+    Path("members.new").write_text("\n".join(members))
+    os.replace("members.new", "members")
 
 
 def caches(stage):
@@ -108,10 +114,6 @@ def witnesses(stage):
     """Each of two caches leaves a service unawares, and returns just as the other fails. For seconds at a time no client is open."""
     nodes, addresses = zip(*[cache(stage, f"cache{number}", 64) for number in range(2)], strict=True)
 
-    def publish(*members):
-        Path("members.new").write_text("\n".join(members))
-        os.replace("members.new", "members")
-
     def leave_and_return(leaves, is_witness_killed):
         stays = 1 - leaves
         with stage.fault("pause", nodes[leaves]):
@@ -134,3 +136,51 @@ def witnesses(stage):
     faults = [(leave_and_return, leaves, is_killed) for leaves in (0, 1) for is_killed in (False, True)]
     stage.inflict(*faults, calm=(4, 5))
     stage.finish()
+
+
+def histories(stage):
+    """A service has any of four caches, and at times none of those before. Its clients are busy, idle, paused or new, and at times none runs."""
+    nodes, addresses = zip(*[cache(stage, f"cache{number}", 64) for number in range(4)], strict=True)
+    servers, guests = dict(zip(addresses, [it.name for it in nodes], strict=True)), stage.host()
+
+    def visit(*members):
+        publish(*members)
+        stage.wait(stage.python("guest", guests, "caches.guest", servers=servers, number=stage.rng.random()), patience=60)
+
+    def any_members():
+        return stage.rng.sample(addresses, stage.rng.randint(1, 4))
+
+    def away_and_back(is_unseen):
+        order, count = stage.rng.sample(addresses, 4), stage.rng.randint(1, 3)
+        visit(*order[:count])
+        with paused(stage, resident) if is_unseen else contextlib.nullcontext():
+            for members in [order[count:], order[:count]] * 2:
+                visit(*members)
+
+    def changes_during_a_pause(node):
+        with paused(stage, node):
+            visit(*any_members())
+            publish(*any_members())
+
+    def steady():
+        visit(*(members := any_members()))
+        time.sleep(LONG_SECONDS)
+        entry = Entry("steady")
+        time.sleep(10)
+        visit(*members)
+        entry.end()
+
+    publish(*addresses)
+    resident = stage.python("resident", stage.host(), "caches.resident", servers=servers)
+    faults = [(away_and_back, True)] * 3 + [(away_and_back, False), (steady,)] * 2
+    faults += [(changes_during_a_pause, node) for node in (nodes[0], nodes[1], resident)]
+    stage.inflict(*faults, (stage.kill, nodes[2]), (stage.cut, nodes[3]), (stage.cut, resident), calm=(0, 2))
+    stage.finish(patience=30)
+
+
+@contextlib.contextmanager
+def paused(stage, node):
+    with stage.fault("pause", node):
+        node.signal(signal.SIGSTOP)
+        yield
+        node.signal(signal.SIGCONT)
