@@ -1,8 +1,11 @@
 //! An address passes from one server to another, and no call follows it there (rule S10).
 
+use std::process::Command;
+
 use hickory_resolver::proto::op::ResponseCode;
 use lanebreak::{Bytes, Endpoint, Failure, Outcome, Refusal, Service, Target, ToPeer};
 use lanebreak_test_support::{expect_failure, in_own_network};
+use nix::sched::CloneFlags;
 
 use crate::name_server::{NameServer, Reply, SystemFile};
 use crate::{caller, eventually, key_of, old_server_at, server_at, silent_peer, who};
@@ -295,7 +298,7 @@ fn an_old_server_that_is_given_a_floating_address_is_new_there() {
         names.set("kv-0.test", Reply::Addresses(vec![[10, 0, 0, 2].into()]));
         let member = Service::new([ThreeWays::NAME]).unwrap().any();
         names.set("kv-0.test", Reply::Code(ResponseCode::ServFail));
-        let added = std::process::Command::new("ip").args("address add 10.0.0.2 dev lo".split(' ')).status();
+        let added = Command::new("ip").args("address add 10.0.0.2 dev lo".split(' ')).status();
         assert!(added.unwrap().success());
         assert_unresolved(&crate::builder().bind("0.0.0.0:0").unwrap(), member);
     });
@@ -304,7 +307,9 @@ fn an_old_server_that_is_given_a_floating_address_is_new_there() {
 /// A server at 127.0.0.2, on a host with this name.
 fn server_on(host: &'static str) -> Endpoint {
     let start = move || {
-        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWUTS).unwrap();
+        nix::sched::unshare(CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWNS).unwrap();
+        // It must not find its predecessor's watermarks.
+        assert!(Command::new("mount").args("-t tmpfs tmpfs /dev/shm".split(' ')).status().unwrap().success());
         rustix::system::sethostname(host.as_bytes()).unwrap();
         server_at("127.0.0.2:7400", host)
     };
