@@ -15,13 +15,18 @@ A *view* lists the members' names, and the process that has each. Views have no 
 2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others. The same goes for the view of a server that was silent as it entered its own.
 3. **Hear.** A client uses a server only within a lease (1 s) of checking that it has heard of every view that the others have entered.
 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a member, it hides what it holds until each witness has been heard.
-5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s).
+5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s), which is a *handover*.
+6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever since, with no break of a lease. It changes a key only once they have seen that for a handover on end.
 
-Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which knew of A's view. W entered the writer's view, and the writer waited.
+Rule 6 alone is enough while a service's clients have the same members. Before a key of A's is changed on B, the service has given it to B for a handover. Nobody attested it at A meanwhile, so A's spell has a break, and no client believes the older value.
+A client attests for all the time in which it has run with the same members, so a pause or cut of a server costs no value. The server only keeps the record, and each client sets its own floor by it, so no lookup removes anything.
+
+The other rules are for fixed lists, and for clients that disagree. Suppose that a key of A's is changed elsewhere. If the writer reached A, then A forgot the key. Otherwise suppose that it reached one of A's witnesses, W, which knew of A's view. W entered the writer's view, and the writer waited.
 A reader's check of A is younger than that wait. If W answered it, A heard of the view, and forgot the key. If W was silent or had restarted, A went a lease without being told that it was a member, and hides the key.
 
-Five details limit what a stray client or server may cost:
+Six details limit what a stray client or server may cost:
 
+- A server that a view leaves out is [spared](../bugs/fixed/bug-a-store-with-a-shorter-list-empties-the-servers-left-out.md) rule 2 for as long as it answers. A client removes each key there before it changes it.
 - Each view inherits a *lineage* from the one before. Rules 1 to 3 do not follow a view of another lineage, so [two caches](../bugs/fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md) stay apart.
 - Only a store, delete or clear claims a view, or else a client that sees its own members change after the servers agreed with it. So a lookup with a wrong list removes nothing.
 - A role that may only read cannot deliver news, since it could make them up. It asks for no value from before it found the server behind, until a writer has delivered them.
@@ -34,9 +39,9 @@ Each of these is two histories that look the same to every process that is asked
 
 | | One history | The other | Chosen |
 |---|---|---|---|
-| [1](../bugs/open/bug-caches-that-never-meet-keep-each-others-old-values.md) | A is idle, and must hit (P69) | Clients that never met A used B meanwhile, so A must miss (P270) | Hit |
+| [1](../bugs/open/bug-a-services-cache-misses-after-a-second-with-no-client.md) | A had no client, and must hit (P69) | Clients that never met A used B meanwhile, so A must miss (P270) | Miss for a service, and hit for a fixed list |
 | [2](../bugs/open/bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md) | B died while no client was open, and A must hit (P71) | A was cut off, its keys were changed on B, and then B died (P270) | Miss |
-| [3](../bugs/open/bug-a-store-with-a-shorter-list-empties-the-servers-left-out.md) | A writer's list lacks A by mistake, and A should keep its values | A has left, and must forget them | Forget |
+| [3](../bugs/open/bug-cache-clients-that-share-no-server-keep-old-values.md) | A and its client are a healthy cache | That client is behind, and others use B alone | Hit |
 
 ## Options
 
@@ -47,9 +52,11 @@ Each of these is two histories that look the same to every process that is asked
 | Believe a majority of the witnesses | It would narrow history 2 to two servers. But a writer must be able to go on with a minority, as after scaling four servers down to one, so the two need not meet |
 | Use the time at which a `file:` was last changed | DNS has no such time. A new pod's copy of the same file looks just like a rollback, so each restart of the engines would empty the cache |
 | Gossip a growing set of views | It cannot be cut short without losing one that a silent server has yet to hear of. Counts for each server can: one that is too far behind forgets everything |
-| **The five rules** | |
+| Rules 1 to 5 | They chose the hit in history 1 |
+| Rule 6 alone | Clients with cached DNS records disagree for seconds, and would give each other old values. Fixed lists would have to miss after every idle second |
+| **The six rules** | |
 
-Only the last was built.
+Rules 1 to 5 were built first, and then the sixth. The other designs were not.
 
 ## The check
 
@@ -58,10 +65,12 @@ Only the last was built.
     cargo test -p lanebreak-cache --lib model_tests -- --include-ignored
 
 - Every history of a change and a change back under any two silences or restarts, 181,632 in all. The ignored test allows three faults and any last members, or two changes.
-- Random histories of 600 steps, in which clients' messages interleave and each client has its own cuts. In one family all follow one source. In the other each has any members that it likes, but one server is common to all, and half of those walks have fixed lists.
-  Each ends by checking that every store succeeds, and that every client finds it after any idle time.
+- Random histories of 600 steps, in which clients' messages interleave and each client has its own cuts. In one family all follow one source. In the other each has any members that it likes, but one server is common to all. Each is played with services and with fixed lists.
+  Each ends by checking that every store succeeds, and that every client finds it.
 
-The model excuses only history 1. It does not combine clients that disagree with cuts that leave them no server in common, which is history 1 again. Its stores are instantaneous.
+Services are checked with no excuse, and so are fixed lists that share a server. Only a fixed list of names that shares none has one, for history 1.
+The model does not combine clients that disagree with cuts that leave them no server in common, which is history 3. Its stores are instantaneous.
+The excuses that are told of below are now only that list's.
 
 Each of rules 1, 2, 4 and 5, and the reader's floor, was taken out in turn, and the model found a stale hit each time. The audit's scene `witnesses` checks real processes, and broke P270 20 times on the epochs.
 
@@ -92,4 +101,4 @@ Measured from Python on four shared cores, once each, so the times are rough.
 - A client has one more thread. Its work at each heartbeat grows with the square of the servers.
 - A fixed list now takes part too. A batch that needs a round may wait once for another server's silence: 0.25 s with a list of addresses, and otherwise `timeout`.
 - Clients need servers of this version, and say so. Older clients with a fixed list work as before, but those with a service miss until they are upgraded. Serving both would mean keeping the epochs, old values and all.
-- Histories 2 and 3 lose values that were kept before.
+- Histories 1 and 2 lose values that were kept before. Under a service, the first change after a second with no client waits 1.25 s, which the table does not include.

@@ -16,6 +16,8 @@ pub const GET: Method = Method::named("cache.get");
 pub const OFFER: Method = Method::named("cache.offer");
 /// Keys in; a byte for each out, 1 if it had a value.
 pub const DELETE: Method = Method::named("cache.delete");
+/// The same, for whoever may store those keys elsewhere. Only a server that is spared takes it.
+pub const FORGET: Method = Method::named("cache.forget");
 /// Nothing in, nothing out. Every value is forgotten.
 pub const CLEAR: Method = Method::named("cache.clear");
 /// Nothing in; the fields of [`Stats`](crate::Stats) out, in order, each as a `u64`. Later versions may add more.
@@ -33,6 +35,7 @@ pub fn name_methods() {
         "cache.get",
         "cache.offer",
         "cache.delete",
+        "cache.forget",
         "cache.clear",
         "cache.stats",
         "cache.confer",

@@ -94,8 +94,12 @@ impl User {
     }
 
     fn with_fixed_list(members: &[&Node]) -> Self {
+        Self::with_fixed_list_as("engine", members)
+    }
+
+    fn with_fixed_list_as(role: &str, members: &[&Node]) -> Self {
         let service = Service::new(members.iter().map(|it| it.address)).unwrap();
-        Self(Client::new(&service.members(), OPTIONS, || as_role("engine")).unwrap(), service)
+        Self(Client::new(&service.members(), OPTIONS, || as_role(role)).unwrap(), service)
     }
 
     fn follow(&self, members: &[&Node]) {
@@ -143,7 +147,10 @@ fn an_idle_client_tells_the_servers_when_all_of_them_are_replaced() {
     let idle = User::new("engine", &[a]);
     idle.store("old");
     idle.follow(&[b]);
-    eventually("the server that left forgot its values", || a.keys() == 0);
+    let has_heard = || b.endpoint.as_ref().unwrap().stats().counters.requests_dispatched > 10;
+    eventually("the new server heard of the old", has_heard);
+    User::new("engine", &[b]).store("new");
+    assert_eq!(User::with_fixed_list(&[a]).count("old"), 0);
 }
 
 #[test]
@@ -153,7 +160,7 @@ fn a_client_that_may_only_read_gets_no_old_value_from_a_member_that_nobody_has_t
     a.silence();
     User::with_fixed_list(&[b]).store("new");
     a.resume();
-    let router = User::new("router", &[a, b]);
+    let router = User::with_fixed_list_as("router", &[a, b]);
     assert_eq!((router.count("old"), router.count("new")), (0, KEYS - a.keys()));
     User::with_fixed_list(&[a, b]).store("last");
     assert_eq!(router.count("old"), 0);
@@ -188,12 +195,33 @@ fn a_client_from_before_a_restart_of_all_servers_finds_what_others_have_stored_s
 
 #[test]
 fn a_cache_that_nobody_uses_keeps_its_values() {
-    let [a, b] = &nodes();
+    let [a, b, c, d, e] = &nodes();
+    let idle = User::new("router", &[a, b]);
+    idle.count("value");
     User::new("engine", &[a, b]).store("value");
+    User::with_fixed_list(&[c, d]).store("value");
+    User::new("engine", &[e]).store("value");
     for role in ["router", "engine"] {
         let_the_leases_run_out();
         assert_eq!(User::new(role, &[a, b]).count("value"), KEYS);
+        assert_eq!(User::with_fixed_list_as(role, &[c, d]).count("value"), KEYS);
     }
+    expect_failure("bug-a-services-cache-misses-after-a-second-with-no-client", "values missed", || {
+        assert_eq!(User::new("engine", &[e]).count("value"), KEYS, "values missed");
+    });
+    assert_eq!(User::with_fixed_list(&[e]).count("value"), KEYS);
+}
+
+#[test]
+fn a_server_that_was_silent_beside_an_open_client_keeps_its_values_for_new_clients() {
+    let [a, b] = &mut nodes();
+    let open = User::new("engine", &[a, b]);
+    open.store("value");
+    a.silence();
+    let_the_leases_run_out();
+    a.resume();
+    eventually("every value was back", || open.count("value") == KEYS);
+    assert_eq!(User::new("router", &[a, b]).count("value"), KEYS);
 }
 
 #[test]
@@ -248,38 +276,32 @@ fn a_server_that_fails_after_its_first_answer_fails_no_others_keys() {
 }
 
 #[test]
-fn a_server_that_died_while_no_client_was_open_costs_only_its_own_keys() {
-    let ([a, b], [c, d]) = (&mut nodes(), &mut nodes());
-    User::new("engine", &[a, b]).store("value");
-    User::with_fixed_list(&[c, d]).store("value");
-    [&mut *b, d].into_iter().for_each(Node::silence);
+fn a_server_that_died_while_no_client_was_open_costs_a_list_of_addresses_only_its_own_keys() {
+    let [a, b] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store("value");
+    b.silence();
     let_the_leases_run_out();
-    assert_eq!(User::with_fixed_list(&[c, d]).count("value"), c.keys());
-
-    let user = User::new("engine", &[a, b]);
-    expect_failure(
-        "bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client",
-        "its own keys miss",
-        || {
-            assert_eq!(user.count("value"), a.keys(), "its own keys miss");
-        },
-    );
-    let key = (KEYS..).map(|key| key.to_string()).find(|key| user.0.server_of(key) == a.address.to_string());
-    eventually("a new value was found meanwhile", || {
-        block_on(user.0.set(key.iter().map(|key| (key, "new")))) == [Ok(())]
-            && block_on(user.0.exists(&key)) == [Ok(true)]
-    });
-    b.resume();
-    eventually("every value was back", || user.count("value") == KEYS);
+    assert_eq!(User::with_fixed_list(&[a, b]).count("value"), a.keys());
 }
 
 #[test]
 fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_old_value() {
     let [a, b] = &nodes();
-    User::new("engine", &[a]).store("old");
+    for (node, before, now) in [(a, "", "1"), (b, "", "2"), (a, "1", "3"), (b, "2", "4")] {
+        let user = User::new("engine", &[node]);
+        assert_eq!(user.count(before), 0, "old values came back");
+        user.store(now);
+    }
+}
+
+#[test]
+fn a_client_that_never_hears_that_all_members_were_replaced_leaves_no_old_value() {
+    let [a, b] = &nodes();
+    let unaware = User::new("engine", &[a]);
+    unaware.store("old");
     User::new("engine", &[b]).store("new");
-    expect_failure("bug-caches-that-never-meet-keep-each-others-old-values", "old values came back", || {
-        assert_eq!(User::new("engine", &[a]).count("old"), 0, "old values came back");
+    expect_failure("bug-cache-clients-that-share-no-server-keep-old-values", "old values came back", || {
+        assert_eq!(unaware.count("old"), 0, "old values came back");
     });
     let user = User::new("engine", &[a, b]);
     let store_others = || block_on(user.0.set(keys().map(|key| (key + "'", "other"))));
@@ -289,22 +311,63 @@ fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_ol
 
 #[test]
 fn a_store_by_a_client_that_leaves_a_server_out_costs_no_other_value() {
-    let [a, b] = &nodes();
-    let owner = User::new("admin", &[a, b]);
-    owner.store("value");
-    let (on_b, store_as) = (b.keys(), |role| block_on(User::new(role, &[b]).0.set([("another", "value")])));
-    assert!(store_as("router")[0].is_err());
-    assert_eq!(owner.count("value"), KEYS);
+    for user in [User::new, User::with_fixed_list_as] {
+        let [a, b] = &nodes();
+        let owner = user("admin", &[a, b]);
+        owner.store("value");
+        let of_a = keys().find(|key| owner.0.server_of(key) == a.address.to_string()).unwrap();
+        let store_as = |role, key: &str| block_on(user(role, &[b]).0.set([(key, "another")]));
+        assert!(store_as("router", &of_a)[0].is_err());
+        assert_eq!(store_as("engine", "another"), [Ok(())]);
+        let engine = user("engine", &[b]);
+        assert!(block_on(engine.0.delete([&of_a]))[0].is_err() && block_on(engine.0.clear()).is_err());
+        assert_eq!(owner.count("value"), KEYS, "values were lost");
 
-    assert_eq!(store_as("engine"), [Ok(())]);
-    assert!(owner.count("value") >= on_b);
-    expect_failure(
-        "bug-a-store-with-a-shorter-list-empties-the-servers-left-out",
-        "values were lost",
-        || {
-            assert_eq!(owner.count("value"), KEYS, "values were lost");
-        },
-    );
+        assert_eq!(store_as("engine", &of_a), [Ok(())]);
+        assert_eq!(owner.count("value"), KEYS - 1);
+        assert_eq!(block_on(user("admin", &[b]).0.clear()), Ok(()));
+        assert_eq!(owner.count("value"), 0);
+    }
+}
+
+#[test]
+fn a_server_that_was_left_out_and_then_fell_silent_has_no_old_value() {
+    for restarts in [false, true] {
+        let [a, b] = &mut nodes();
+        User::with_fixed_list(&[a, b]).store("old");
+        let shorter = User::with_fixed_list(&[b]);
+        assert_eq!(block_on(shorter.0.set([("another", "value")])), [Ok(())]);
+        a.silence();
+        shorter.store("new");
+        drop(shorter);
+        restarts.then(|| b.restart());
+        a.resume();
+        assert_eq!(User::with_fixed_list(&[a, b]).count("old"), 0);
+    }
+}
+
+#[test]
+fn a_cache_of_one_server_that_takes_anothers_for_its_own_costs_that_cache_no_other_value() {
+    let ([single, stays, leaves], folder) = (&mut nodes(), tempfile::tempdir().unwrap());
+    let user_of = |file, members: &[&Node]| {
+        let file = folder.path().join(file);
+        std::fs::write(&file, String::from_iter(members.iter().map(|it| format!("{}\n", it.address))))
+            .unwrap();
+        let service = Service::file(file).unwrap();
+        User(Client::of_service(&service, OPTIONS, || as_role("engine")).unwrap(), service)
+    };
+    let (small, large) = (user_of("small", &[single]), user_of("large", &[stays, leaves]));
+    small.store("small");
+    large.store("large");
+
+    // A server of the large cache restarts at the address that the small one still lists.
+    leaves.silence();
+    single.restart();
+    small.store("small");
+    drop(small);
+    let newcomer = user_of("large", &[stays, single]);
+    eventually("it stored", || block_on(newcomer.0.set([("another", "value")])) == [Ok(())]);
+    assert!(newcomer.count("large") > 0);
 }
 
 #[test]
@@ -337,9 +400,9 @@ fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_t
     });
     drop(writer);
     a.resume();
-    let router = User::new("router", &[a, b, c]);
+    let router = User::with_fixed_list_as("router", &[a, b, c]);
     let before = router.count("value");
-    let kept = User::new("engine", &[a, b, c]).count("value");
+    let kept = User::with_fixed_list(&[a, b, c]).count("value");
     assert!(before < kept);
     eventually("the router found all that was kept", || router.count("value") == kept);
 }

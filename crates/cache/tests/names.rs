@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanebreak::{Builder, Endpoint, Key, Service};
 use lanebreak_cache::{Client, Options, Server, SetupError};
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 use tempfile::NamedTempFile;
 
 const NAME: &str = "kv.test:7400";
@@ -182,5 +182,33 @@ fn an_idle_client_does_not_take_a_stranger_at_a_names_old_address_for_its_server
         let _stranger = server("127.0.0.2");
         std::thread::sleep(Duration::from_secs(3));
         assert!(held > 0 && moved.stats().keys == held);
+    });
+}
+
+#[test]
+fn a_server_that_died_while_no_client_was_open_costs_only_its_own_keys() {
+    in_own_network(|| {
+        let (hosts, _stays, silent) = (Hosts::mount(), server("127.0.0.2"), Server::new(1 << 20));
+        let serve = || silent.serve(builder(), Some(1)).bind("127.0.0.4:7400").unwrap();
+        let options = Options { timeout: Duration::from_secs(1), streams: Some(1) };
+        let client = || Client::new(&[NAME, "127.0.0.4:7400"], options.clone(), builder).unwrap();
+        let keys = || (0..50).map(|key| key.to_string());
+        let count =
+            |client: &Client| block_on(client.exists(keys())).iter().filter(|it| **it == Ok(true)).count();
+        hosts.set(&["127.0.0.2"]);
+        let endpoint = serve();
+        assert_eq!(block_on(client().set(keys().map(|key| (key, "value")))), vec![Ok(()); 50]);
+        drop(endpoint);
+        std::thread::sleep(Duration::from_millis(1_500));
+
+        let client = client();
+        let own = keys().filter(|key| client.server_of(key) == NAME).count();
+        let bug = "bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client";
+        expect_failure(bug, "its own keys miss", || assert_eq!(count(&client), own, "its own keys miss"));
+        let key = (50..).map(|key| key.to_string()).find(|key| client.server_of(key) == NAME).unwrap();
+        assert_eq!(block_on(client.set([(&key, "new")])), [Ok(())]);
+        assert_eq!(block_on(client.exists([&key])), [Ok(true)]);
+        let _endpoint = serve();
+        assert!((0..500).any(|_| (std::thread::sleep(Duration::from_millis(20)), count(&client)).1 == 50));
     });
 }

@@ -13,7 +13,7 @@ A member that left was never told, and a server was believed on its own word whe
 ## Fix
 
 [Five rules](../../decisions/a-cache-believes-only-its-witnesses.md) replace the epochs, for services and fixed lists alike. The guide no longer asks that a server which saw the change survive.
-[One history](../open/bug-caches-that-never-meet-keep-each-others-old-values.md) cannot be cured.
+[One history](../open/bug-cache-clients-that-share-no-server-keep-old-values.md) cannot be cured.
 
 ## Test
 

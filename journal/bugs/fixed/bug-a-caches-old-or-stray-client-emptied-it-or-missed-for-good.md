@@ -15,7 +15,7 @@ A client kept the highest epoch that it had seen, and restarted servers counted 
 
 Under [the five rules](../../decisions/a-cache-believes-only-its-witnesses.md) no number is compared between two processes. What a client remembers of a server is news only to those that were alive with it.
 A view names processes, so another spelling takes no key away. A lookup claims no view. `cache.epoch` and `cache.enter` are gone, and `cache.confer` needs a right to look up or to change.
-[A store with a shorter list](../open/bug-a-store-with-a-shorter-list-empties-the-servers-left-out.md) still moves keys.
+[A store with a shorter list](bug-a-store-with-a-shorter-list-empties-the-servers-left-out.md) still moves keys.
 
 ## Test
 

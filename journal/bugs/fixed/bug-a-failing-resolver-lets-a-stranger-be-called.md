@@ -25,4 +25,4 @@ In `crates/lanebreak/tests/services/reused_addresses.rs`: `a_stranger_is_not_cal
 
 ## Cost
 
-A server that restarts while the resolver is down is not called by name until that answers. Before, it was. A watermark has 40 bits, not 62. No packet has grown.
+A server that restarts while the resolver is down is not called by name until that answers. Before, it was. A server of an earlier release states no age, so the same goes for its first call. No packet has grown.

@@ -15,7 +15,7 @@ The two addresses were taken for one host's, and each client used the first that
 A client asks at both addresses. If two processes answer, the one that it does not use is treated as a member that has left, under [the five rules](../../decisions/a-cache-believes-only-its-witnesses.md), and forgets its keys.
 Refusing such a name was the other option. It would not have helped the client that sees only one of the two.
 
-Clients of which none reaches both servers are [the open bug](../open/bug-caches-that-never-meet-keep-each-others-old-values.md).
+Clients of which none reaches both servers are [the open bug](../open/bug-cache-clients-that-share-no-server-keep-old-values.md).
 
 ## Test
 

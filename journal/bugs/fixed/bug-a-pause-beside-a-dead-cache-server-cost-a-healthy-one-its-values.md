@@ -22,5 +22,5 @@ Letting a client vouch for the whole of a server's pause was the other option. I
 
 ## Cost
 
-Each such silence is two more views. And a writer that later reaches only the unseated server reaches no witness, which widens [the history that cannot be cured](../open/bug-caches-that-never-meet-keep-each-others-old-values.md):
+Each such silence is two more views. And a writer that later reaches only the unseated server reaches no witness, which widens [the history that cannot be cured](../open/bug-cache-clients-that-share-no-server-keep-old-values.md):
 B is silent, then A is cut off as B returns, the members go to {B} and back, and B is silent again as A returns. If the two ever answer one client together, the old values go.

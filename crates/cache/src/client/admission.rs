@@ -1,9 +1,11 @@
 //! How an operation gets its permit. It asks for a round for each kind of obstacle, but only once, so it always ends.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use futures_util::future::try_join;
-use lanebreak::Method;
+use futures_util::future::{try_join, try_join_all};
+use lanebreak::{CallError, Failure, Method, Refusal};
 
 use super::keeper::{Demand, Keeper};
 use super::remote::{Opening, Remote};
@@ -19,15 +21,45 @@ pub(super) async fn open(
 ) -> Result<(Opening, Vec<bool>), Error> {
     let usage = if method == wire::LOOK_UP { Use::Read } else { Use::Change };
     for agreement in [keeper.current(), None] {
-        let (permit, admitted) = admit(keeper, agreement, remote, usage, keys).await?;
-        let list =
-            wire::write_keys(keys.iter().zip(&admitted).filter_map(|(key, &is_in)| key.filter(|_| is_in)));
-        match remote.open(method, list, permit).await {
+        let (agreement, permit, admitted) = admit(keeper, agreement, remote, usage, keys).await?;
+        let keys = || keys.iter().zip(&admitted).filter_map(|(&key, is_in)| is_in.then_some(key));
+        if usage == Use::Change {
+            match remove_copies(remote, method, copies(&agreement, keys())).await {
+                Err(error) if error.failure == Failure::NotExecuted(Refusal::Forbidden) => {
+                    return Err(error.into());
+                }
+                Err(_) => continue,
+                Ok(()) => {}
+            }
+        }
+        match remote.open(method, wire::write_keys(keys().flatten()), permit).await {
             Err(Error::Moving) => {}
             opening => return Ok((opening?, admitted)),
         }
     }
     Err(Error::Moving)
+}
+
+/// The keys that each spared server may hold.
+type Copies<'a> = BTreeMap<SocketAddr, (Permit, Vec<&'a [u8]>)>;
+
+fn copies<'a>(agreement: &Agreement, keys: impl Iterator<Item = Option<&'a [u8]>>) -> Copies<'a> {
+    let mut copies = Copies::new();
+    for key in keys {
+        for (server, permit) in agreement.copies(key) {
+            copies.entry(server).or_insert((permit, Vec::new())).1.extend(key);
+        }
+    }
+    copies
+}
+
+/// It takes the same permission as the change by `method`.
+async fn remove_copies(remote: &Remote, method: Method, copies: Copies<'_>) -> Result<(), CallError> {
+    let method = if method == wire::OFFER { wire::FORGET } else { method };
+    let remove =
+        |(server, (permit, keys))| remote.call_another(server, method, wire::write_keys(keys), permit);
+    let calls = Vec::from_iter(copies.into_iter().map(remove));
+    try_join_all(calls).await.map(drop)
 }
 
 async fn admit(
@@ -36,7 +68,7 @@ async fn admit(
     remote: &Remote,
     usage: Use,
     keys: &[Option<&[u8]>],
-) -> Result<(Permit, Vec<bool>), Error> {
+) -> Result<(Arc<Agreement>, Permit, Vec<bool>), Error> {
     let mut demand = Demand { since: keeper.now(), wants_claim: false, awaited: None };
     let mut agreement = match agreement {
         Some(agreement) => agreement,
@@ -61,7 +93,7 @@ async fn admit(
             Some(Obstacle::HeldUntil(end)) if !has_waited => (demand.since, has_waited) = (end, true),
             _ => {
                 let permit = verdicts.iter().find_map(|verdict| verdict.ok()).ok_or(Error::Moving)?;
-                return Ok((permit, verdicts.iter().map(Result::is_ok).collect()));
+                return Ok((agreement, permit, verdicts.iter().map(Result::is_ok).collect()));
             }
         }
         agreement = keeper.round(demand).await?;

@@ -101,10 +101,16 @@ impl Keeper {
     }
 
     fn run(&self) {
-        let (mut survey, mut messenger) = (Survey::default(), Messenger::new(self.endpoint.clone()));
-        let mut next_heartbeat = Duration::MAX;
+        let (mut survey, mut messenger) = (self.servers.survey(), Messenger::new(self.endpoint.clone()));
+        let (mut next_heartbeat, mut last_seen) = (Duration::MAX, self.servers.now());
+        let mut keep_vigil = |survey: &mut Survey| {
+            let before = std::mem::replace(&mut last_seen, self.servers.now());
+            let now = self.now();
+            survey.keep_vigil(Arc::ptr_eq(&before, &last_seen), now);
+            (now, last_seen.clone())
+        };
         while let Some(waiting) = self.wait(next_heartbeat) {
-            let (began, remotes) = (self.now(), self.servers.now());
+            let (began, remotes) = keep_vigil(&mut survey);
             let listed = Vec::from_iter(remotes.iter().map(|remote| self.servers.listed(remote)));
             let is_awaited = |member| waiting.iter().any(|(demand, _)| demand.awaited == Some(member));
             let awaited = Vec::from_iter(listed.iter().filter(|it| is_awaited(it.member)));
@@ -123,7 +129,9 @@ impl Keeper {
             let agreement = loop {
                 step = match step {
                     Step::Ask(queries) => {
-                        survey.hear(&mut round, messenger.ask(queries, is_hasty), self.now())
+                        let replies = messenger.ask(queries, is_hasty, || drop(keep_vigil(&mut survey)));
+                        let (now, _) = keep_vigil(&mut survey);
+                        survey.hear(&mut round, replies, now)
                     }
                     Step::Done(agreement) => break Arc::new(agreement),
                 };

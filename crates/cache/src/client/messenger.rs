@@ -59,19 +59,25 @@ impl Messenger {
         self.named = members.map(|(address, choice)| (address, (choice, led_to(address)))).collect();
     }
 
-    /// The replies that come within the client's timeout, or if it `is_hasty`, within a heartbeat.
-    pub fn ask(&mut self, queries: Vec<(SocketAddr, Query)>, is_hasty: bool) -> Vec<(SocketAddr, Reply)> {
+    /// The replies that come within the client's timeout, or if it `is_hasty`, within a heartbeat. `meanwhile` runs at each heartbeat.
+    pub fn ask(
+        &mut self,
+        queries: Vec<(SocketAddr, Query)>,
+        is_hasty: bool,
+        mut meanwhile: impl FnMut(),
+    ) -> Vec<(SocketAddr, Reply)> {
         // What was found before a pause, or before the address was last a member's, says nothing.
         self.probes.retain(|_, (_, wanted_at)| wanted_at.elapsed() < LEASE);
         let patience = if is_hasty { HEARTBEAT } else { Duration::MAX };
         let asked = Vec::from_iter(queries.iter().filter(|(address, _)| self.may_answer(*address)));
-        let replies = self.exchange(asked, |(address, query)| self.call(*address, query), patience);
+        let replies =
+            self.exchange(asked, |(address, query)| self.call(*address, query), patience, &mut meanwhile);
         let mut replies = Vec::from_iter(replies.into_iter().map(|(&(address, _), reply)| (address, reply)));
 
         let unproven =
             Vec::from_iter(replies.iter().filter(|it| !self.is_proven(it)).map(|&(address, _)| address));
         let by_name = |address: &SocketAddr| self.call(&self.named[address].0, &Query::default());
-        for (address, reply) in self.exchange(unproven, by_name, patience) {
+        for (address, reply) in self.exchange(unproven, by_name, patience, &mut meanwhile) {
             self.named.entry(address).and_modify(|(_, run)| *run = Some(reply.status.version.run));
         }
         replies.retain(|it| self.is_proven(it));
@@ -93,6 +99,7 @@ impl Messenger {
         each: Vec<T>,
         call: impl Fn(&T) -> Call,
         patience: Duration,
+        mut meanwhile: impl FnMut(),
     ) -> Vec<(T, Reply)> {
         let (began, mut replies) = (Instant::now(), Vec::new());
         let mut open = Vec::from_iter(each.into_iter().map(|it| (it, call(&it), true)));
@@ -117,7 +124,8 @@ impl Messenger {
             if open.is_empty() || time_left.is_zero() {
                 return replies;
             }
-            thread::park_timeout(time_left);
+            thread::park_timeout(time_left.min(HEARTBEAT));
+            meanwhile();
         }
     }
 

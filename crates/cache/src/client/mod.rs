@@ -82,6 +82,8 @@ impl Client {
     ///
     /// A key loses its value when it moves to another server, and never finds an older one there. Its first change may wait for up to
     /// two seconds. For as long as clients disagree on the members, its changes may fail with [`Error::Moving`].
+    ///
+    /// Values last only while some client of the cache runs: after a second with none, the members may have been others.
     pub fn of_service(
         service: &Service,
         options: Options,

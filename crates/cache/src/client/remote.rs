@@ -95,6 +95,11 @@ impl Remote {
         Ok(Opening { server, response, permitted: self.transport.endpoint.with_metadata(permit), lost })
     }
 
+    /// A short call to a server that is no member.
+    pub fn call_another(&self, server: SocketAddr, method: Method, list: Bytes, permit: Permit) -> Call {
+        self.transport.short_calls.with_metadata(wire::encode(&permit)).call(server, method, list)
+    }
+
     pub async fn exists<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, ()>) -> Answers<bool> {
         Ok(self.lengths(&opening, batch.len())?.into_iter().map(|length| Ok(length > 0)).collect())
     }

@@ -9,7 +9,7 @@ use lanebreak::Service;
 use super::remote::Remote;
 use super::transport::Transport;
 use crate::lock;
-use crate::ownership::Listed;
+use crate::ownership::{Listed, Survey};
 
 /// At least one, sorted by name. An empty service gets one with no name, whose calls fail with the reason why it is empty.
 /// It is the same `Arc` for as long as the members stay.
@@ -38,6 +38,10 @@ impl Servers {
     pub fn name_of(&self, remote: &Remote) -> &str {
         let name = &*remote.name;
         self.lent_names.get(name).unwrap_or_else(|| self.lent_names.insert(name.into(), name.into()))
+    }
+
+    pub fn survey(&self) -> Survey {
+        if self.may_change { Survey::of_service(self.service.source()) } else { Survey::default() }
     }
 
     pub fn listed(&self, remote: &Remote) -> Listed {

@@ -1,5 +1,6 @@
 //! What one round has found: which keys its client may use, and where, for a lease.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::view::Seat;
@@ -18,7 +19,7 @@ pub enum Obstacle {
     Silent,
     /// Rule 1: the client's view, or some server's, gives it to another.
     Disputed,
-    /// Rule 5.
+    /// Rules 5 and 6.
     HeldUntil(Duration),
 }
 
@@ -30,6 +31,8 @@ pub struct Agreement {
     pub(super) standings: Vec<Standing>,
     /// The client's view, and each that some server is in.
     pub(super) views: Vec<View>,
+    /// The spared servers that answered.
+    pub(super) spared: Vec<(SocketAddr, Permit)>,
     pub(super) holds: Vec<Hold>,
     /// From when a round would claim the client's view, if asked to. `None` if every server is in it.
     pub(super) claimable_at: Option<Duration>,
@@ -44,6 +47,16 @@ pub(super) struct Standing {
     /// It is in some view, and has heard all the news.
     pub is_informed: bool,
     pub may_change: bool,
+    /// Rule 6.
+    pub settling: Option<Settling>,
+}
+
+/// A server may have been given keys less than a handover ago.
+#[derive(Clone, Debug)]
+pub(super) struct Settling {
+    pub until: Duration,
+    /// A key that it had in each of these views is not one of them. `None` if no key is known to be settled.
+    pub views: Option<Vec<View>>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,18 +96,33 @@ impl Agreement {
         // An empty seat gives its keys to nobody else.
         let is_its_seat =
             |seat: &Seat| seat.run().map_or(seat.member == member, |run| run == standing.permit.run);
-        let disputes = |view: &View| match key {
-            Some(key) => !view.owner(key).is_some_and(is_its_seat),
-            None => self.views.len() > 1,
+        let gives_it = |view: &View| key.is_some_and(|key| view.owner(key).is_some_and(is_its_seat));
+        let has_answered = |seat: &Seat| self.spared.iter().any(|(_, permit)| Some(permit.run) == seat.run());
+        let disputes = |view: &View| {
+            !view.spared_with(key).all(has_answered) || key.map_or(self.views.len() > 1, |_| !gives_it(view))
         };
         if !standing.is_informed || self.views.iter().any(disputes) {
             return Err(Obstacle::Disputed);
         }
         let covers = |hold: &&Hold| match (key, &hold.absent) {
-            (Some(key), Some((view, absent))) => view.owner(key).is_some_and(|owner| absent.contains(owner)),
+            (Some(key), Some((view, absent))) => {
+                view.spared_with(Some(key)).chain(view.owner(key)).any(|seat| absent.contains(seat))
+            }
             _ => true,
         };
-        let holds = self.holds.iter().filter(|hold| hold.until > now).filter(covers);
-        holds.map(|hold| Obstacle::HeldUntil(hold.until)).max().map_or(Ok(standing.permit), Err)
+        let is_new = |it: &&Settling| it.views.as_ref().is_none_or(|views| !views.iter().all(gives_it));
+        let ends = self.holds.iter().filter(covers).map(|hold| hold.until);
+        let end = ends.chain(standing.settling.iter().filter(is_new).map(|it| it.until)).max();
+        end.filter(|&end| end > now).map_or(Ok(standing.permit), |end| Err(Obstacle::HeldUntil(end)))
+    }
+
+    /// Where a `key` that has been admitted must be removed before it is changed.
+    pub fn copies(&self, key: Option<&[u8]>) -> impl Iterator<Item = (SocketAddr, Permit)> {
+        self.spared.iter().copied().filter(move |(_, permit)| {
+            self.views
+                .iter()
+                .flat_map(|view| view.spared_with(key))
+                .any(|seat| seat.run() == Some(permit.run))
+        })
     }
 }

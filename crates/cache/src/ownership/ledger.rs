@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::listing::Listing;
 use super::messages::{MAX_VIEWS, Record, Status, Term, Testimony, Update, Version};
 use super::view::Seat;
 use super::{LEASE, MAX_SERVERS, Member, Permit, Query, Reply, Run, Stamp, View};
@@ -32,6 +33,9 @@ pub struct Ledger {
     doubts: BTreeMap<Run, Doubt>,
     is_replaceable: bool,
     lease_ends: Duration,
+    listing: Listing,
+    /// When it was last spared. It has kept its keys, but others may have had them since.
+    spared_at: Stamp,
 }
 
 /// Of the values from before `at`, those are forgotten for whose keys a rival outbids all of this server's names.
@@ -53,7 +57,19 @@ impl Ledger {
     pub fn new(run: Run) -> Self {
         let (views, heard, left_behind, floor, cuts, doubts, is_replaceable, lease_ends) = Default::default();
         let version = Version { run, term: 0, revision: 0 };
-        Self { version, views, heard, left_behind, floor, cuts, doubts, is_replaceable, lease_ends }
+        Self {
+            version,
+            views,
+            heard,
+            left_behind,
+            floor,
+            cuts,
+            doubts,
+            is_replaceable,
+            lease_ends,
+            listing: Listing::default(),
+            spared_at: Stamp::default(),
+        }
     }
 
     pub fn is_meant_by(&self, permit: Permit) -> bool {
@@ -63,7 +79,15 @@ impl Ledger {
     /// Whether the holder of `permit` may change `key`, or with none, every key.
     pub fn allows(&self, permit: Permit, key: Option<&[u8]>) -> bool {
         let owns = |key| self.views.last().and_then(|(view, _)| view.owner(key)?.run()) == Some(permit.run);
-        self.is_meant_by(permit) && key.is_none_or(owns) && self.has_kept(key, permit.checked_at)
+        self.is_meant_by(permit)
+            && key.is_none_or(owns)
+            && permit.checked_at >= self.spared_at
+            && self.has_kept(key, permit.checked_at)
+    }
+
+    /// Whether the holder of `permit` may remove any key, since it is about to change that elsewhere.
+    pub fn is_spared_by(&self, permit: Permit) -> bool {
+        self.is_meant_by(permit) && self.is_spared()
     }
 
     pub fn believes(&self, key: &[u8], stored: Stamp) -> bool {
@@ -79,7 +103,8 @@ impl Ledger {
     pub fn answer(&mut self, query: Query, may_change: bool, stamp: Stamp, now: Duration) -> Reply {
         self.is_replaceable |= query.is_replaceable;
         if query.seen.is_some_and(|seen| (seen.run, seen.term) == (self.version.run, self.version.term)) {
-            if query.renews && !self.has_lapsed(now) {
+            query.attestation.into_iter().for_each(|it| self.listing.hear(it, self.version.term, stamp, now));
+            if query.renews && !self.is_spared() && !self.has_lapsed(now) {
                 self.lease_ends = now + LEASE;
             }
             if let Some(Testimony { as_of, present, update }) = query.testimony
@@ -91,13 +116,23 @@ impl Ledger {
                 update.into_iter().for_each(|update| self.update(update, &present, as_of, stamp, now));
             }
         }
-        let status =
-            Status { version: self.version, stamp, now, has_lapsed: self.has_lapsed(now), may_change };
+        let status = Status {
+            version: self.version,
+            stamp,
+            now,
+            has_lapsed: self.has_lapsed(now),
+            spell: self.listing.spell(stamp, now),
+            may_change,
+        };
         Reply { status, record: (query.seen != Some(self.version)).then(|| self.record()) }
     }
 
     fn has_lapsed(&self, now: Duration) -> bool {
-        self.is_replaceable && !self.views.is_empty() && now >= self.lease_ends
+        (self.is_replaceable || self.is_spared()) && !self.views.is_empty() && now >= self.lease_ends
+    }
+
+    fn is_spared(&self) -> bool {
+        self.views.last().is_some_and(|(view, _)| view.spares(self.version.run))
     }
 
     fn has_kept(&self, key: Option<&[u8]>, since: Stamp) -> bool {
@@ -153,6 +188,9 @@ impl Ledger {
             if self.views.last().is_some_and(|(ours, _)| is_another_cache(ours)) {
                 self.floor = stamp;
             }
+            if view.spares(self.version.run) {
+                self.spared_at = stamp;
+            }
             self.cut(&view, stamp);
             self.views.push((view, now));
             self.version.term += 1;
@@ -166,9 +204,8 @@ impl Ledger {
     fn cut(&mut self, view: &View, at: Stamp) {
         // Whoever could not reach this server has changed none of its keys.
         let held = |member| self.views.last().and_then(|(ours, _)| ours.seat(member)?.run());
-        let (ours, theirs): (Vec<_>, Vec<_>) = view
-            .seats
-            .iter()
+        let spared = if view.spares(self.version.run) { &view.spared[..] } else { &[] };
+        let (ours, theirs): (Vec<_>, Vec<_>) = (view.seats.iter().chain(spared))
             .partition(|seat| seat.run().or_else(|| held(seat.member)) == Some(self.version.run));
         let members = |seats: Vec<&Seat>| Vec::from_iter(seats.iter().map(|seat| seat.member));
         let cut = Cut { at, names: members(ours), rivals: members(theirs).into_iter().collect() };
@@ -188,8 +225,9 @@ impl Ledger {
     }
 
     fn trim(&mut self) {
-        let seats =
-            |views: &[(View, Duration)]| views.iter().map(|(view, _)| view.seats.len()).sum::<usize>();
+        let seats = |views: &[(View, Duration)]| {
+            views.iter().map(|(view, _)| view.seated_or_spared().count()).sum::<usize>()
+        };
         while self.views.len() > MAX_VIEWS || self.views.len() > 2 && seats(&self.views) > MAX_SEATS_IN_VIEWS
         {
             self.views.remove(0);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::listing::{Attestation, Spell};
 use super::{MAX_SERVERS, Run, Stamp, View};
 
 /// A server that has missed more views than this forgets everything.
@@ -22,6 +23,7 @@ pub struct Query {
     pub seen: Option<Version>,
     /// By the client's members, the server still has all the keys that its view gives it.
     pub renews: bool,
+    pub attestation: Option<Attestation>,
     pub testimony: Option<Testimony>,
 }
 
@@ -29,7 +31,11 @@ impl Query {
     pub fn is_within_limits(&self) -> bool {
         self.testimony.iter().flat_map(|it| &it.update).all(|Update { news, enter, .. }| {
             news.views.len() <= MAX_VIEWS
-                && news.views.iter().chain(enter).all(|view| view.seats.len() <= MAX_SERVERS)
+                && news
+                    .views
+                    .iter()
+                    .chain(enter)
+                    .all(|view| view.seats.len().max(view.spared.len()) <= MAX_SERVERS)
         })
     }
 }
@@ -83,6 +89,7 @@ pub struct Status {
     pub now: Duration,
     /// Its lease has run out, so it needs testimony.
     pub has_lapsed: bool,
+    pub spell: Spell,
     /// The client's role may store, delete or clear.
     pub may_change: bool,
 }

@@ -11,6 +11,12 @@
 //! 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a
 //!    member, it hides what it holds until each witness has been heard. One that a fixed list names by its address need not.
 //! 5. **Wait.** A key whose last owner cannot be reached is changed only after a [`HANDOVER`]. By then rule 3 or 4 covers it.
+//! 6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever
+//!    since, with no break of a lease. It changes a key only once they have seen that for a handover on end.
+//!
+//! Rule 6 alone keeps clients that have the same members from old values. The others are for fixed lists, and for clients that disagree.
+//!
+//! A server that a view leaves out is *spared* rule 2 for as long as it answers: a client removes each key there before it changes it.
 //!
 //! Rules 1 to 3 stop at the edge of a cache, which a view's lineage marks. So a server that passes from one cache to another costs only its own keys.
 //!
@@ -18,6 +24,7 @@
 
 mod agreement;
 mod ledger;
+mod listing;
 mod messages;
 #[cfg(test)]
 mod model_tests;

@@ -49,15 +49,21 @@ impl PartialEq for Seat {
     }
 }
 
-/// Tells one cache from another that has the same key. Each view inherits it from the one before, and the first takes a run's number.
+/// Tells one cache from another that has the same key. Each view inherits it from the one before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage(pub Run);
+pub struct Lineage {
+    pub first: Run,
+    /// The hash of the `dns:` name or the file that gave the first view's members, if one did.
+    pub source: Option<u64>,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub lineage: Lineage,
     /// In the order of the members' names.
     pub seats: Vec<Seat>,
+    /// Former members that keep their values. Each may hold the keys for which it outbids all others.
+    pub spared: Vec<Seat>,
 }
 
 impl View {
@@ -65,13 +71,28 @@ impl View {
         self.seats.iter().max_by_key(|seat| seat.member.bid(key))
     }
 
+    /// Those at which `key` must be removed before it is changed. No key stands for every key.
+    pub fn spared_with(&self, key: Option<&[u8]>) -> impl Iterator<Item = &Seat> {
+        let outbids = |seat: &Seat, key| self.members().all(|member| member.bid(key) <= seat.member.bid(key));
+        self.spared.iter().filter(move |seat| key.is_none_or(|key| outbids(seat, key)))
+    }
+
+    pub fn spares(&self, run: Run) -> bool {
+        self.spared.iter().any(|seat| seat.run() == Some(run))
+    }
+
+    pub fn seated_or_spared(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().chain(&self.spared)
+    }
+
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.seats.iter().map(|seat| seat.member)
     }
 
-    /// Whether `other` has all of its members. That joins two caches, whatever their lineages.
+    /// Whether `other` has all of its members. That joins two caches, unless they began from two sources.
     pub fn is_part_of(&self, other: &Self) -> bool {
-        BTreeSet::from_iter(self.members()).is_subset(&other.members().collect())
+        self.lineage.source.zip(other.lineage.source).is_none_or(|(ours, theirs)| ours == theirs)
+            && BTreeSet::from_iter(self.members()).is_subset(&other.members().collect())
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {

@@ -109,11 +109,19 @@ impl Life {
     }
 
     fn check_change(&self, request: &Request, keys: &[&[u8]]) -> Result<Permit, HandlerError> {
-        self.check(request, |permit| keys.iter().all(|key| self.ledger.allows(permit, Some(key))))
+        let owns = |permit| keys.iter().all(|key| self.ledger.allows(permit, Some(key)));
+        match request.method() {
+            wire::FORGET if request.metadata().is_empty() => {
+                Err("it needs the permit of a cache's client".into())
+            }
+            wire::FORGET => self.check(request, |permit| self.ledger.is_spared_by(permit)),
+            wire::DELETE => self.check(request, |permit| owns(permit) || self.ledger.is_spared_by(permit)),
+            _ => self.check(request, owns),
+        }
     }
 
     fn check_clear(&self, request: &Request) -> Result<Permit, HandlerError> {
-        self.check(request, |permit| self.ledger.allows(permit, None))
+        self.check(request, |permit| self.ledger.allows(permit, None) || self.ledger.is_spared_by(permit))
     }
 
     /// A request with no permit is about this server alone.
@@ -177,7 +185,7 @@ impl Cache {
 
     fn write(&self, request: Request) -> Reply {
         match request.method() {
-            wire::DELETE => self.delete(request),
+            wire::DELETE | wire::FORGET => self.delete(request),
             wire::CLEAR => {
                 let mut tickets = self.tickets();
                 lock(&self.life).check_clear(&request)?;

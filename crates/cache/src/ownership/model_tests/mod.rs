@@ -1,8 +1,7 @@
 //! The rules, checked on the code that carries them out: every short history, and long ones at random.
 //!
-//! No hit may be stale, unless its value was replaced by a client of another lineage, or by one that reached neither its server
-//! nor any witness that was with that when it was stored.
-//! Nothing can cure that, and `tests/histories.rs` has it as an open bug.
+//! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer was of another lineage, or reached
+//! neither its server nor any witness that was with that when it was stored. `tests/histories.rs` has that as an open bug.
 
 mod world;
 
@@ -10,8 +9,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::world::{KEY_COUNT, Roster, SERVERS, World, rosters};
+use self::world::{KEY_COUNT, Roster, SERVERS, Source, World, rosters};
 use super::{HEARTBEAT, LEASE};
+
+const SOURCES: [Source; 3] = [Source::Service, Source::Names, Source::Addresses];
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -50,11 +51,14 @@ impl Phase {
                 Fault::RestartOfAll => (0..SERVERS).for_each(|server| world.restart(server)),
             }
         }
-        world.clients.iter_mut().for_each(|client| (client.roster, client.cut) = (self.roster, cut));
+        for client in &mut world.clients {
+            client.follow(self.roster);
+            client.cut = cut;
+        }
         world.now += self.rest;
         let client = (self.actor as usize).min(2);
         if matches!(self.actor, Actor::New | Actor::NewReader) {
-            world.clients[client].restart();
+            world.restart_client(client);
         }
         Ok((client, world.read_all(client)?))
     }
@@ -84,7 +88,12 @@ fn phases(rosters: &[Roster], actors: &[Actor], most_faults: usize) -> Vec<Phase
 }
 
 /// Every history of a first store, `changes` phases that store, and one that reads with one of `last_rosters`.
-fn check_every_history(changes: usize, most_faults: usize, last_rosters: fn(Roster) -> Vec<Roster>) {
+fn check_every_history(
+    source: Source,
+    changes: usize,
+    most_faults: usize,
+    last_rosters: fn(Roster) -> Vec<Roster>,
+) {
     fn explore(world: &World, steps: &[Vec<Phase>], faults_left: usize) -> Result<(usize, usize), String> {
         let (mut histories, mut hits) = (0, 0);
         for phase in steps[0].iter().filter(|phase| phase.faults.len() <= faults_left) {
@@ -105,36 +114,48 @@ fn check_every_history(changes: usize, most_faults: usize, last_rosters: fn(Rost
     for first in [[Some(0), None, None], [Some(0), Some(1), None], [Some(0), Some(1), Some(2)]] {
         let mut steps = vec![phases(&rosters(), &everybody[..2], most_faults); changes];
         steps.push(phases(&last_rosters(first), &everybody, most_faults));
-        let mut world = World::new(3, first);
+        let mut world = World::new(source, 3, first);
+        world.has_excuse = source != Source::Service;
         assert_eq!((world.write_all(1), world.read_all(2)), (KEY_COUNT, Ok(KEY_COUNT)));
         let (histories, hits) =
             explore(&world, &steps, most_faults).unwrap_or_else(|error| panic!("from {first:?}\n{error}"));
         println!("from {first:?}: {histories} histories, {hits} hits");
-        assert!(hits > histories / 2, "it is safe only because it misses");
+        // Under a service, nothing outlasts the rest with which half of the last phases begin.
+        assert!(
+            hits > histories / if source == Source::Service { 4 } else { 2 },
+            "it is safe only because it misses"
+        );
     }
 }
 
 #[test]
 fn members_that_change_and_change_back_give_no_stale_hit_under_any_two_faults() {
-    check_every_history(1, 2, |first| vec![first]);
+    check_every_history(Source::Service, 1, 2, |first| vec![first]);
+}
+
+#[test]
+fn a_list_of_names_that_changes_and_changes_back_gives_no_stale_hit_without_an_excuse() {
+    check_every_history(Source::Names, 1, 2, |first| vec![first]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn no_short_history_gives_a_stale_hit() {
-    check_every_history(1, 3, |_| rosters());
-    check_every_history(2, 2, |first| vec![first]);
+    for source in [Source::Service, Source::Names] {
+        check_every_history(source, 1, 3, |_| rosters());
+        check_every_history(source, 2, 2, |first| vec![first]);
+    }
 }
 
 /// Clients' messages interleave, and each client has cuts of its own.
 ///
 /// If it `is_anchored`, clients also hear of changes at any time or never, but server 1 is always a member that all can reach.
-fn walk(seed: u64, is_anchored: bool) -> Result<usize, String> {
+fn walk(seed: u64, source: Source, is_anchored: bool) -> Result<usize, String> {
     const CLIENTS: usize = 4;
     let mut random = Rng::with_seed(seed);
     let rosters = Vec::from_iter(rosters().into_iter().filter(|it| it[1].is_some() || !is_anchored));
-    let (mut world, mut hits) = (World::new(CLIENTS, rosters[random.usize(..rosters.len())]), 0);
-    world.has_fixed_lists = is_anchored && random.bool();
+    let (mut world, mut hits) = (World::new(source, CLIENTS, rosters[random.usize(..rosters.len())]), 0);
+    world.has_excuse = source != Source::Service && !is_anchored;
     // In some walks faults are rare, and in others they are most of what happens.
     let kinds_of_step = [24, 40, 100][random.usize(..3)];
     for _ in 0..600 {
@@ -142,15 +163,18 @@ fn walk(seed: u64, is_anchored: bool) -> Result<usize, String> {
             (random.usize(..CLIENTS), random.usize(..SERVERS), random.usize(..KEY_COUNT));
         let roster = rosters[random.usize(..rosters.len())];
         match random.u8(..kinds_of_step) {
-            0..4 if is_anchored => world.clients[client].roster = roster,
-            0..4 => world.clients.iter_mut().for_each(|client| client.roster = roster),
+            0..4 if is_anchored => world.clients[client].follow(roster),
+            0..4 => world.clients.iter_mut().for_each(|client| client.follow(roster)),
             4..10 if is_anchored && server == 1 => {}
             4 => world.restart(server),
             5..7 => world.clients[client].cut[server] = true,
             7 => world.clients.iter_mut().for_each(|client| client.cut[server] = true),
             8..10 => world.clients.iter_mut().for_each(|client| client.cut[server] = false),
-            10..12 => world.clients[client].restart(),
-            12..15 => world.now += Duration::from_millis(random.u64(..2_000) >> random.u8(..8)),
+            10..12 => world.restart_client(client),
+            12..15 => {
+                let running = Vec::from_iter((0..CLIENTS).filter(|client| key >> (client % 3) & 1 == 0));
+                world.wait(Duration::from_millis(random.u64(..2_000) >> random.u8(..8)), &running);
+            }
             15..18 => world.round(client, random.bool()),
             18 => drop(world.write_all(client)),
             19..21 | 90.. => drop(world.write(client, key)),
@@ -160,14 +184,17 @@ fn walk(seed: u64, is_anchored: bool) -> Result<usize, String> {
             hits += usize::from(world.read(client, key)?);
         }
     }
-    heals(&mut world, rosters[random.usize(..rosters.len())])?;
+    heals(&mut world, source, rosters[random.usize(..rosters.len())])?;
     Ok(hits)
 }
 
-/// Once the faults have ended, every store succeeds and every client finds it, however long all are idle.
-fn heals(world: &mut World, roster: Roster) -> Result<(), String> {
+/// Once the faults have ended, every store succeeds and every client finds it, however long all are idle. Under a service they are for half a lease.
+fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String> {
     let clients = 0..world.clients.len();
-    world.clients.iter_mut().for_each(|client| (client.roster, client.cut) = (roster, [false; _]));
+    for client in &mut world.clients {
+        client.follow(roster);
+        client.cut = [false; _];
+    }
     // Clients deliver old news only to servers that have come round to their view, so that may cost values once more.
     for heartbeat in 0..16 {
         if heartbeat == 8 {
@@ -181,8 +208,8 @@ fn heals(world: &mut World, roster: Roster) -> Result<(), String> {
         for client in clients.clone() {
             world.round(client, false);
             counts.push(world.read_all(client)?);
-            world.clients[client].restart();
-            world.now += 1_000 * LEASE;
+            world.restart_client(client);
+            world.now += if source == Source::Service { LEASE / 2 } else { 1_000 * LEASE };
         }
     }
     if counts.iter().all(|&count| count == KEY_COUNT) {
@@ -192,32 +219,40 @@ fn heals(world: &mut World, roster: Roster) -> Result<(), String> {
     }
 }
 
-fn check_walks(seeds: std::ops::Range<u64>, is_anchored: bool) {
-    let hits = seeds
-        .clone()
-        .map(|seed| walk(seed, is_anchored).unwrap_or_else(|error| panic!("seed {seed}: {error}")));
+fn check_walks(seeds: std::ops::Range<u64>, source: Source, is_anchored: bool) {
+    let hits = seeds.clone().map(|seed| {
+        walk(seed, source, is_anchored).unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"))
+    });
     assert!(hits.sum::<usize>() > 100 * seeds.count(), "it is safe only because it misses");
 }
 
 #[test]
 fn clients_of_one_source_never_get_a_stale_hit_and_recover_from_any_faults() {
-    check_walks(0..2_000, false);
+    check_walks(0..2_000, Source::Service, false);
+}
+
+#[test]
+fn clients_of_one_list_of_names_never_get_a_stale_hit_without_an_excuse() {
+    check_walks(0..2_000, Source::Names, false);
 }
 
 #[test]
 fn clients_that_disagree_on_all_members_but_one_never_get_a_stale_hit() {
-    check_walks(0..2_000, true);
+    SOURCES.into_iter().for_each(|source| check_walks(0..2_000, source, true));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_give_no_stale_hit() {
-    [false, true].into_iter().for_each(|is_anchored| check_walks(2_000..100_000, is_anchored));
+    SOURCES.into_iter().for_each(|source| check_walks(2_000..100_000, source, true));
+    [Source::Service, Source::Names]
+        .into_iter()
+        .for_each(|source| check_walks(2_000..100_000, source, false));
 }
 
 #[test]
 fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_pause() {
-    let mut world = World::new(2, [Some(0), Some(1), None]);
+    let mut world = World::new(Source::Names, 2, [Some(0), Some(1), None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
     world.clients[0].cut[1] = true;
     for _ in 0..4 {
@@ -233,18 +268,18 @@ fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_p
 
 #[test]
 fn servers_that_never_met_forget_each_others_keys_once_a_writer_lists_them_all() {
-    let mut world = World::new(3, [Some(0), None, None]);
-    world.clients[1].roster = [None, Some(1), None];
+    let mut world = World::new(Source::Names, 3, [Some(0), None, None]);
+    world.clients[1].follow([None, Some(1), None]);
     assert_eq!([0, 1].map(|client| world.write_all(client)), [KEY_COUNT; 2]);
-    world.clients[0].roster = [Some(0), Some(1), None];
+    world.clients[0].follow([Some(0), Some(1), None]);
     assert_eq!(world.read_all(0), Ok(0));
 }
 
 #[test]
 fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() {
-    let mut world = World::new(3, [Some(0), Some(1), None]);
+    let mut world = World::new(Source::Names, 3, [Some(0), Some(1), None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
-    world.clients[1].roster[2] = Some(2);
+    world.clients[1].follow([Some(0), Some(1), Some(2)]);
     for cut in [[true, true, false, false], [false; SERVERS]] {
         world.clients[1].cut = cut;
         world.now += 2 * LEASE;
@@ -255,7 +290,7 @@ fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() 
 
 #[test]
 fn a_client_that_cannot_reach_a_server_fails_no_others_stores() {
-    let mut world = World::new(3, [Some(0), Some(1), None]);
+    let mut world = World::new(Source::Names, 3, [Some(0), Some(1), None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
     world.clients[0].cut[1] = true;
     for _ in 0..12 {

@@ -32,6 +32,22 @@ pub fn rosters() -> Vec<Roster> {
     all.skip(1).collect()
 }
 
+/// Where the clients get their members.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    Service,
+    /// A fixed list of them.
+    Names,
+    /// The same, and so exempt from rule 4.
+    Addresses,
+}
+
+impl Source {
+    fn survey(self) -> Survey {
+        if self == Self::Service { Survey::of_service(None) } else { Survey::default() }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Value {
     version: u32,
@@ -73,7 +89,7 @@ impl Server {
 
 #[derive(Clone)]
 struct Pass {
-    about: Roster,
+    about: u32,
     round: Round,
     unsent: Vec<(SocketAddr, Query)>,
     replies: Vec<(SocketAddr, Reply)>,
@@ -82,18 +98,23 @@ struct Pass {
 #[derive(Clone, Default)]
 pub struct Client {
     pub is_read_only: bool,
-    pub roster: Roster,
+    roster: Roster,
     /// The servers that it cannot reach.
     pub cut: [bool; SERVERS],
+    /// Its members have changed since its last step.
+    has_news: bool,
+    /// How often they have. A real client, too, knows members that have come back from those that have stayed.
+    changes: u32,
     survey: Survey,
-    agreement: Option<(Roster, Agreement)>,
+    agreement: Option<(u32, Agreement)>,
     pass: Option<Pass>,
 }
 
 impl Client {
-    pub fn restart(&mut self) {
-        *self =
-            Self { is_read_only: self.is_read_only, roster: self.roster, cut: self.cut, ..Self::default() };
+    pub fn follow(&mut self, roster: Roster) {
+        if std::mem::replace(&mut self.roster, roster) != roster {
+            (self.has_news, self.changes) = (true, self.changes + 1);
+        }
     }
 }
 
@@ -101,8 +122,9 @@ impl Client {
 pub struct World {
     pub now: Duration,
     pub clients: Vec<Client>,
-    /// Of addresses, which are exempt from rule 4.
-    pub has_fixed_lists: bool,
+    source: Source,
+    /// A stale hit does not count if its writer could tell nobody who knew of its server.
+    pub has_excuse: bool,
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -110,13 +132,19 @@ pub struct World {
 
 impl World {
     /// The last client may only read.
-    pub fn new(clients: usize, roster: Roster) -> Self {
-        let client = |number| Client { roster, is_read_only: number == clients, ..Client::default() };
+    pub fn new(source: Source, clients: usize, roster: Roster) -> Self {
+        let client = |number| Client {
+            roster,
+            is_read_only: number == clients,
+            survey: source.survey(),
+            ..Client::default()
+        };
         Self {
             now: Duration::ZERO,
             clients: (1..=clients).map(client).collect(),
             servers: std::array::from_fn(|run| Server::new(run as u64 + 1, Duration::ZERO)),
-            has_fixed_lists: false,
+            source,
+            has_excuse: false,
             runs: SERVERS as u64,
             versions: [0; _],
         }
@@ -127,17 +155,37 @@ impl World {
         self.servers[server] = Server::new(self.runs, self.now);
     }
 
+    pub fn restart_client(&mut self, client: usize) {
+        let Client { is_read_only, roster, cut, .. } = self.clients[client];
+        self.clients[client] =
+            Client { is_read_only, roster, cut, survey: self.source.survey(), ..Client::default() };
+    }
+
+    /// Time passes, in which these clients run but none of their messages arrive. The others are paused.
+    pub fn wait(&mut self, time: Duration, running: &[usize]) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = end.min(self.now + HEARTBEAT);
+            for &client in running {
+                let Client { survey, has_news, .. } = &mut self.clients[client];
+                survey.keep_vigil(!std::mem::take(has_news), self.now);
+            }
+        }
+    }
+
     /// Takes a client's round one message further, or begins one. Returns whether it goes on.
     pub fn step(&mut self, client: usize, wants_claim: bool, choose: impl FnOnce(usize) -> usize) -> bool {
+        self.now += Duration::from_nanos(1);
         let (client, now) = (&mut self.clients[client], self.now);
+        client.survey.keep_vigil(!std::mem::take(&mut client.has_news), now);
         let (about, round, step) = match client.pass.take() {
             None => {
                 let listed = NAMES.into_iter().zip(client.roster).filter_map(|(member, server)| {
                     let addresses = vec![([10, 0, 0, 1], server? as u16).into()];
-                    Some(Listed { member, addresses, is_replaceable: !self.has_fixed_lists })
+                    Some(Listed { member, addresses, is_replaceable: self.source != Source::Addresses })
                 });
                 let (round, step) = client.survey.begin(listed.collect(), wants_claim, now);
-                (client.roster, round, step)
+                (client.changes, round, step)
             }
             Some(mut pass) if pass.unsent.is_empty() => {
                 let step = client.survey.hear(&mut pass.round, pass.replies, now);
@@ -169,8 +217,8 @@ impl World {
     }
 
     fn agreement(&self, client: usize) -> Option<&Agreement> {
-        let Client { roster, agreement, .. } = &self.clients[client];
-        agreement.as_ref().filter(|(about, it)| about == roster && it.holds_at(self.now)).map(|(_, it)| it)
+        let Client { changes, agreement, .. } = &self.clients[client];
+        agreement.as_ref().filter(|(about, it)| about == changes && it.holds_at(self.now)).map(|(_, it)| it)
     }
 
     fn reached(&self, client: usize) -> Vec<Run> {
@@ -197,6 +245,7 @@ impl World {
         let Server { ledger, values, .. } = &self.servers[index];
         let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(&KEYS[key], it.stamp);
         let could_know = |value: Value| match value.told {
+            _ if !self.has_excuse => true,
             Told::Guardian => true,
             Told::Estranged(run) => self.reached(client).contains(&run),
             Told::Nobody => false,
@@ -212,6 +261,13 @@ impl World {
     /// Whether `key` is stored, by the agreement that the client has.
     pub fn write(&mut self, client: usize, key: usize) -> bool {
         let Ok((index, permit)) = self.admit(client, key, Use::Change) else { return false };
+        for (address, permit) in Vec::from_iter(self.agreement(client).unwrap().copies(Some(&KEYS[key]))) {
+            let spared = usize::from(address.port());
+            if self.clients[client].cut[spared] || !self.servers[spared].ledger.is_spared_by(permit) {
+                return false;
+            }
+            self.servers[spared].values[key] = None;
+        }
         if !self.servers[index].ledger.allows(permit, Some(&KEYS[key])) {
             return false;
         }
@@ -264,7 +320,7 @@ impl World {
         let left = Vec::from_iter((0..KEY_COUNT).filter(|&key| !self.write(client, key)));
         let obstacle = left.iter().filter_map(|&key| self.admit(client, key, Use::Change).err()).max();
         if let Some(Obstacle::HeldUntil(end)) = obstacle {
-            self.now = end;
+            self.wait(end - self.now, &[client]);
             self.round(client, true);
         }
         KEY_COUNT - left.into_iter().filter(|&key| !self.write(client, key)).count()

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ownership::messages::{MAX_VIEWS, News, Record, Status, Term};
+use crate::ownership::view::Seat;
 use crate::ownership::{HANDOVER, Run, Stamp, View};
 
 #[derive(Clone)]
 pub(super) struct Known {
     pub status: Status,
+    /// When that came, by the client's clock.
+    pub heard_at: Duration,
     pub record: Record,
     /// The client's pass in which it was first found in a view.
     pub seated_in: Option<u64>,
@@ -17,6 +20,8 @@ pub(super) struct Known {
     /// It lacked some news in that pass.
     pub is_behind: bool,
     pub distrust: Distrust,
+    /// The start of the client's vigil, and the lowest floor of this server's spells in it. The client needs no other's word for that time.
+    pub attested: Option<(Duration, Stamp)>,
 }
 
 /// News that a client may not deliver, it takes upon itself: it wants no value that was stored before, until another has delivered it.
@@ -31,7 +36,16 @@ pub(super) struct Distrust {
 impl Known {
     pub fn new(status: Status) -> Self {
         let (record, seated_in, answered_in, is_behind, distrust) = Default::default();
-        Self { status, record, seated_in, answered_in, is_behind, distrust }
+        Self {
+            status,
+            record,
+            seated_in,
+            answered_in,
+            is_behind,
+            distrust,
+            attested: None,
+            heard_at: Duration::ZERO,
+        }
     }
 
     pub fn run(&self) -> Run {
@@ -44,6 +58,11 @@ impl Known {
 
     pub fn view(&self) -> Option<&View> {
         self.record.view()
+    }
+
+    /// Those that its view gives it, or spares it in.
+    pub fn own_seats(&self) -> impl Iterator<Item = &Seat> {
+        self.view().into_iter().flat_map(View::seated_or_spared).filter(|seat| seat.run() == Some(self.run()))
     }
 
     /// How long it has been in its view.

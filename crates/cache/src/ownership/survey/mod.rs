@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::known::Known;
+use super::listing::{Attestation, Vigil};
 use super::messages::{News, Record, Term, Testimony, Update};
 use super::view::{Lineage, Seat};
 use super::{Agreement, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
@@ -37,6 +38,11 @@ type Parties = BTreeMap<SocketAddr, Option<Run>>;
 /// What a client remembers between rounds.
 #[derive(Clone, Default)]
 pub struct Survey {
+    /// A fixed list attests too, but needs no attestation.
+    is_of_service: bool,
+    vigil: Vigil,
+    /// See [`Lineage::source`].
+    source: Option<u64>,
     known: BTreeMap<Run, Known>,
     /// The last round's members, and those that had yet to hear that they are none.
     parties: Parties,
@@ -61,6 +67,7 @@ pub struct Round {
     entered: BTreeSet<Run>,
     view: View,
     first_pass: u64,
+    began: Duration,
     pass_began: Duration,
 }
 
@@ -78,7 +85,17 @@ struct Tidings {
 }
 
 impl Survey {
-    pub fn begin(&self, listed: Vec<Listed>, wants_claim: bool, now: Duration) -> (Round, Step) {
+    pub fn of_service(source: Option<&str>) -> Self {
+        Self { is_of_service: true, source: source.map(|it| Member::named(it).0), ..Self::default() }
+    }
+
+    /// See [`Vigil::keep`].
+    pub fn keep_vigil(&mut self, has_same_members: bool, now: Duration) {
+        self.vigil.keep(has_same_members, now);
+    }
+
+    pub fn begin(&mut self, listed: Vec<Listed>, wants_claim: bool, now: Duration) -> (Round, Step) {
+        self.vigil.note_addresses(&listed, now);
         let mut parties = self.parties.clone();
         parties.extend(listed.iter().flat_map(|it| &it.addresses).map(|&address| (address, None)));
         let answering = self.parties.iter().filter_map(|(&address, &run)| Some((address, run?))).collect();
@@ -92,6 +109,7 @@ impl Survey {
             entered: BTreeSet::new(),
             view: View::default(),
             first_pass: self.passes,
+            began: now,
             pass_began: now,
         };
         let addresses = Vec::from_iter(round.parties.keys().copied());
@@ -108,7 +126,7 @@ impl Survey {
         round.answering.clear();
         let (members, mut others): (Vec<_>, _) =
             replies.into_iter().partition(|(at, _)| round.parties[at].is_none());
-        let mut has_changed = self.note(round, members);
+        let mut has_changed = self.note(round, members, now);
         let silent = round.listed.iter().filter(|it| it.is_replaceable && round.holder(it).is_none());
         let since = |member| self.silent_since.get(&member).copied().unwrap_or(round.pass_began);
         self.silent_since = silent.map(|it| (it.member, since(it.member))).collect();
@@ -116,7 +134,7 @@ impl Survey {
         let earlier = std::mem::take(&mut round.view);
         round.view = self.view(round, lineage);
         others.retain(|(address, reply)| self.counts(round, *address, reply));
-        has_changed |= self.note(round, others);
+        has_changed |= self.note(round, others, now);
         // Those may know who has a silent member's name.
         round.view = self.view(round, lineage);
         if round.view != earlier {
@@ -148,7 +166,7 @@ impl Survey {
     }
 
     /// Returns whether there is a new server, or a new term.
-    fn note(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>) -> bool {
+    fn note(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> bool {
         let mut has_changed = false;
         for (address, Reply { status, record }) in replies {
             let run = status.version.run;
@@ -160,7 +178,7 @@ impl Survey {
             let known = self.known.entry(run).or_insert_with(|| Known::new(status));
             // A server with two addresses answers twice.
             if status.stamp >= known.status.stamp {
-                known.status = status;
+                (known.status, known.heard_at) = (status, now);
                 known.record = record.unwrap_or_else(|| std::mem::take(&mut known.record));
             }
             known.answered_in = self.passes;
@@ -192,7 +210,8 @@ impl Survey {
             Some(((is_same, shared, it.status.now), it.view()?.lineage))
         });
         let own = self.claimed.as_ref().map(|view| ((false, usize::MAX, Duration::ZERO), view.lineage));
-        let first = Lineage(self.present().map(Known::run).min().unwrap_or_default());
+        let first =
+            Lineage { first: self.present().map(Known::run).min().unwrap_or_default(), source: self.source };
         ranked.chain(own).max_by_key(|&(rank, _)| rank).map_or(first, |(_, lineage)| lineage)
     }
 
@@ -213,7 +232,22 @@ impl Survey {
                 .holder(it)
                 .or_else(|| hearsay(it.member).filter(|&(run, _)| stays_seated(it.member, run))),
         };
-        View { lineage, seats: round.listed.iter().map(seat).collect() }
+        let view = View { lineage, seats: round.listed.iter().map(seat).collect(), spared: Vec::new() };
+        View { spared: self.to_spare(&view), ..view }
+    }
+
+    /// The servers that `ours` leaves out, if they answer, and no other view has dropped them.
+    fn to_spare(&self, ours: &View) -> Vec<Seat> {
+        let (names, runs) = (BTreeSet::from_iter(ours.members()), BTreeSet::from_iter(ours.runs()));
+        let mut spared = Vec::from_iter(
+            self.present().filter(|it| !runs.contains(&it.run())).flat_map(Known::own_seats).copied(),
+        );
+        spared.retain(|seat| !names.contains(&seat.member));
+        spared.sort_by_key(|seat| (seat.member, seat.run()));
+        let mut views = Vec::from_iter(self.present().filter(|_| !spared.is_empty()).filter_map(Known::view));
+        views.dedup();
+        spared.retain(|seat| views.iter().all(|view| view.seated_or_spared().any(|it| it == seat)));
+        spared
     }
 
     /// Adds the servers of the others' views that have not been asked, and returns their addresses.
@@ -222,7 +256,7 @@ impl Survey {
             self.present().flat_map(|it| it.views_just_left().filter_map(|(view, _)| view).chain(it.view()));
         let holders = views
             .filter(|view| self.is_kin(round, view))
-            .flat_map(|view| &view.seats)
+            .flat_map(View::seated_or_spared)
             .filter_map(|seat| seat.holder);
         let unasked =
             holders.filter(|(run, address)| !self.answers(*run) && !round.parties.contains_key(address));
@@ -291,6 +325,15 @@ impl Survey {
         self.present().filter_map(testimony).collect()
     }
 
+    /// Rule 6. A round whose members are out of date attests nothing.
+    fn attest(&self, round: &Round, server: &Known, now: Duration) -> Option<Attestation> {
+        let since = server.own_seats().map(|seat| self.vigil.since(seat.member)).max()?;
+        (since <= round.began && round.leaves_its_keys_to(server)).then(|| Attestation {
+            as_of: server.status.now + (now - server.heard_at),
+            has_lasted: now - since,
+        })
+    }
+
     fn ask(
         &self,
         round: &mut Round,
@@ -308,6 +351,7 @@ impl Survey {
                     .any(|it| it.is_replaceable && it.addresses.contains(&address)),
                 seen: known.map(|it| it.status.version),
                 renews: known.is_some_and(|it| !it.is_behind && round.leaves_its_keys_to(it)),
+                attestation: known.and_then(|it| self.attest(round, it, now)),
                 testimony: known.and_then(|it| testimonies.get(&it.run())).cloned(),
             };
             round
@@ -329,12 +373,14 @@ impl Round {
     /// Whether each of the server's names still leads to it, and the members include no newcomer.
     fn leaves_its_keys_to(&self, server: &Known) -> bool {
         let Some(view) = server.view() else { return false };
-        let seated = BTreeSet::from_iter(view.members());
+        let mut seated = BTreeSet::from_iter(view.members());
+        if view.spares(server.run()) {
+            seated.extend(view.spared.iter().map(|seat| seat.member));
+        }
         let still_leads = |seat: &Seat| {
             let listed = self.listed.iter().find(|it| it.member == seat.member);
             listed.and_then(|it| self.holder(it)).is_some_and(|(run, _)| run == server.run())
         };
-        self.listed.iter().all(|it| seated.contains(&it.member))
-            && view.seats.iter().filter(|seat| seat.run() == Some(server.run())).all(still_leads)
+        self.listed.iter().all(|it| seated.contains(&it.member)) && server.own_seats().all(still_leads)
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::known::Distrust;
 use super::{Known, Round, Survey, Tidings};
-use crate::ownership::agreement::{Hold, Standing};
+use crate::ownership::agreement::{Hold, Settling, Standing};
 use crate::ownership::view::Seat;
-use crate::ownership::{Agreement, HANDOVER, Permit, Run};
+use crate::ownership::{Agreement, HANDOVER, Permit, Run, Stamp};
 
 /// How many servers are remembered that no longer answer.
 const MAX_SILENT: usize = 64;
@@ -32,6 +32,14 @@ impl Survey {
             }
             distrust.rises_until.take_if(|until| *until <= round.pass_began);
         }
+        for listed in round.listed.iter().filter(|_| self.is_of_service) {
+            let Some(known) = round.holder(listed).and_then(|(run, _)| self.known.get_mut(&run)) else {
+                continue;
+            };
+            let since = self.vigil.since(listed.member);
+            let (floor, earlier) = (known.status.spell.floor, known.attested.filter(|it| it.0 == since));
+            known.attested = Some((since.min(round.began), earlier.map_or(floor, |it| it.1.min(floor))));
+        }
         let is_in_ours = |it: &Known| it.view() == Some(&round.view);
         if round.is_claiming || self.present().next().is_some() && self.present().all(is_in_ours) {
             self.claimed = Some(round.view.clone());
@@ -39,6 +47,7 @@ impl Survey {
         let matters = |address, known: &Known| {
             round.listed.iter().any(|it| it.addresses.contains(address))
                 || known.view().is_some() && !is_in_ours(known)
+                || round.view.spares(known.run())
         };
         let parties = round.answering.iter().filter(|(address, run)| matters(address, &self.known[run]));
         self.parties = parties.map(|(&address, &run)| (address, Some(run))).collect();
@@ -55,13 +64,12 @@ impl Survey {
         let standings = round.listed.iter().filter_map(|listed| {
             let known = &self.known[&round.holder(listed)?.0];
             let is_foreign = known.view().is_some_and(|view| !self.is_kin(round, view));
+            let floor = if is_foreign { known.status.stamp } else { known.distrust.floor };
+            let settles_at = self.is_of_service.then(|| self.vigil.since(listed.member) + HANDOVER);
             Some(Standing {
                 member: listed.member,
-                permit: Permit {
-                    run: known.run(),
-                    checked_at: known.status.stamp,
-                    floor: if is_foreign { known.status.stamp } else { known.distrust.floor },
-                },
+                permit: permit(known, known.attested.map_or(floor, |it| it.1.max(floor))),
+                settling: settles_at.filter(|&at| at > now).and_then(|until| settling(known, until)),
                 is_informed: known.view().is_some() && !known.is_behind,
                 may_change: known.status.may_change,
             })
@@ -76,7 +84,11 @@ impl Survey {
             |member| round.listed.iter().any(|it| it.member == member && round.holder(it).is_some());
         let has_unseated =
             views.iter().flat_map(|view| &view.seats).any(|it| it.holder.is_none() && answers(it.member));
+        let spared = round.answering.iter().filter(|(_, run)| views.iter().any(|view| view.spares(**run)));
         Agreement {
+            spared: spared
+                .map(|(&address, run)| (address, permit(&self.known[run], Stamp::default())))
+                .collect(),
             asked_at: round.pass_began,
             standings: standings.collect(),
             views,
@@ -102,8 +114,24 @@ impl Survey {
         }
         let holds = left.into_iter().map(|(view, remaining)| Hold {
             until: now + remaining,
-            absent: view.map(|view| (view.clone(), view.seats.iter().filter(is_absent).copied().collect())),
+            absent: view
+                .map(|view| (view.clone(), view.seated_or_spared().filter(is_absent).copied().collect())),
         });
         holds.filter(|hold| hold.absent.as_ref().is_none_or(|(_, seats)| !seats.is_empty())).collect()
     }
+}
+
+fn permit(server: &Known, floor: Stamp) -> Permit {
+    Permit { run: server.run(), checked_at: server.status.stamp, floor }
+}
+
+/// Rule 6, for a client whose own vigil will have lasted a handover only at `until`.
+fn settling(server: &Known, until: Duration) -> Option<Settling> {
+    let (settled_in, views) = (server.status.spell.settled_in, &server.record.views);
+    let count = server.term().saturating_sub(settled_in) as usize + 1;
+    let since_then = views.len().checked_sub(count).filter(|_| settled_in > 0).map(|first| &views[first..]);
+    since_then.is_none_or(|views| views.len() > 1).then(|| Settling {
+        until,
+        views: since_then.map(|views| views.iter().map(|(view, _)| view.clone()).collect()),
+    })
 }

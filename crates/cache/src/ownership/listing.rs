@@ -1,0 +1,107 @@
+//! Rule 6: a service may pass to servers that have never met the old ones, and back. Only a client that was open all the while can say that it has not.
+//!
+//! What must stay true: a key is changed at a server only after the service has given it to that one for a [`HANDOVER`] on end.
+//! Every other server's listing has then had a break, or has lost the key.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::messages::Term;
+use super::{HANDOVER, LEASE, Listed, Member, Stamp};
+
+/// A client's word that its members have given a server all the keys that it may hold.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    /// By the server's clock, and never later than the truth.
+    pub as_of: Duration,
+    /// For how long that had been so by then.
+    pub has_lasted: Duration,
+}
+
+/// The time for which a server has been listed without a break.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Spell {
+    /// A service's clients want no older value.
+    pub floor: Stamp,
+    /// The last term in which it was attested for a handover on end, or 0.
+    pub settled_in: Term,
+}
+
+/// A server's part. It removes nothing, so a stray client of a service costs a fixed list's clients no value.
+#[derive(Clone, Default)]
+pub(super) struct Listing {
+    spell: Spell,
+    began: Duration,
+    ends: Duration,
+    /// The end and the floor of the spell before. A client that could not reach this server may yet join the two.
+    before: Option<(Duration, Stamp)>,
+}
+
+impl Listing {
+    pub fn hear(
+        &mut self,
+        Attestation { as_of, has_lasted }: Attestation,
+        term: Term,
+        stamp: Stamp,
+        now: Duration,
+    ) {
+        let (began, ends) = (now.saturating_sub(has_lasted), as_of.min(now) + LEASE);
+        if ends <= self.began {
+            return;
+        }
+        if began >= self.ends {
+            self.before = Some((self.ends, self.spell.floor));
+            (self.spell, self.began) = (Spell { floor: stamp, settled_in: 0 }, began);
+        } else if let Some((_, floor)) = self.before.take_if(|(ended, _)| began < *ended) {
+            self.spell.floor = floor;
+        }
+        self.ends = self.ends.max(ends);
+        if has_lasted >= HANDOVER {
+            self.spell.settled_in = term;
+        }
+    }
+
+    pub fn spell(&self, stamp: Stamp, now: Duration) -> Spell {
+        if now < self.ends { self.spell } else { Spell { floor: stamp, settled_in: 0 } }
+    }
+}
+
+/// A client's part: since when it has run without a pause, with the same members at the same addresses.
+#[derive(Clone, Default)]
+pub struct Vigil {
+    since: Duration,
+    ends: Duration,
+    addresses: BTreeMap<Member, (Option<SocketAddr>, Duration)>,
+}
+
+impl Vigil {
+    /// A client does this several times in each lease, and before each pass.
+    pub fn keep(&mut self, has_same_members: bool, now: Duration) {
+        if !has_same_members || now >= self.ends {
+            self.since = now;
+        }
+        self.ends = now + LEASE;
+    }
+
+    pub(super) fn note_addresses(&mut self, listed: &[Listed], now: Duration) {
+        let noted = listed.iter().map(|it| {
+            let address = it.addresses.first().copied();
+            (
+                it.member,
+                self.addresses
+                    .get(&it.member)
+                    .copied()
+                    .filter(|it| it.0 == address)
+                    .unwrap_or((address, now)),
+            )
+        });
+        self.addresses = noted.collect();
+    }
+
+    pub(super) fn since(&self, member: Member) -> Duration {
+        self.addresses.get(&member).map_or(self.since, |&(_, moved_at)| self.since.max(moved_at))
+    }
+}

@@ -1,0 +1,24 @@
+# A service's cache misses its older values after a second in which no client ran
+
+Found as: the price of [never giving an old value under a service](../fixed/bug-caches-that-never-meet-keep-each-others-old-values.md)
+
+Kind: Restarts, failover and the rest
+
+Users see: If every client of a cache is closed or paused for a second, clients of a `Service` miss the values from before. Clients with a fixed list still find them.
+
+## How it showed
+
+A client stores through a service, and closes. Two seconds later a new one misses every key, against P69.
+
+## Cause
+
+The servers see just the same if the service passed to others meanwhile, and the keys were changed there. A hit would then be an old value, against P270. No rule can keep both, and a miss is the lesser harm.
+
+## What was tried
+
+Any client that has been used and stays open keeps the values, even one that is idle or may only look up. It also speaks afterwards for a time in which a server was paused or cut off.
+A longer lease would make each first store wait as long. [The decision](../../decisions/a-cache-believes-only-its-witnesses.md) says why a file's time is no proof.
+
+## Test
+
+`a_cache_that_nobody_uses_keeps_its_values` in `crates/cache/tests/histories.rs`. Outside the mark, an idle client and a fixed list must keep every value.
