@@ -299,3 +299,30 @@ fn a_client_that_cannot_reach_a_server_fails_no_others_stores() {
         assert_eq!(world.write_all(1), KEY_COUNT);
     }
 }
+
+#[test]
+fn no_order_of_silences_costs_a_value_while_the_members_stay() {
+    for (seed, source) in (0..3_000).zip(SOURCES.into_iter().cycle()) {
+        let (mut random, mut world) =
+            (Rng::with_seed(seed), World::new(source, 3, [Some(0), Some(1), Some(2)]));
+        let (clients, mut turns) = (0..random.usize(1..=3), Vec::new());
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        for is_last in [false; 5].into_iter().chain([true]) {
+            let (cut, beats) = ([(); SERVERS].map(|()| !is_last && random.u8(..3) == 0), random.usize(1..8));
+            turns.push((cut, beats));
+            world.clients.iter_mut().for_each(|client| client.cut = cut);
+            for _ in 0..if is_last { 8 } else { beats } {
+                world.now += HEARTBEAT;
+                clients.clone().for_each(|client| world.round(client, false));
+            }
+        }
+        world.restart_client(2);
+        for client in 0..3 {
+            assert_eq!(
+                world.read_all(client),
+                Ok(KEY_COUNT),
+                "{source:?}, seed {seed}, client {client} of {clients:?}: {turns:?}"
+            );
+        }
+    }
+}

@@ -110,8 +110,12 @@ impl Known {
         };
         let is_witness = |run| self.view().is_some_and(|view| seats(view, run));
         // A silent stranger in a new view may have entered later ones.
-        let has_stranger =
-            latest(unheard as usize).flat_map(View::runs).any(|run| !answers(run) && !is_witness(run));
+        let has_stranger = latest(unheard as usize).flat_map(|view| &view.seats).any(|seat| {
+            let is_vacant =
+                self.view().and_then(|view| view.seat(seat.member)).is_some_and(|it| it.holder.is_none());
+            let has_returned = |run| is_vacant && self.record.heard.contains_key(&run);
+            seat.run().is_some_and(|run| !answers(run) && !is_witness(run) && !has_returned(run))
+        });
         // Another cache's views take no keys, but a witness that has been in one can no more vouch than one that has restarted.
         let is_needed =
             self.status.has_lapsed && is_witness(other.run()) || self.record.awaited.contains(&other.run());
