@@ -348,15 +348,8 @@ fn a_server_that_was_left_out_and_then_fell_silent_has_no_old_value() {
 
 #[test]
 fn a_cache_of_one_server_that_takes_anothers_for_its_own_costs_that_cache_no_other_value() {
-    let ([single, stays, leaves], folder) = (&mut nodes(), tempfile::tempdir().unwrap());
-    let user_of = |file, members: &[&Node]| {
-        let file = folder.path().join(file);
-        std::fs::write(&file, String::from_iter(members.iter().map(|it| format!("{}\n", it.address))))
-            .unwrap();
-        let service = Service::file(file).unwrap();
-        User(Client::of_service(&service, OPTIONS, || as_role("engine")).unwrap(), service)
-    };
-    let (small, large) = (user_of("small", &[single]), user_of("large", &[stays, leaves]));
+    let [single, stays, leaves] = &mut nodes();
+    let (small, large) = (User::new("engine", &[single]), User::new("engine", &[stays, leaves]));
     small.store("small");
     large.store("large");
 
@@ -365,9 +358,13 @@ fn a_cache_of_one_server_that_takes_anothers_for_its_own_costs_that_cache_no_oth
     single.restart();
     small.store("small");
     drop(small);
-    let newcomer = user_of("large", &[stays, single]);
+    let newcomer = User::new("engine", &[stays, single]);
     eventually("it stored", || block_on(newcomer.0.set([("another", "value")])) == [Ok(())]);
-    assert!(newcomer.count("large") > 0);
+    expect_failure("bug-a-cache-of-one-server-can-empty-another", "values were lost", || {
+        assert!(newcomer.count("large") > 0, "values were lost");
+    });
+    newcomer.store("later");
+    assert_eq!(newcomer.count("later"), KEYS);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl Servers {
     }
 
     pub fn survey(&self) -> Survey {
-        if self.may_change { Survey::of_service(self.service.source()) } else { Survey::default() }
+        Survey::new(self.may_change)
     }
 
     pub fn listed(&self, remote: &Remote) -> Listed {

@@ -49,13 +49,9 @@ impl PartialEq for Seat {
     }
 }
 
-/// Tells one cache from another that has the same key. Each view inherits it from the one before.
+/// Tells one cache from another that has the same key. Each view inherits it from the one before, and the first takes a run's number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage {
-    pub first: Run,
-    /// The hash of the `dns:` name or the file that gave the first view's members, if one did.
-    pub source: Option<u64>,
-}
+pub struct Lineage(pub Run);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
@@ -89,10 +85,9 @@ impl View {
         self.seats.iter().map(|seat| seat.member)
     }
 
-    /// Whether `other` has all of its members. That joins two caches, unless they began from two sources.
+    /// Whether `other` has all of its members. That joins two caches, whatever their lineages.
     pub fn is_part_of(&self, other: &Self) -> bool {
-        self.lineage.source.zip(other.lineage.source).is_none_or(|(ours, theirs)| ours == theirs)
-            && BTreeSet::from_iter(self.members()).is_subset(&other.members().collect())
+        BTreeSet::from_iter(self.members()).is_subset(&other.members().collect())
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {

@@ -152,12 +152,6 @@ impl Service {
         Ok(())
     }
 
-    /// `dns:HOST:PORT` or `file:PATH`, unless the application gives the members.
-    #[doc(hidden)]
-    pub fn source(&self) -> Option<&str> {
-        self.0.source.as_deref()
-    }
-
     /// The members' names, sorted.
     pub fn members(&self) -> Arc<[String]> {
         self.read().names.clone()

@@ -44,7 +44,7 @@ pub enum Source {
 
 impl Source {
     fn survey(self) -> Survey {
-        if self == Self::Service { Survey::of_service(None) } else { Survey::default() }
+        Survey::new(self == Self::Service)
     }
 }
 

@@ -41,8 +41,6 @@ pub struct Survey {
     /// A fixed list attests too, but needs no attestation.
     is_of_service: bool,
     vigil: Vigil,
-    /// See [`Lineage::source`].
-    source: Option<u64>,
     known: BTreeMap<Run, Known>,
     /// The last round's members, and those that had yet to hear that they are none.
     parties: Parties,
@@ -85,8 +83,8 @@ struct Tidings {
 }
 
 impl Survey {
-    pub fn of_service(source: Option<&str>) -> Self {
-        Self { is_of_service: true, source: source.map(|it| Member::named(it).0), ..Self::default() }
+    pub fn new(is_of_service: bool) -> Self {
+        Self { is_of_service, ..Self::default() }
     }
 
     /// See [`Vigil::keep`].
@@ -210,8 +208,7 @@ impl Survey {
             Some(((is_same, shared, it.status.now), it.view()?.lineage))
         });
         let own = self.claimed.as_ref().map(|view| ((false, usize::MAX, Duration::ZERO), view.lineage));
-        let first =
-            Lineage { first: self.present().map(Known::run).min().unwrap_or_default(), source: self.source };
+        let first = Lineage(self.present().map(Known::run).min().unwrap_or_default());
         ranked.chain(own).max_by_key(|&(rank, _)| rank).map_or(first, |(_, lineage)| lineage)
     }
 

@@ -1,0 +1,23 @@
+# A cache of one server can empty another, whose server has got its old address
+
+Found as: a developer's reading of the fix for last-1
+
+Kind: Restarts, failover and the rest
+
+Users see: If a cache's server restarts at an address that another cache with the same key still lists as its only server, and that cache's client gets there first, the first cache loses the values of all its servers.
+
+## Cause
+
+Two caches are joined when a writer lists all the members of one. The larger then forgets every key that the smaller may have changed, and one server may have changed any.
+It looks just like one service that went from {A} to {B} to {A, B}, with a client that missed the middle step. There the old values must go.
+
+## What was tried
+
+A lineage recorded the `dns:` name or the file that it began from, and caches of two sources were not joined. That mended this bug.
+But clients of one service may each have a file of their own, and last-1 then gave 97 old values of 200 again. Misses are the lesser harm, so it was taken out.
+
+A key for each cache rules it out.
+
+## Test
+
+`a_cache_of_one_server_that_takes_anothers_for_its_own_costs_that_cache_no_other_value` in `crates/cache/tests/histories.rs`. Outside the mark, the large cache must keep new values.
