@@ -96,9 +96,11 @@ static void obey(const lb_endpoint *endpoint, char *line) {
 int main(int argc, char **argv) {
     setlinebuf(stdout);
     for (int i = 0; i < MAX_BYTES; i++) request[i] = pattern[i] = i % 251;
-    lb_setting settings[] = {{"serve", "echo"}, {"serve", "get"}, {"serve", "fail"}, {"serve", "hang"}};
+    lb_setting settings[32] = {{"serve", "echo"}, {"serve", "get"}, {"serve", "fail"}, {"serve", "hang"}};
+    size_t count = 4;
+    for (char *rules = getenv("HOST_ALLOW"); rules && count < 32;) settings[count++] = (lb_setting){"allow", strsep(&rules, " ")};
     lb_endpoint *endpoint;
-    check(lb_open(argv[argc - 1], settings, 4, &endpoint));
+    check(lb_open(argv[argc - 1], settings, count, &endpoint));
     pthread_t server;
     pthread_create(&server, NULL, serve, endpoint);
     puts("ready");

@@ -1,6 +1,7 @@
 """The host in Python: see README.md."""
 
 import asyncio
+import os
 import re
 import statistics
 import sys
@@ -55,7 +56,10 @@ async def main() -> None:
         "fail": fail,
         "hang": hang,
     }
-    async with lanebreak.AsyncEndpoint(sys.argv[1], handlers) as endpoint:
+    allow: dict[str, list[str]] = {}
+    for role, method in (rule.split("=") for rule in os.environ.get("HOST_ALLOW", "").split()):
+        allow.setdefault(role, []).append(method)
+    async with lanebreak.AsyncEndpoint(sys.argv[1], handlers, allow=allow or None) as endpoint:
         print("ready", flush=True)
         while line := await asyncio.to_thread(sys.stdin.readline):
             print(await call(endpoint, line), flush=True)

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
 use anyhow::{Context, Result, bail};
+use http_body_util::BodyExt;
 use lanebreak::{Bytes, CallError, Endpoint, Handler, Status};
 use lanebreak_completion::Kind;
 use tokio::runtime::Runtime;
+use tonic::body::Body;
 
 static PATTERN: LazyLock<Bytes> = LazyLock::new(|| (0..251).cycle().take(17 << 20).collect());
 
@@ -22,7 +24,12 @@ fn main() -> Result<()> {
         println!("started");
         std::future::pending()
     });
-    let endpoint = Endpoint::builder()
+    let rules = env::var("HOST_ALLOW").unwrap_or_default();
+    let rules = rules.split(' ').filter_map(|rule| rule.split_once('='));
+    let grpc = lanebreak_grpc::Server::new(tower::service_fn(serve_grpc));
+    let endpoint = rules
+        .fold(Endpoint::builder(), |builder, (role, method)| builder.allow(role, [method]))
+        .handle(lanebreak_grpc::METHOD, grpc.handler())
         .handle("echo", Handler::tokio(|request| async { Ok(request.into_body()) }))
         .handle("get", get)
         .handle("fail", Handler::tokio(|_| async { Err(Status::new(7, "on purpose").into()) }))
@@ -38,6 +45,17 @@ fn main() -> Result<()> {
         println!("{}", answer?);
     }
     Ok(())
+}
+
+async fn serve_grpc(request: http::Request<Body>) -> Result<http::Response<Body>> {
+    if request.uri().path().ends_with("/hang") {
+        println!("started");
+        std::future::pending::<()>().await;
+    }
+    let mut trailers = http::HeaderMap::new();
+    tonic::Status::ok("").add_header(&mut trailers)?;
+    let echo = request.into_body().with_trailers(async { Some(Ok(trailers)) });
+    Ok(http::Response::builder().header("content-type", "application/grpc").body(Body::new(echo))?)
 }
 
 fn request(request_bytes: usize, response_bytes: usize) -> Bytes {

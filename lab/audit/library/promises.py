@@ -2,14 +2,14 @@
 
 TABLE = [
     ("P1", "whole.request whole.response", "*"),
-    ("P2", "ends.2s ends.hang process.crash", "*"),
+    ("P2", "ends.2s ends.beside ends.hang process.crash", "*"),
     ("P3", "once.twice once.cut-off", "*"),
     ("P4", "fast.p99", "*"),
     ("P5", "moves.stall moves.short moves.needless transfer.needless", "*"),
     ("P6", "whole.* once.* ends.*", "calls"),
     ("P8", "whole.*", "*"),
     ("P10", "buffer.still", "*"),
-    ("P11", "ends.timeout", "*"),
+    ("P11", "ends.timeout ends.beside", "*"),
     ("P12", "ends.2s", "calls"),
     ("P13", "handler.start", "*"),
     ("P14", "handler.stop", "*"),

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -18,14 +19,24 @@ import (
 type message = wrapperspb.BytesValue
 
 func register(server grpc.ServiceRegistrar) {
-	handler := func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		var request message
-		if err := decode(&request); err != nil {
-			return nil, err
-		}
-		return &message{Value: get(request.Value)}, nil
+	method := func(name string, answer func(context.Context, []byte) []byte) grpc.MethodDesc {
+		return grpc.MethodDesc{MethodName: name, Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			var request message
+			if err := decode(&request); err != nil {
+				return nil, err
+			}
+			return &message{Value: answer(ctx, request.Value)}, nil
+		}}
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Host", Methods: []grpc.MethodDesc{{MethodName: "get", Handler: handler}}}, nil)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Host", Methods: []grpc.MethodDesc{
+		method("get", func(_ context.Context, request []byte) []byte { return get(request) }),
+		method("echo", func(_ context.Context, request []byte) []byte { return request }),
+		method("hang", func(ctx context.Context, _ []byte) []byte {
+			fmt.Println("started")
+			<-ctx.Done()
+			return nil
+		}),
+	}}, nil)
 }
 
 // stepOver makes each call on a goroutine. Short and long calls have a connection each to every peer.
@@ -61,6 +72,7 @@ var plaintext = grpc.WithTransportCredentials(insecure.NewCredentials())
 
 func overLanebreak(address string) transport {
 	server, listener := lbgrpc.NewServer(grpc.MaxRecvMsgSize(len(pattern))), must(net.Listen("tcp", address))
+	server.Config.Allow = policy()
 	register(server)
 	go func() { panic(server.Serve(listener)) }()
 	return stepOver(func(address string, _ bool) *grpc.ClientConn { return must(lbgrpc.NewClient(address, plaintext)) })

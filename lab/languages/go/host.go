@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"lanebreak"
 )
 
@@ -49,8 +51,20 @@ func must[T any](value T, err error) T {
 
 func get(request []byte) []byte { return pattern[:binary.LittleEndian.Uint32(request)] }
 
+func policy() map[string][]string {
+	allow := map[string][]string{}
+	for rule := range strings.FieldsSeq(os.Getenv("HOST_ALLOW")) {
+		role, method, _ := strings.Cut(rule, "=")
+		allow[role] = append(allow[role], method)
+	}
+	if len(allow) == 0 {
+		return nil
+	}
+	return allow
+}
+
 func native(address string) transport {
-	endpoint := must(lanebreak.Open(address, lanebreak.Config{Handlers: map[string]lanebreak.Handler{
+	endpoint := must(lanebreak.Open(address, lanebreak.Config{Allow: policy(), Handlers: map[string]lanebreak.Handler{
 		"echo": func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return request.Body, nil },
 		"get":  func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return get(request.Body), nil },
 		"fail": func(context.Context, *lanebreak.Request) ([]byte, error) {
@@ -119,6 +133,9 @@ func repeat(step transport, words []string) string {
 			outcomes := []error{lanebreak.ErrNotExecuted, lanebreak.ErrExecuted, lanebreak.ErrOutcomeUnknown}
 			outcome := slices.IndexFunc(outcomes, func(outcome error) bool { return errors.Is(err, outcome) })
 			return fmt.Sprintf("%d %d %d %s", outcome+1, int(err.Kind), err.Status.Code, err.Status.Message)
+		}
+		if refusal, ok := status.FromError(result.Err); ok && result.Err != nil {
+			return refusal.Code().String()
 		}
 		if !bytes.Equal(must(result.Response, result.Err), wanted) {
 			return "wrong"
