@@ -142,7 +142,7 @@ impl Drop for LastingFile {
     }
 }
 
-fn whole_file(kind: libc::c_int) -> libc::flock {
+pub(crate) fn whole_file(kind: libc::c_int) -> libc::flock {
     libc::flock { l_type: kind as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
 }
 

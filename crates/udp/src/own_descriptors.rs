@@ -1,24 +1,39 @@
 //! Reads a file though the application has used up the process's descriptors.
 
+use std::io::Read;
 use std::path::Path;
 use std::{fs, io, thread};
 
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::SigSet;
+use nix::sys::statfs::fstatfs;
 
+use crate::lasting_file::whole_file;
 use crate::sys::check;
 
 /// [`fs::read`], for a file that must be followed whatever the application does. The limit on descriptors is on each table of them,
 /// so if the process's is full, a thread with a table of its own reads the file.
 pub fn read_without_descriptors(path: &Path) -> io::Result<Vec<u8>> {
-    fs::read(path).or_else(|error| {
+    read_and_close(path).or_else(|error| {
         if error.raw_os_error() != Some(libc::EMFILE) {
             return Err(error);
         }
         thread::scope(|scope| {
-            let read = || leave_the_table().map_or(Err(error), |()| fs::read(path));
+            let read = || leave_the_table().map_or(Err(error), |()| read_and_close(path));
             thread::Builder::new().spawn_scoped(scope, read)?.join().expect("reading does not panic")
         })
     })
+}
+
+/// An SMB client keeps a closed file's handle for the next open, so whoever polls would read a replaced file for ever. It does not
+/// keep one whose locks have been asked about. On NFS that question could wait for a lock manager.
+fn read_and_close(path: &Path) -> io::Result<Vec<u8>> {
+    const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
+    let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
+    if fstatfs(&file).is_ok_and(|system| SMB.contains(&(system.filesystem_type().0 as u32))) {
+        _ = fcntl(&file, FcntlArg::F_GETLK(&mut whole_file(libc::F_RDLCK)));
+    }
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Leaves this thread only the three standard descriptors. It must never use another that was opened before.
