@@ -1,10 +1,10 @@
 # A hedged gRPC call ran twice on a server with two addresses
 
-Found as: a lead of an independent review of gRPC
+Found as: a lead of an independent review of gRPC, and apps-5
 
 ## How it showed
 
-An `lbgrpc` call to `127.0.0.1`, with the backup `127.0.0.2`, ran twice on the server that had both addresses (P36).
+An `lbgrpc` call to `127.0.0.1`, with the backup `127.0.0.2`, ran twice on the server that had both addresses (P36). So did one to two names of a server, while the first was being looked up.
 
 ## Cause
 

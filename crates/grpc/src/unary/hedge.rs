@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use lanebreak::layers::HedgePolicy;
-use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
+use lanebreak::{CallError, Choice, Doubt, Endpoint, Failure, MAX_TIMEOUT, Outcome, Refusal, WithBackup};
 use tokio::time::{Instant, sleep};
+use tonic::Status;
 
 use super::legs::HedgeId;
 use super::{Answer, Call, Peer};
@@ -17,22 +18,37 @@ use crate::status::outcome;
 
 /// A peer that does not answer a ping in this time is away, and the budget does not apply.
 const PING_TIMEOUT: Duration = Duration::from_millis(50);
+/// The same for a call that is not yet late. It is longer, since every slow call asks, on any path.
+const SILENT_AFTER: Duration = Duration::from_millis(250);
+/// A call that ends sooner costs no ping.
+const FIRST_PING_AFTER: Duration = Duration::from_millis(25);
 /// A hedge that the budget has denied asks again after as long as its call has taken, but no later than this.
 const MAX_RECHECK: Duration = Duration::from_millis(500);
 
-/// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first answer
-/// of a handler wins. The outcome is "not executed" only if that is true of both.
+/// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first success
+/// wins. So does the peer's own error if the backup is silent.
+/// The outcome is "not executed" only if that is true of both.
 pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
     let (began, id) = (Instant::now(), HedgeId::generate());
-    let first = pin!(call.make_as(Some(id), endpoint, peer).map(Some).left_future());
-    let second = pin!(call_backup(call, id, endpoint, peer, backup).right_future());
-    let (earlier, other) = match select(first, pin!(is_late(call, endpoint, peer))).await {
-        Either::Left((answer, _)) => (answer, second),
-        Either::Right(((), first)) => select(first, second).await.into_inner(),
+    let first = pin!(call.make_as(Some(id), endpoint, peer).map(Some));
+    let second = pin!(call_backup(call, id, endpoint, peer, backup));
+    let (preferred, other) = match select(first, pin!(needs_backup(call, endpoint, peer))).await {
+        Either::Left((answer, _)) if answer.as_ref().is_some_and(is_handlers) => (answer, None),
+        Either::Left((answer, _)) => (answer, second.await),
+        Either::Right(((), first)) => match select(first, second).await {
+            Either::Left((Some(answer), _)) | Either::Right((Some(answer), _)) if is_success(&answer) => {
+                (Some(answer), None)
+            }
+            Either::Left((Some(error), second)) if is_handlers(&error) => tokio::select! {
+                later = second => (Some(error), later),
+                () = falls_silent(endpoint, backup) => (Some(error), None),
+            },
+            Either::Left((answer, second)) => (answer, second.await),
+            Either::Right((answer, first)) => (first.await, answer),
+        },
     };
-    let later = if earlier.as_ref().is_some_and(is_handlers) { None } else { other.await };
-    let answer = later.into_iter().chain(earlier).max_by_key(surety).expect("the peer was called");
-    if is_handlers(&answer) {
+    let answer = other.into_iter().chain(preferred).max_by_key(surety).expect("the peer was called");
+    if is_success(&answer) {
         with_policy(endpoint, |policy| policy.sample(began.elapsed()));
     }
     answer
@@ -63,13 +79,17 @@ fn is_handlers(answer: &Answer) -> bool {
     outcome(&answer.trailers).is_none()
 }
 
-/// How surely it says that a handler ran.
+fn is_success(answer: &Answer) -> bool {
+    answer.trailers.get(Status::GRPC_STATUS).is_some_and(|code| code == "0")
+}
+
+/// How surely it says that a handler ran. A success comes before all.
 fn surety(answer: &Answer) -> u8 {
     match outcome(&answer.trailers) {
         Some(Outcome::NotExecuted) => 0,
         Some(Outcome::Unknown) => 1,
         Some(Outcome::Executed) => 2,
-        None => 3,
+        None => 3 + u8::from(is_success(answer)),
     }
 }
 
@@ -91,6 +111,30 @@ async fn call_backup(
 }
 
 /// Returns once the backup may be called.
+async fn needs_backup(call: &Call, endpoint: &Endpoint, peer: &Peer) {
+    tokio::select! {
+        () = is_late(call, endpoint, peer) => {}
+        () = falls_silent(endpoint, peer) => {}
+    }
+}
+
+/// Returns once `host` is suspect, or has not answered a ping in time. A refusal is an answer.
+async fn falls_silent(endpoint: &Endpoint, host: &Peer) {
+    let (pinger, mut pause) = (endpoint.fail_fast().with_timeout(SILENT_AFTER), FIRST_PING_AFTER);
+    loop {
+        sleep(pause).await;
+        if let Err(CallError {
+            failure: Failure::NotExecuted(Refusal::Unreachable) | Failure::Unknown(Doubt::TimedOut),
+            ..
+        }) = pinger.ping(host, "").await
+        {
+            return;
+        }
+        pause = SILENT_AFTER.min(2 * pause);
+    }
+}
+
+/// Returns once the call has taken longer than most, and the budget allows a second leg or does not apply.
 async fn is_late(call: &Call, endpoint: &Endpoint, peer: &Peer) {
     let (began, timeout) = (Instant::now(), call.time_left().unwrap_or(Duration::MAX));
     with_policy(endpoint, HedgePolicy::earn);
