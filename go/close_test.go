@@ -12,19 +12,33 @@ import (
 	. "lanebreak"
 )
 
-var closes = flag.Int("closes", 200, "how many endpoints to close amid their calls")
+var closes = flag.Int("closes", 200, "how many endpoints to close amid their calls, in each order")
 
-// Each endpoint serves its own calls, so it closes as a caller and as a server.
 func TestACloseAmidShortAndLongCallsEndsThemAll(t *testing.T) {
+	for _, first := range []string{"both", "caller", "server"} {
+		closeAmidCalls(t, first)
+	}
+}
+
+// If both close first, the caller is its own server.
+func closeAmidCalls(t *testing.T, first string) {
 	message := append([]byte{0, 0, 8, 0, 0}, make([]byte, 8<<16)...)
 	requests := [][]byte{[]byte("short"), message, bytes.Repeat([]byte("long"), 1<<19)}
-	for round := range *closes {
+	open := func() *Endpoint {
 		endpoint, err := Open("127.0.0.1:0", Config{
 			WithoutKeys: true, Handlers: map[string]Handler{"echo": echo},
 			GRPC: func(_ context.Context, request *GRPCRequest) { _ = request.Respond(nil, request.Body, nil) },
 		})
 		if err != nil {
 			t.Fatal(err)
+		}
+		return endpoint
+	}
+	for round := range *closes {
+		endpoint := open()
+		server := endpoint
+		if first != "both" {
+			server = open()
 		}
 		var calls sync.WaitGroup
 		untilClosed := func(call func() error) {
@@ -33,7 +47,7 @@ func TestACloseAmidShortAndLongCallsEndsThemAll(t *testing.T) {
 				}
 			})
 		}
-		peer := At(endpoint.Address())
+		peer := At(server.Address())
 		for _, request := range requests {
 			into := make([]byte, len(request))
 			untilClosed(func() error {
@@ -50,8 +64,12 @@ func TestACloseAmidShortAndLongCallsEndsThemAll(t *testing.T) {
 		})
 		time.Sleep(time.Duration(round%50) * 300 * time.Microsecond)
 		hung := time.AfterFunc(time.Minute, func() { panic("a close hangs") })
+		if first == "server" {
+			server.Close()
+		}
 		endpoint.Close()
 		calls.Wait()
+		server.Close()
 		hung.Stop()
 	}
 }

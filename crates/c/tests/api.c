@@ -511,24 +511,29 @@ static void *serve_until_closed(void *endpoint) {
 }
 
 // Each endpoint serves its own calls, so it closes as a caller and as a server. CLOSES asks for more rounds.
-static void a_close_amid_short_and_long_calls_returns_every_buffer(void) {
+// Which end closes first. With BOTH the caller is its own server.
+enum first { BOTH, CALLER, SERVER };
+
+static void close_amid_calls(enum first first) {
     enum { CALLS = 4, PART = LONG / CALLS };
     char *request = map('r'), *room = map(0);
     const char *wanted = getenv("CLOSES");
     for (long round = wanted ? strtol(wanted, NULL, 10) : 200; round > 0; round--) {
-        lb_endpoint *endpoint = open_endpoint();
+        lb_endpoint *endpoint = open_endpoint(), *serving = first == BOTH ? endpoint : open_endpoint();
         pthread_t thread;
-        pthread_create(&thread, NULL, serve_until_closed, endpoint);
+        pthread_create(&thread, NULL, serve_until_closed, serving);
         lb_result results[CALLS];
         for (size_t i = 0; i < CALLS; i++) {
-            lb_call each = {.peer = lb_address(endpoint), .method = "work", .into = {room + i * PART, PART}};
+            lb_call each = {.peer = lb_address(serving), .method = "work", .into = {room + i * PART, PART}};
             each.request = (lb_bytes){request, (size_t[]){100, 300000, PART, PART}[i]};
             OK(lb_submit(endpoint, &each, &results[i], 1, 0, 1));
         }
         usleep(round % 50 * 200);
-        lb_close(endpoint);
+        if (first == CALLER) lb_free(endpoint);
+        lb_close(serving);
         pthread_join(thread, NULL);
-        lb_free(endpoint);
+        lb_free(serving);
+        if (first == SERVER) lb_free(endpoint);
         for (size_t i = 0; i < CALLS; i++) {
             assert(results[i].error || !memcmp(results[i].response.data, request, results[i].response.length));
         }
@@ -536,6 +541,10 @@ static void a_close_amid_short_and_long_calls_returns_every_buffer(void) {
     }
     munmap(request, LONG);
     munmap(room, LONG);
+}
+
+static void a_close_amid_short_and_long_calls_returns_every_buffer(void) {
+    for (enum first first = BOTH; first <= SERVER; first++) close_amid_calls(first);
 }
 
 static void submit_ping(void *result) {
