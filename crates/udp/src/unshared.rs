@@ -82,7 +82,14 @@ impl<F: AsRawFd> Drop for Unshared<F> {
     }
 }
 
-fn mind_forks() {
+/// The handlers that were registered first are the nearest to the `fork`. So these are registered as the library is loaded, before
+/// a program's constructors, and its own handlers can use the library: they run outside the lock, and in a child that is known.
+#[used]
+// SAFETY: the function takes no arguments, and needs nothing but libc to have started.
+#[unsafe(link_section = ".init_array.00101")]
+static AT_LOAD: extern "C" fn() = mind_forks;
+
+extern "C" fn mind_forks() {
     extern "C" fn before() {
         let descriptors = descriptors();
         let pipe = descriptors.first().and_then(|_| std::io::pipe().ok());
@@ -99,16 +106,32 @@ fn mind_forks() {
         let _writer = pipe.map(|(_, writer)| writer);
         for descriptor in descriptors.drain(..) {
             // Its number stays taken, since its owner will close that.
-            let Ok(stand_in) = EventFd::from_flags(EfdFlags::EFD_CLOEXEC) else { continue };
-            // SAFETY: it takes no pointer, and the descriptor is that of an `Unshared`, which is listed only while it is open.
-            unsafe { libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC) };
+            // SAFETY: the descriptor is that of an `Unshared`, which is listed only while it is open, and no other thread is here.
+            unsafe { replace_with_nothing(descriptor) };
         }
     }
     // Not a `Once`, for which the child of a `fork` just now would wait for ever.
     static IS_MINDED: AtomicBool = AtomicBool::new(false);
     if !IS_MINDED.swap(true, Relaxed) {
+        Process::current();
         // SAFETY: in the child, the handler neither allocates nor waits for a lock.
         unsafe { libc::pthread_atfork(Some(before), Some(in_the_parent), Some(in_the_child)) };
+    }
+}
+
+/// Closes what `descriptor` stands for, and leaves it open. It needs no free descriptor.
+unsafe fn replace_with_nothing(descriptor: RawFd) {
+    let make = || EventFd::from_flags(EfdFlags::EFD_CLOEXEC);
+    let stand_in = make().or_else(|_| {
+        // SAFETY: it takes no pointer, and the caller has given the descriptor up.
+        unsafe { libc::close(descriptor) };
+        make()
+    });
+    match stand_in {
+        Ok(stand_in) if stand_in.as_raw_fd() == descriptor => std::mem::forget(stand_in),
+        // SAFETY: as above.
+        Ok(stand_in) => _ = unsafe { libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC) },
+        Err(_) => {}
     }
 }
 
