@@ -20,6 +20,9 @@ That deleted the holding of unary requests, the guess at which calls stream, and
 - A second sign of the C core. A request without `te` gets "Missing :te header" from grpcio 1.49 and 1.62, but a bare reset from 1.86. "Method not found!" is lost when an interceptor denies the probe.
 - Having every operator name the server's kind would break servers in Go, Java and tonic, which gain nothing.
 - Probing those too would refuse one whose authentication or handler for all methods answers the probe.
+- Letting short requests of one message pass, so that a server with only unary methods needs no change. Nothing on the wire says that a method is unary, and asking the server would run a streaming handler on no requests.
+  And such a request can be cut though it is sent whole: of 300 uploads of 2 KB, each in one write to a grpcio with a limit of 1 KB, 39 looked whole and empty. A server does not state its limit.
+  So the operator must say it, with `--server-checks-uploads`. The reproductions grpc-15 and operator-6, 11 and 12 have such a server, and were run as copies that add the interceptor.
 
 [What is left](../open/bug-a-vouched-for-c-core-takes-cut-uploads-for-whole.md) is open.
 

@@ -4,7 +4,7 @@ Found as: an independent review, grpc-3
 
 Kind: Wrong answers
 
-Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or unguarded grpcio handler that does not in fact check its uploads can take a cut one for whole, as it can without Lanebreak. So can one behind a proxy that greets as tonic does.
+Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or unguarded grpcio handler that does not in fact check its uploads can take a cut one for whole, as it can without Lanebreak. So can one behind a gateway in Go or Rust, unless it is grpcio and gets every method.
 
 ## How it showed
 
@@ -21,8 +21,7 @@ gRPC's C core shows a failed read as the end of the requests. Only Python has [a
 No proxy can do better: the server fails that read by itself, after bytes that it must be sent if its limit is higher. So such servers are [refused by default](../fixed/bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md).
 Removing the flag would shut out every C++ and Ruby server, sound or not.
 
-An independent review showed the case of another proxy (rpcs-7). Behind a forwarder in grpc-go, an unguarded grpcio took 53 and 37 of 400 cancelled uploads for whole, against 1 of 30 at 44806875.
-The forwarder is admitted by its settings, with no probe. Probing every server, and refusing grpcio's own "Method not found!", has not been tried.
+[Another proxy is probed](../fixed/bug-a-gateway-hid-an-unguarded-grpcio.md), which finds grpcio behind it. That shows nothing if the proxy denies the probe or routes by method, and C++ refuses a method in no words of its own.
 
 ## Test
 
