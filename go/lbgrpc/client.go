@@ -123,6 +123,10 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 		c.trailers = metadata.Pairs(OutcomeKey, notExecuted)
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
+	if !strings.HasPrefix(call.Method, "/") || strings.Contains(call.Method, "#") {
+		c.trailers = metadata.Pairs(OutcomeKey, notExecuted)
+		return status.Errorf(codes.Unimplemented, "lbgrpc: the method %q is not /package.Service/Method", call.Method)
+	}
 	if err := c.configure(ctx, call.Method, options); err != nil {
 		return err
 	}

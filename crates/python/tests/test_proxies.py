@@ -439,16 +439,23 @@ def test_a_call_that_its_server_ends_with_the_connection_invites_no_retry(option
     run(test, options=options, style=style)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bug-a-retry-policy-repeats-calls-when-proxy-in-dies"
-)
-def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies() -> None:
-    policy = dict(maxAttempts=2, initialBackoff="0.1s", maxBackoff="0.1s", backoffMultiplier=1)
+def retrying(target: str, backoff: str = "0.1s") -> Any:
+    policy = dict(maxAttempts=5, initialBackoff=backoff, maxBackoff="10s", backoffMultiplier=2)
     method = {"name": [{}], "retryPolicy": policy | {"retryableStatusCodes": ["UNAVAILABLE"]}}
     options = [("grpc.enable_http_proxy", 0), ("grpc.service_config", json.dumps({"methodConfig": [method]}))]
+    return grpc.aio.insecure_channel(target, options)
 
+
+ANOTHER_INLET = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-a-retry-policy-repeats-calls-when-proxy-in-dies"
+)
+
+
+@pytest.mark.parametrize("heir", ["at the same address", pytest.param("elsewhere", marks=ANOTHER_INLET)])
+def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies(heir: str) -> None:
     async def test(rig: Rig) -> None:
-        async with grpc.aio.insecure_channel(rig.inlet, options) as rig.channel:
+        first, rig.inlet = rig.inlet, own_address() if heir == "elsewhere" else rig.inlet
+        async with retrying(f"ipv4:{first},{rig.inlet}") as rig.channel:
             call = rig.upload(wait_for_ready=True)
             await call.write(b"m")
             assert await rig.server.seen() == "message"
@@ -460,6 +467,23 @@ def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies() -> No
             if await call.code() == grpc.StatusCode.OK:
                 assert [await rig.server.seen(), await rig.server.seen()] == ["message", "complete"]
                 pytest.fail("the handler ran again")
+            assert await call.code() == grpc.StatusCode.UNKNOWN
+            assert (await call.trailing_metadata())["lanebreak-outcome"] == "unknown"
+
+    run(test)
+
+
+def test_a_retry_policy_outlasts_an_orderly_restart_of_the_inlet() -> None:
+    async def test(rig: Rig) -> None:
+        assert await rig.verdict(b"m") == (grpc.StatusCode.OK, None)
+        rig.near.terminate()
+        rig.near.wait()
+        async with retrying(rig.inlet, "1s") as channel:
+            call = channel.unary_unary("/Generic/length")(b"m")
+            while channel.get_state() != grpc.ChannelConnectivity.TRANSIENT_FAILURE:
+                await asyncio.sleep(0.01)
+            rig.start_inlet()
+            assert await call == b"1"
 
     run(test)
 
@@ -473,8 +497,6 @@ def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies() -> No
         ("/Generic/trail", "upgrade", b"plain 1"),
         ("/Generic/trail", "plain", b"upgrade 1"),
         ("/Generic/trail", "plain", b"long-bin 900000"),
-        ("Generic/trail", "plain", b"plain 1"),
-        ("/Generic/trail#more", "plain", b"plain 1"),
     ],
 )
 def test_an_odd_call_ends_as_it_does_without_the_proxies(method: str, header: str, trailer: bytes) -> None:

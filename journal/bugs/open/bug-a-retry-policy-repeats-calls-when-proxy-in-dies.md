@@ -1,18 +1,18 @@
-# A client's retry policy runs a handler again when `proxy in` is killed
+# A client's retry can run a handler again when `proxy in` is killed
 
 Found as: an independent review, grpc-4
 
 Kind: Wrong answers
 
-Users see: If `proxy in` is killed, a client's library says `UNAVAILABLE` of calls that ran, as it does when any gRPC server dies. A retry policy then runs them again. Clients need no policy, since the proxy retries what was not executed.
+Users see: If `proxy in` is killed, a client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches a proxy at another address or with another `/dev/shm`.
 
 ## How it showed
 
-A grpcio client retried `UNAVAILABLE`. `proxy in` was killed during a call, and restarted. The call ended OK, and its handler had run twice (P77, P86).
+It is what is left of [the retries that reach a successor](../fixed/bug-a-retry-policy-repeated-calls-after-proxy-in-restarted.md). A grpcio client had the addresses of two proxies, and retried `UNAVAILABLE`. The first was killed during a call, whose handler then ran twice (P77, P86).
 
 ## Cause
 
-The client's library makes that status when its TCP connection breaks. A dead proxy writes nothing.
+The client's library makes that status when its TCP connection breaks. A dead proxy writes nothing, and no other hears of its death. A program's own retry is a new call, and has no mark at all.
 
 ## What was tried
 
@@ -25,4 +25,4 @@ The handler then ran once. But HTTP/2 has no second set of headers, so every ser
 
 An expected failure in `crates/python/tests/test_proxies.py`:
 
-    scripts/test-python -k a_retry_policy
+    scripts/test-python -k 'a_retry_policy and elsewhere'

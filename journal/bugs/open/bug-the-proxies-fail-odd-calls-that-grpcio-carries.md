@@ -4,15 +4,15 @@ Found as: an independent review, layers-4 and leads of the reviews of the layers
 
 Kind: Restarts, failover and the rest
 
-Users see: Through the proxies a call fails if it has metadata that HTTP/2 forbids, such as `upgrade` or `connection`, binary trailers of over 768 KiB, or a method without its first `/`. A method is cut at `#`.
+Users see: Through the proxies a call fails if it has metadata that HTTP/2 forbids, such as `upgrade` or `connection`, or binary trailers of over 768 KiB.
 
 ## How it showed
 
-Such a request ends `INTERNAL`, and such trailers turn any status into `UNKNOWN` (P83, P86). `/Service/Method#more` runs `/Service/Method`. Between a grpcio client and server, all of these pass as they are.
+Such a request ends `INTERNAL`, and such trailers turn any status into `UNKNOWN` (P83, P86). Between a grpcio client and server, all of these pass as they are.
 
 ## Cause
 
-The h2 library enforces RFC 9113, and reads a method as part of a URI. And the proxies' limit of 1 MiB counts binary metadata in Base64, which two C cores do without.
+The h2 library enforces RFC 9113. And the proxies' limit of 1 MiB counts binary metadata in Base64, which two C cores do without.
 
 ## What was tried
 

@@ -33,3 +33,21 @@ async fn a_server_sees_its_clients_authority_or_its_own_address_if_no_uri_can_ha
         }
     }
 }
+
+#[tokio::test]
+async fn a_method_is_not_cut_at_a_hash_however_its_header_is_spelt() {
+    let (tell, mut told) = mpsc::unbounded_channel();
+    let server =
+        h2_server(move |request, _| std::future::ready(tell.send(request.into_parts().0).is_ok())).await;
+    let outlet = proxy_out(server);
+    let inlet = proxy_in(&outlet).await;
+    for name in [&b"\x04"[..], b"\x45", b"\x40\x05:path", b"\0\x84\xb9\x58\xd3\x3f"] {
+        let call = |stream, path: &[u8]| {
+            let block = [b"\x83\x86", name, path, b"\0\x0elanebreak-path\x02/x"].concat();
+            frame(HEADERS, END_HEADERS | END_STREAM, stream, &block)
+        };
+        let mut client = TcpStream::connect(inlet).await.unwrap();
+        client.write_all(&[preface(), call(1, b"\x04/m#x"), call(3, b"\x04/n?x")].concat()).await.unwrap();
+        assert_eq!(soon(told.recv()).await.unwrap().uri.path_and_query().unwrap(), "/n?x");
+    }
+}

@@ -103,8 +103,9 @@ impl Calls<'_> {
     }
 
     fn start(&mut self, mut request: Request<RecvStream>, reply: SendResponse<Bytes>) {
-        screen::restore_authority(&mut request);
-        let refusal = self.is_draining.then(|| status::not_executed("the proxy is shutting down"));
+        let refusal = (screen::restore_uri(&mut request).err())
+            .or_else(|| self.limits.succession.refusal_of(request.headers()))
+            .or_else(|| self.is_draining.then(|| status::not_executed("the proxy is shutting down")));
         let at =
             crate::timeout::of(request.headers()).and_then(|timeout| Instant::now().checked_add(timeout));
         let deadline = at.map_or(Deadline::Never, Deadline::At);

@@ -251,20 +251,26 @@ pub fn put_literal(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
     }
 }
 
-/// Makes the `:authority` of a block that has been spelt out an ordinary field with this name, after all the others.
-pub fn rename_authority(fields: &mut Vec<u8>, name: &str) {
-    /// As an index, as a plain string and as a Huffman-coded one.
-    const NAMES: [&[u8]; 3] = [b"\x01", b"\0\x0a:authority", b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f"];
+/// The name of a pseudo-header: as an index, as a plain string and as a Huffman-coded one.
+type Spellings = &'static [&'static [u8]];
+pub const AUTHORITY: Spellings = &[b"\x01", b"\0\x0a:authority", b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f"];
+pub const PATH: Spellings = &[b"\x04", b"\x05", b"\0\x05:path", b"\0\x84\xb9\x58\xd3\x3f"];
+
+/// Makes a pseudo-header of a block that has been spelt out an ordinary field with this name, after all the others. Returns
+/// whether there was one.
+pub fn rename(fields: &mut Vec<u8>, pseudo_header: Spellings, name: &str) -> bool {
     let mut start = 0;
     while let Some((value_start, end)) = bounds_of_field(fields, start) {
-        if NAMES.contains(&&fields[start..value_start]) {
+        if pseudo_header.contains(&&fields[start..value_start]) {
             let value = Vec::from_iter(fields.drain(start..end).skip(value_start - start));
             fields.put_u8(0);
             put_integer(fields, 7, name.len());
-            return fields.extend(name.bytes().chain(value));
+            fields.extend(name.bytes().chain(value));
+            return true;
         }
         start = end;
     }
+    false
 }
 
 /// Where the value of the spelt-out field at `start` begins and ends.

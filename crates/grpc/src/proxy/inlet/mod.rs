@@ -15,6 +15,7 @@ mod hpack;
 mod ledger;
 mod retry;
 mod screen;
+mod succession;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,8 +23,10 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 
 use self::retry::Retrying;
+use self::succession::Succession;
 use super::whole_messages;
 use crate::Channel;
 use crate::budget::Budget;
@@ -48,12 +51,18 @@ struct Limits {
     calls: Arc<Semaphore>,
     metadata: Budget,
     long_messages: Budget,
+    succession: Arc<Succession>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         let calls = Arc::new(Semaphore::new(MAX_CALLS));
-        Self { calls, metadata: Budget::for_metadata(), long_messages: whole_messages::budget() }
+        Self {
+            calls,
+            metadata: Budget::for_metadata(),
+            long_messages: whole_messages::budget(),
+            succession: Arc::default(),
+        }
     }
 }
 
@@ -75,7 +84,16 @@ impl Inlet {
 
     /// Serves until `signal`. Then it tells its clients to go away, and returns when their calls have ended.
     pub async fn serve_with_shutdown(self, signal: impl Future<Output = ()>) {
-        let (stop, mut signal, limits) = (watch::Sender::new(false), pin!(signal), Limits::default());
+        let succession = self.listener.local_addr().and_then(Succession::begin).inspect_err(|error| {
+            tracing::warn!(
+                "if this proxy is killed, clients' retry policies may repeat calls: /dev/shm: {error}"
+            );
+        });
+        let limits = Limits { succession: succession.unwrap_or_default().into(), ..Limits::default() };
+        let (stop, mut signal, succession) =
+            (watch::Sender::new(false), pin!(signal), limits.succession.clone());
+        let mut watching = JoinSet::new();
+        watching.spawn(async move { succession.watch().await });
         loop {
             tokio::select! {
                 () = &mut signal => break,
@@ -92,5 +110,6 @@ impl Inlet {
         drop(self.listener);
         stop.send_replace(true);
         stop.closed().await;
+        limits.succession.end();
     }
 }

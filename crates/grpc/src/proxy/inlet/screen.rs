@@ -3,9 +3,9 @@
 //! A call's metadata is charged as it arrives. If it is too long, or finds no room, h2 gets a short block in its place,
 //! and the ledger the status to answer it with.
 
-use http::Request;
-use http::uri::{Authority, Builder};
-use tonic::Status;
+use http::uri::{Authority, Builder, PathAndQuery};
+use http::{HeaderMap, HeaderValue, Request};
+use tonic::{Code, Status};
 
 use super::Limits;
 use super::hpack::{self, Expander, Sink};
@@ -23,15 +23,32 @@ pub const MAX_BLOCK_BYTES: usize = 2 * MAX_HEAD_BYTES;
 const STAND_IN: &[u8] = &[0x83, 0x86, 0x84];
 /// h2 resets a call whose authority is no URI's, such as gRPC's list of addresses. So it gets each under this name.
 const AUTHORITY_KEY: &str = "lanebreak-authority";
+/// The same for a method, which h2 would also cut at a `#`.
+const PATH_KEY: &str = "lanebreak-path";
+/// `/`, from the static table.
+const ROOT_PATH: u8 = 0x84;
 
-/// Gives a request its authority back, if a URI can have it. Otherwise its server sees its own address.
-pub fn restore_authority<B>(request: &mut Request<B>) {
-    let stated = request.headers_mut().remove(AUTHORITY_KEY);
+/// Gives a request its method back, and its authority if a URI can have that. Otherwise its server sees its own address.
+pub fn restore_uri<B>(request: &mut Request<B>) -> Result<(), Status> {
+    if let Some(stated) = take_last(request.headers_mut(), PATH_KEY) {
+        let is_whole = |path: &PathAndQuery| path.as_str() == stated && path.as_str().starts_with('/');
+        let path = PathAndQuery::try_from(stated.as_bytes()).ok().filter(is_whole);
+        let malformed = || status::refused(Code::Unimplemented, "the method is not /package.Service/Method");
+        *request.uri_mut() = path.ok_or_else(malformed)?.into();
+    }
+    let stated = take_last(request.headers_mut(), AUTHORITY_KEY);
     if let Some(Ok(authority)) = stated.map(|stated| Authority::try_from(stated.as_bytes()))
         && let Ok(uri) = Builder::from(request.uri().clone()).scheme("http").authority(authority).build()
     {
         *request.uri_mut() = uri;
     }
+    Ok(())
+}
+
+/// Any before the last are the client's own, and are dropped.
+fn take_last(headers: &mut HeaderMap, name: &str) -> Option<HeaderValue> {
+    let last = headers.get_all(name).iter().next_back().cloned();
+    headers.remove(name).and(last)
 }
 
 pub struct Screen {
@@ -123,7 +140,10 @@ impl Screen {
         }
         self.last_opened = head.stream;
         let admitted = kept.and_then(|mut kept| {
-            hpack::rename_authority(&mut kept.fields, AUTHORITY_KEY);
+            hpack::rename(&mut kept.fields, hpack::AUTHORITY, AUTHORITY_KEY);
+            if hpack::rename(&mut kept.fields, hpack::PATH, PATH_KEY) {
+                kept.fields.insert(0, ROOT_PATH);
+            }
             let too_many = |_| status::not_executed("the proxy has too many calls open");
             Ok((kept, self.limits.calls.clone().try_acquire_owned().map_err(too_many)?))
         });
