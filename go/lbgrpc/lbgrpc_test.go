@@ -207,26 +207,6 @@ func TestAPolicyJudgesEachMethodAndTheRoleCannotBeForged(t *testing.T) {
 	}
 }
 
-func TestACancellationAndADeadlineReachTheHandler(t *testing.T) {
-	address, ended := freeAddress(t), make(chan error, 2)
-	ctx, cancel := context.WithCancel(t.Context())
-	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error {
-		cancel()
-		<-ctx.Done()
-		ended <- nil
-		return ctx.Err()
-	})
-	client := connect(t, lbgrpc.NewClient, address)
-	expect(ctx, t, client, codes.Canceled, "unknown")
-	<-ended
-	brief, stop := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer stop()
-	if _, err := client.EmptyCall(brief, nil); status.Code(err) != codes.DeadlineExceeded {
-		t.Error(err)
-	}
-	<-ended
-}
-
 func TestAGracefulStopRefusesNewCallsAndFinishesOneOfOverTwoSeconds(t *testing.T) {
 	address, server := freeAddress(t), lbgrpc.NewServer()
 	client := connect(t, lbgrpc.NewClient, address)

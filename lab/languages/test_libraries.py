@@ -7,7 +7,7 @@ import pytest
 from hosts import BUILT, Host, use_new_key
 
 
-@pytest.mark.parametrize("program", ["c.test", "lanebreak.test", "lbgrpc.test"])
+@pytest.mark.parametrize("program", ["c.test", "forks.test", "lanebreak.test", "lbgrpc.test"])
 def test_a_library_passes_its_own_tests(program: str) -> None:
     subprocess.run(BUILT / program, check=True, timeout=300)
 

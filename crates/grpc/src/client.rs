@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::{Request, Response};
 use http_body::{Body, Frame};
-use lanebreak::{BindError, Endpoint, Method, ToPeer};
+use lanebreak::{BindError, Endpoint, Failure, Fault, Method, ToPeer};
 use lanebreak_stream::{Client, Sender};
 use tokio::time::Instant;
 use tonic::Status;
@@ -64,7 +64,11 @@ impl Channel {
         let client = deadline.into_iter().fold(self.0, |client, at| client.with_timeout(at - Instant::now()));
         let opened =
             client.open(requests).await.map_err(|error| status::of(&error, blame.is_past_deadline()))?;
-        let mut responses = Incoming::new(opened, |error| status::of(&error, false));
+        let mut responses = Incoming::new(opened, |error| match error.failure {
+            // Only a head can be too long.
+            Failure::Executed(Fault::ResponseTooLarge) => status::unknown(wire::Malformed),
+            _ => status::of(&error, false),
+        });
         let head = responses.head().await.map_err(|status| blame.judge(status))?;
         let mut response = Response::new(ResponseBody { responses, blame });
         (*response.status_mut(), *response.headers_mut()) =

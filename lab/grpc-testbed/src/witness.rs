@@ -40,8 +40,7 @@ pub struct Record {
 
 /// Clones share their records.
 ///
-/// A unary call's metadata comes back in its response. With the key `fail` it comes back in an error instead,
-/// and with `panic` the handler panics.
+/// A unary call's metadata comes back in its response. With the key `panic` the handler panics.
 #[derive(Clone, Default)]
 pub struct Witness(Arc<Mutex<Vec<Record>>>);
 
@@ -151,15 +150,6 @@ impl Talk for Witness {
             std::panic::resume_unwind(Box::new("the caller asked for this panic"));
         }
         metadata.insert("caller", caller.parse().unwrap());
-        if metadata.contains_key("fail") {
-            let details = note.payload.into();
-            return Err(Status::with_details_and_metadata(
-                Code::NotFound,
-                "as\tasked \u{263a}",
-                details,
-                metadata,
-            ));
-        }
         Ok(Response::from_parts(metadata, execution.give(note), Default::default()))
     }
 

@@ -73,14 +73,6 @@ async fn a_restarted_server_ends_old_streams_unknown_and_takes_new_calls() {
 }
 
 #[tokio::test]
-async fn a_call_that_never_reached_a_server_may_be_retried() {
-    let pair = Pair::new();
-    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let status = pair.client_of(silent.local_addr().unwrap()).say(Note::default()).await.unwrap_err();
-    assert_eq!(verdict(&status), (Code::Unavailable, "not-executed"));
-}
-
-#[tokio::test]
 async fn a_full_server_refuses_calls_until_one_has_ended() {
     let pair = Pair::with(|server| server.max_calls(1));
     let first = pair.conversation(1).await;

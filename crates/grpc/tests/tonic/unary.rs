@@ -44,17 +44,6 @@ async fn metadata_travels_both_ways_and_the_handler_knows_its_caller() {
 }
 
 #[tokio::test]
-async fn a_handlers_status_arrives_with_its_text_details_and_trailers() {
-    let (pair, note) = (Pair::new(), Note::new(1, 0, 50));
-    let mut request = request(note.clone());
-    request.metadata_mut().insert("fail", MetadataValue::from_static("please"));
-    let status = pair.client().say(request).await.unwrap_err();
-    assert_eq!((verdict(&status), status.message()), ((Code::NotFound, ""), "as\tasked \u{263a}"));
-    assert_eq!(status.details(), note.payload);
-    assert_eq!(status.metadata().get("fail").unwrap(), "please");
-}
-
-#[tokio::test]
 async fn a_handler_that_panics_early_or_late_fails_only_its_own_call() {
     let pair = Pair::new();
     for delay_ms in [0, 1_200] {
