@@ -23,5 +23,15 @@ pub(crate) fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
         // If this fails, the read tells why.
         _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
     }
-    lanebreak_udp::read_without_descriptors(path)
+    lanebreak_udp::read_without_descriptors(path).map(from_utf16)
+}
+
+/// Notepad and PowerShell can save a text as UTF-16, which a byte-order mark then shows. Other bytes stay as they are.
+fn from_utf16(bytes: Vec<u8>) -> Vec<u8> {
+    let unit = match bytes[..] {
+        [0xff, 0xfe, ..] => u16::from_le_bytes,
+        [0xfe, 0xff, ..] => u16::from_be_bytes,
+        _ => return bytes,
+    };
+    String::from_utf16_lossy(&Vec::from_iter(bytes[2..].as_chunks().0.iter().copied().map(unit))).into()
 }

@@ -31,6 +31,7 @@ These were not built:
 
 - To stop handlers by the stated deadline too. It is far too early if the server's clock was held up on its way, so calls that can succeed would fail.
 - To do that, and have a caller that still waits state a better deadline in its polls, as it does for a long request. That could mend it, but a call would then depend on polls that it can now lose.
+  It would also move a deadline after the handler has read it. Go's contexts, streams and `timeout_at` read it once, so a caller whose thread was late for its welcome would have those cut short.
 
 ## Test
 

@@ -285,3 +285,17 @@ fn a_whole_file_with_a_slip_loses_every_key_that_has_left_it() {
         assert_eq!(Vec::from_iter((1..=4).filter(|&key| server.accepts(key))), kept, "{text}");
     }
 }
+
+#[test]
+fn files_of_keys_and_of_members_may_be_saved_as_utf16() {
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let saved = |line: &str| Vec::from_iter(format!("\u{feff}{line}\r\n").encode_utf16().flat_map(order));
+        let server = Server::with(&format!("{}\n{}\n", hex(KEPT), hex(REMOVED)));
+        server.replace(saved(&hex(KEPT)));
+        server.reload();
+        assert_eq!([KEPT, REMOVED].map(|key| server.accepts(key)), [true, false]);
+        let members = server.folder.path().join("members");
+        fs::write(&members, saved("127.0.0.1:7400 127.0.0.2:7400")).unwrap();
+        assert_eq!(lanebreak::Service::file(members).unwrap().members().len(), 2);
+    }
+}
