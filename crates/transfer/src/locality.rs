@@ -39,7 +39,7 @@ pub(crate) fn has_sound_leases(file: impl AsFd) -> bool {
 }
 
 pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
-    !is_local(&file) && is_local_or_of(&["overlay"], file)
+    !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind == "overlay")
 }
 
 /// Tells a mount from those beside it, and where the kernel can, from every earlier one.
@@ -50,13 +50,14 @@ pub(crate) fn mount_of(file: impl AsFd) -> Option<(u64, Option<u64>)> {
 }
 
 fn is_local_or_of(kinds: &[&str], file: impl AsFd) -> bool {
-    let is_of_one_kernel = || {
-        let id = format!("{} ", statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id);
-        let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
-        let (_, kind) = mounts.lines().find(|line| line.starts_with(&id))?.split_once(" - ")?;
-        Some(kinds.contains(&kind.split_once(' ')?.0))
-    };
-    is_local(&file) || is_of_one_kernel() == Some(true)
+    is_local(&file) || kind_of_mount(file).is_some_and(|kind| kinds.contains(&&*kind))
+}
+
+fn kind_of_mount(file: impl AsFd) -> Option<String> {
+    let id = format!("{} ", statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id);
+    let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
+    let (_, kind) = mounts.lines().find(|line| line.starts_with(&id))?.split_once(" - ")?;
+    Some(kind.split_once(' ')?.0.into())
 }
 
 /// Opens what is below `folder` to read, unless that is on another mount, which may hang. Not every kernel can tell.
@@ -69,6 +70,10 @@ pub(crate) fn open_on_this_mount(folder: &Dir, path: impl AsRef<Path>, flags: OF
             .into_std()),
         opened => Ok(opened?.into()),
     }
+}
+
+pub(crate) fn is_on_fuse(file: impl AsFd) -> bool {
+    !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind.starts_with("fuse"))
 }
 
 pub(crate) fn is_on_smb(file: impl AsFd) -> bool {

@@ -4,17 +4,22 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, StatxFlags, linkat, statx};
 
+use crate::commit::start_again;
 use crate::descriptors::is_shortage;
-use crate::locality::is_on_a_local_disk;
+use crate::locality::{is_on_a_local_disk, is_on_fuse};
 use crate::page_cache::was_made;
+use crate::place::Place;
 use crate::store::if_found;
 
 /// As many as the kernel follows.
 const MAX_LINKS: usize = 40;
+/// A commit must not wait for the listing of a huge folder.
+const LONGEST_LISTING: Duration = Duration::from_secs(1);
 
 /// Makes the next look at `name` show all that other hosts have done to it until now.
 pub(crate) fn refresh_name(folder: &Dir, name: impl AsRef<Path>) -> io::Result<()> {
@@ -65,4 +70,34 @@ pub(crate) fn open_afresh<T: AsFd>(
     }
     refresh()?;
     open()
+}
+
+/// A FUSE daemon may have a cache of its own, which no lookup gets past. A listing does, for a name that seems to be empty.
+pub(crate) fn check_absent(folder: &Dir, place: &Place) -> io::Result<()> {
+    if !is_on_fuse(folder) {
+        return Ok(());
+    }
+    let (began, entries) = (Instant::now(), folder.entries()?.flatten());
+    let mut names = entries.map(|entry| entry.file_name()).take_while(|_| began.elapsed() < LONGEST_LISTING);
+    if !names.any(|name| name == place.name) {
+        return Ok(());
+    }
+    Err(if place.occupant(folder)?.is_some() { start_again() } else { hidden_by_a_daemon() })
+}
+
+/// The same for a name that has a file. A daemon that works by paths makes a new `link` to the file that is truly there.
+pub(crate) fn check_linked(folder: &Dir, place: &Place, link: &str) -> io::Result<()> {
+    let stamp = |path: &Path| {
+        let facts = statx(folder, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS).ok()?;
+        Some((facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec))
+    };
+    let differ =
+        || stamp(link.as_ref()).zip(stamp(place.name.as_ref())).is_some_and(|(one, other)| one != other);
+    if is_on_fuse(folder) && differ() { Err(hidden_by_a_daemon()) } else { Ok(()) }
+}
+
+fn hidden_by_a_daemon() -> io::Error {
+    io::Error::other(
+        "another host has changed it, and this server's FUSE daemon does not show that yet; turn off its cache",
+    )
 }

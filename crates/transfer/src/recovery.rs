@@ -9,8 +9,8 @@ use crate::Version;
 use crate::descriptors::is_shortage;
 use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
-use crate::place::version_of;
-use crate::store::{again_if_gone, if_found};
+use crate::file_version::version_of;
+use crate::store::if_found;
 use crate::turn::{NEW, OLD, TURN, may_remove_the_object, unless_links_are_forbidden};
 
 impl Drafts<'_> {
@@ -93,7 +93,7 @@ impl Drafts<'_> {
             let options = OpenOptions::new().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).clone();
             if let Some(file) = if_found(self.folder.open_with(&path, &options))? {
                 let file = file.into_std();
-                return Ok(Some((path, version_of(&file, &file.metadata()?))));
+                return Ok(Some((path, version_of(&file)?)));
             }
             tried.push(name.clone());
         }
@@ -106,12 +106,8 @@ impl Drafts<'_> {
 
     /// The object's version, or an error if it is nothing that a transfer may replace.
     pub fn replaceable_version(self) -> io::Result<Option<Version>> {
-        let named = || {
-            self.place
-                .replaceable_occupant(self.folder)?
-                .map(|file| again_if_gone(file.metadata()).map(|facts| version_of(&file, &facts)))
-                .transpose()
-        };
+        let named =
+            || self.place.replaceable_occupant(self.folder)?.map(|file| version_of(&file)).transpose();
         if let Some(version) = named()? {
             return Ok(Some(version));
         }

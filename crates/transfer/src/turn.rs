@@ -31,11 +31,13 @@ use crate::descriptors::{is_shortage, patiently, succeeds};
 use crate::draft_id::renames_wholly;
 use crate::drafts::Drafts;
 use crate::error::Displaced;
+use crate::file_version::version_of;
 use crate::lease::Lease;
 use crate::locality::is_on_smb;
 use crate::locked::Locked;
+use crate::name_cache::{check_absent, check_linked};
 use crate::on_disk::{Stamp, sync};
-use crate::place::{is_same_folder, version_of};
+use crate::place::is_same_folder;
 use crate::rights::Rights;
 use crate::room::check_length;
 use crate::store::{again_if_gone, if_found};
@@ -111,6 +113,8 @@ impl Commit<'_> {
         let has_old = patiently(|| self.look())?;
         if has_old {
             patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
+        } else if place.is_served() {
+            patiently(|| check_absent(folder, place))?;
         }
         let draft = match (patiently(|| self.take_the_turn()), draft) {
             (Ok(()), Some(draft)) => draft,
@@ -130,7 +134,7 @@ impl Commit<'_> {
             self.drafts.list("")
         })?;
         earlier.retain(|name| !name.starts_with(self.id));
-        let (version, spare) = (version_of(draft, &draft.metadata()?), self.drafts.path(&self.own(NEW)));
+        let (version, spare) = (patiently(|| version_of(draft))?, self.drafts.path(&self.own(NEW)));
         // The turn is opened now, so that the last steps need no descriptor.
         let turn = patiently(|| {
             self.drafts.refresh(&in_turn)?;
@@ -220,7 +224,7 @@ impl Commit<'_> {
     fn set_old_aside(&self) -> io::Result<()> {
         let (Drafts { folder, place }, aside) = (self.drafts, self.drafts.path(&self.own(OLD)));
         if unless_links_are_forbidden(folder.hard_link(&place.name, folder, &aside))? {
-            return Ok(());
+            return if place.is_served() { check_linked(folder, place, &aside) } else { Ok(()) };
         }
         if let Ok(target) = folder.read_link_contents(&place.name) {
             return folder.symlink_contents(target, &aside);

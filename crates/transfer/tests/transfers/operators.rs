@@ -32,16 +32,32 @@ fn a_push_does_not_replace_a_new_file_that_has_the_old_ones_inode_length_and_tim
     });
 }
 
+/// Whether a push replaces `old`, which becomes `new` meanwhile.
+fn is_a_rewrite_lost(old: &str, new: &str) -> bool {
+    let there = TempDir::new().unwrap();
+    unpack(&there.path().join("a"), old);
+    let draft = written(&folder(&there), "a", b"pushed");
+    unpack(&there.path().join("a"), new);
+    let is_committed = draft.commit().is_ok();
+    assert!(contents(there.path()) == if is_committed { "pushed" } else { new });
+    is_committed
+}
+
 #[test]
 fn a_push_does_not_replace_a_file_that_was_overwritten_with_its_length_and_time_kept() {
-    let there = TempDir::new().unwrap();
-    unpack(&there.path().join("a"), "one");
-    let draft = written(&folder(&there), "a", b"pushed");
-    unpack(&there.path().join("a"), "two");
-    let is_committed = draft.commit().is_ok();
-    assert_eq!(contents(there.path()), if is_committed { "pushed" } else { "two" });
+    assert!(!is_a_rewrite_lost("one", "two"));
+    let long = "0".repeat(8 * MB);
+    assert!(!is_a_rewrite_lost(&format!("{long}1"), &format!("{long}2")));
+    let (start, end) = (&long[..100_000], &long[..900_000]);
+    assert!(!is_a_rewrite_lost(&format!("{start}1{end}"), &format!("{start}2{end}")));
+}
+
+#[test]
+fn a_push_does_not_replace_a_long_file_that_was_patched_with_its_time_kept() {
+    let (start, end) = ("0".repeat(100_000), "0".repeat(8 * MB));
+    let is_lost = is_a_rewrite_lost(&format!("{start}1{end}"), &format!("{start}2{end}"));
     expect_failure("bug-a-rewrite-with-the-same-time-escapes-the-fence", "is lost", || {
-        assert!(!is_committed, "it is lost")
+        assert!(!is_lost, "it is lost")
     });
 }
 

@@ -1,6 +1,7 @@
-//! The open bugs of commits on network file systems.
+//! Commits on network file systems, and beside other servers.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 
@@ -41,23 +42,25 @@ fn a_daemon_with_a_cache_of_its_own_lets_no_push_replace_a_later_one() {
         written(&folder(&there), "a", b"later").commit().unwrap();
         gate.open();
         let result = earlier.wait();
-        assert_eq!(contents(there.path()), if result.is_ok() { "earlier" } else { "later" });
-        expect_failure("bug-a-daemons-own-cache-hides-a-later-push", "has replaced", || {
-            assert!(result.is_err(), "it has replaced the later one");
-        });
+        assert!(result.is_err() && contents(there.path()) == "later", "it has replaced the later one");
     });
 }
 
 /// Such a server takes no turn. It has finished its draft, has had its last look at the object, and is then paused.
 #[test]
 fn a_paused_commit_of_a_server_from_before_the_turn_replaces_no_later_push() {
-    let there = with_an_old_file();
-    let finished = there.path().join(format!(".lanebreak-draft-{}-2", &blake3::hash(b"a").to_hex()[..32]));
-    fs::write(&finished, "earlier").unwrap();
-    written(&folder(&there), "a", b"later").commit().unwrap();
-    assert_eq!(contents(there.path()), "later");
-    let renamed = fs::rename(finished, there.path().join("a"));
-    expect_failure("bug-a-server-of-wire-version-2-takes-no-turn", "has replaced", || {
-        assert!(renamed.is_err(), "it has replaced the later one");
-    });
+    for is_shared in [false, true] {
+        let there = with_an_old_file();
+        let gate = format!(".lanebreak-draft-{}", &blake3::hash(b"a").to_hex()[..32]);
+        let finished = there.path().join(if is_shared {
+            fs::write(there.path().join(&gate), "").unwrap();
+            format!("{gate}.0123456789abcdef")
+        } else {
+            format!("{gate}-{:x}", there.path().metadata().unwrap().ino())
+        });
+        fs::write(&finished, "earlier").unwrap();
+        written(&folder(&there), "a", b"later").commit().unwrap();
+        assert!(fs::rename(finished, there.path().join("a")).is_err(), "it has replaced the later one");
+        assert_eq!(contents(there.path()), "later");
+    }
 }
