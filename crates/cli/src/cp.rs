@@ -129,11 +129,9 @@ impl Arguments {
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
         // By its name, the copy follows a server that comes back at another address. Several addresses may be several servers'.
-        if endpoint.resolve(peer).is_ok_and(|addresses| addresses == [address]) {
-            return Ok(begin(&endpoint, peer));
-        }
-        let transfer = begin(&endpoint, &address.to_string());
-        transfer.require_name(peer);
+        let has_one_address = endpoint.resolve(peer).is_ok_and(|addresses| addresses == [address]);
+        let transfer = begin(&endpoint, &if has_one_address { peer.into() } else { address.to_string() });
+        transfer.require_name(peer, Duration::from_secs(self.wait));
         Ok(transfer)
     }
 }

@@ -9,8 +9,8 @@ use crate::message::Ticket;
 
 /// Stands for the mount on a local disk. Only one kernel at a time uses that, whatever its host is called.
 const DISK: &str = "disk";
-/// Begins the name of a mount of any other file system that is this kernel's own.
-const LOCAL: &str = "local";
+/// Begins the random part, in place of a digit, on any other file system that is this kernel's own.
+const LOCAL: char = 'l';
 
 /// How the writer of a draft is related to this process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,20 +32,17 @@ pub(crate) fn new_id(folder: &Dir) -> io::Result<String> {
         Err(error) if crate::descriptors::is_shortage(&error) => return Err(error),
         boot => plain(&boot.unwrap_or_default(), 13),
     };
-    let mount = if is_on_a_local_disk(folder) {
-        DISK.into()
-    } else {
-        format!("{}{:x}", if has_only_local_locks(folder) { LOCAL } else { "" }, folder.dir_metadata()?.dev())
-    };
-    Ok(format!("{host}.{boot}.{mount}.{:016x}", Ticket::random().0))
+    let mount =
+        if is_on_a_local_disk(folder) { DISK.into() } else { format!("{:x}", folder.dir_metadata()?.dev()) };
+    let first = if mount != DISK && has_only_local_locks(folder) { LOCAL } else { '0' };
+    Ok(format!("{host}.{boot}.{mount}.{first}{:015x}", Ticket::random().0 >> 4))
 }
 
 /// Who made the draft `id`, as seen by the maker of `own_id`. It is `None` if `id` is not a draft's name.
 pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
     let ([host, boot, mount, random], [own_host, own_boot, own_mount, _]) = (parts(id)?, parts(own_id)?);
     let is_this_boot = boot == own_boot && (!boot.is_empty() || host == own_host);
-    let is_this_mount = mount.trim_start_matches(LOCAL) == own_mount.trim_start_matches(LOCAL);
-    (random.len() == 16).then_some(if is_this_mount && (is_this_boot || mount == DISK) {
+    (random.len() == 16).then_some(if mount == own_mount && (is_this_boot || mount == DISK) {
         Writer::ThisMount
     } else if host == own_host && !is_this_boot {
         Writer::EarlierBoot
@@ -56,7 +53,7 @@ pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
 
 /// Whether the maker of `id` used a local file system, where a rename does all or nothing.
 pub(crate) fn renames_wholly(id: &str) -> bool {
-    parts(id).is_some_and(|[_, _, mount, _]| mount == DISK || mount.starts_with(LOCAL))
+    parts(id).is_some_and(|[_, _, mount, random]| mount == DISK || random.starts_with(LOCAL))
 }
 
 fn parts(id: &str) -> Option<[&str; 4]> {

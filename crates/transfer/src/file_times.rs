@@ -28,9 +28,11 @@ pub(crate) fn wait_out_tick(file: impl AsFd, seconds: i64, nanoseconds: i64) {
     }
 }
 
-/// A write moves both times, so the older counts. It is zero if both are ahead of this host's clock.
+/// By its time of change, since a writer can set the other back. It is zero if that is ahead of this host's clock.
 pub(crate) fn unwritten_for(file: &std::fs::Metadata) -> Duration {
-    age(file.mtime(), file.mtime_nsec()).max(age(file.ctime(), file.ctime_nsec())).unwrap_or_default()
+    let unchanged_for = age(file.ctime(), file.ctime_nsec()).unwrap_or_default();
+    // Some file systems keep no time of change.
+    age(file.mtime(), file.mtime_nsec()).map_or(unchanged_for, |age| age.min(unchanged_for))
 }
 
 fn age(seconds: i64, nanoseconds: i64) -> Option<Duration> {

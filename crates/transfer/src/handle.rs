@@ -76,7 +76,7 @@ pub(crate) struct Controls {
     pub silences: AtomicUsize,
     pub outage: Outage,
     /// See [`Transfer::require_name`].
-    pub required_name: OnceLock<String>,
+    pub required_name: OnceLock<(String, Duration)>,
     /// The transfer's thread.
     pub worker: AtomicWaker,
 }
@@ -163,10 +163,12 @@ impl<T> Transfer<T> {
         self.job.controls.outage.has_ever_been_there()
     }
 
-    /// For a transfer that was given one of the addresses of `name`, a `HOST:PORT`. Once the name has lost that address, whoever
-    /// comes back there may be another server, so its answer fails the transfer. Only the first call counts.
-    pub fn require_name(&self, name: &str) {
-        self.job.controls.required_name.get_or_init(|| name.into());
+    /// Keeps the transfer to the address of `name`, a `HOST:PORT`, at which it began, for as long as the name has that.
+    ///
+    /// After that, one that was given the name follows it. One that was given the address takes no answer from there, since that may
+    /// be another server's, and fails unless the name has it again within `wait`. Only the first call counts.
+    pub fn require_name(&self, name: &str, wait: Duration) {
+        self.job.controls.required_name.get_or_init(|| (name.into(), wait));
     }
 
     /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.

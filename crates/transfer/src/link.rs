@@ -25,7 +25,7 @@ use crate::divided::Window;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
 use crate::message::{
-    Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
+    Header, IN_FULL, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
 };
 use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
 use crate::route::{Location, Route, check_required_name};
@@ -180,7 +180,8 @@ impl<'a> Link<'a> {
 
     /// Follows the peer's name. Returns whether that leads elsewhere now.
     fn locate(&mut self) -> Result<bool, TransferError> {
-        let preferred = (!self.is_inherited).then_some(self.peer);
+        let preferred =
+            (!self.is_inherited || self.controls.required_name.get().is_some()).then_some(self.peer);
         let Location { peer, addresses } = self.route.locate(&self.endpoint, self.controls, preferred)?;
         let has_moved = std::mem::replace(&mut self.peer, peer) != peer;
         if has_moved {
@@ -199,7 +200,7 @@ impl<'a> Link<'a> {
             Ok(_) | Err(AttemptError::Failed(NotFound { .. } | Refused { .. } | Superseded))
         );
         let is_in_doubt = is_an_answer && self.located_at.is_none_or(|at| at.elapsed() > PING_AFTER);
-        if is_in_doubt || (is_an_answer && self.was_interrupted) {
+        if (is_in_doubt || is_an_answer && self.was_interrupted) && self.route.is_an_address() {
             check_required_name(self.peer, &self.endpoint, self.controls)?;
         }
         if is_in_doubt && self.moves < MAX_MOVES && self.locate()? {
@@ -253,7 +254,7 @@ impl<'a> Link<'a> {
     }
 
     pub fn find(&mut self) -> Result<Offer, AttemptError> {
-        let answer = self.ask_by_name(&self.header(Verb::Find, Ticket::default(), 0..0))?;
+        let answer = self.ask_by_name(&self.header(Verb::Find, Ticket::default(), IN_FULL))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
     }
 

@@ -12,6 +12,7 @@ use crate::fence::Claim;
 use crate::link::{Link, Pending};
 use crate::message::{METHOD, Offer, Ticket, Verb};
 use crate::pass::{self, Direction};
+use crate::volumes::Volumes;
 use crate::withdrawal::LastCommit;
 use crate::{Source, TransferError};
 
@@ -21,11 +22,12 @@ pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
     last_commit: LastCommit,
+    volumes: Volumes,
 }
 
 impl Push {
     pub fn new(source: Source) -> Self {
-        Self { source, claim: None, last_commit: LastCommit::default() }
+        Self { source, claim: None, last_commit: LastCommit::default(), volumes: Volumes::default() }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
@@ -38,6 +40,7 @@ impl Push {
                 }
                 draft => draft?,
             };
+            self.volumes.check(link)?;
             let fill =
                 || FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
             pass::run(link, fill(), self.source.length, draft.bytes)?;

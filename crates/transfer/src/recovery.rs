@@ -2,8 +2,9 @@
 //! rename has removed. Each step is safe even if that commit goes on.
 
 use std::io;
+use std::path::Path;
 
-use cap_std::fs::{OpenOptions, OpenOptionsExt};
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use crate::Version;
 use crate::descriptors::is_shortage;
@@ -115,6 +116,17 @@ impl Drafts<'_> {
         let kept = self.spare()?.map(|(_, version)| version);
         Ok(named()?.or(kept))
     }
+}
+
+/// Whether the commit that has the turn in the folder `hidden` may have left its object's name empty.
+pub(crate) fn may_have_taken_its_object(root: &Dir, hidden: &Path) -> bool {
+    let list = |path: &Path| {
+        let entries = root.read_dir(path).into_iter().flatten().flatten();
+        Vec::from_iter(entries.flat_map(|entry| entry.file_name().into_string()))
+    };
+    let names = list(hidden);
+    may_remove_the_object(&names)
+        && list(&hidden.join(TURN)).iter().any(|id| names.contains(&format!("{id}{OLD}")))
 }
 
 #[cfg(test)]

@@ -18,7 +18,9 @@ use crate::page_cache::{fresh_metadata, was_made};
 use crate::place::Place;
 
 const POSIX_ACL: &str = "system.posix_acl_access";
-const ACL_ATTRIBUTES: [&str; 2] = [POSIX_ACL, "system.nfs4_acl"];
+/// On SMB the mode is only the mount's, so this alone says who may read a file.
+const SMB_ACL: &str = "system.cifs_acl";
+const ACL_ATTRIBUTES: [&str; 3] = [POSIX_ACL, "system.nfs4_acl", SMB_ACL];
 const LARGEST_ATTRIBUTE_BYTES: usize = 64 << 10;
 /// To `fchown`, this number means no change.
 const UNCHANGED: u32 = u32::MAX;
@@ -115,6 +117,8 @@ impl Rights {
             file.metadata()?.gid() == self.group || was_made(fchown(file, None, Some(self.group)))?;
         let mode = if has_group { self.mode } else { for_another_group(self.mode) };
         match &self.acl {
+            Some((SMB_ACL, acl)) if attribute(file, SMB_ACL)?.is_some_and(|(_, own)| own == *acl) => {}
+            Some((SMB_ACL, acl)) => rustix::fs::fsetxattr(file, SMB_ACL, acl, XattrFlags::empty())?,
             Some((name, acl)) if has_group => {
                 was_made(rustix::fs::fsetxattr(file, *name, acl, XattrFlags::empty()).map_err(Into::into))?;
             }

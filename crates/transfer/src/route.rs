@@ -51,6 +51,10 @@ impl Route {
         by_service.unwrap_or_else(|| endpoint.in_role_of(&known.name)).in_role_of(peer)
     }
 
+    pub fn is_an_address(&self) -> bool {
+        lock(&self.0).name.parse::<SocketAddr>().is_ok()
+    }
+
     /// Where the peer was last found.
     pub fn last(&self) -> Option<Location> {
         lock(&self.0).last.clone()
@@ -125,12 +129,12 @@ pub(crate) fn check_required_name(
     endpoint: &Endpoint,
     controls: &Controls,
 ) -> Result<(), TransferError> {
-    let Some(name) = controls.required_name.get() else { return Ok(()) };
+    let Some((name, wait)) = controls.required_name.get() else { return Ok(()) };
     let began = Instant::now();
     while !endpoint.resolve(name).is_ok_and(|addresses| addresses.contains(&peer)) {
         if controls.is_cancelled() {
             return Err(TransferError::Cancelled);
-        } else if began.elapsed() >= PING_TIMEOUT {
+        } else if began.elapsed() >= PING_TIMEOUT.max(*wait) {
             let reason = format!(
                 "{name} no longer leads to {peer}, so another server may be answering there; start the copy again"
             );

@@ -165,6 +165,9 @@ impl Commit<'_> {
             #[cfg(test)]
             crate::file_draft::tests::after_rename();
             if has_moved {
+                if renamed.is_err() {
+                    let _ = patiently(|| self.drafts.link_back(&self.drafts.path(&self.own(MOVED))));
+                }
                 self.remove(&self.own(MOVED));
             }
             if let Err(error) = renamed {

@@ -1,7 +1,7 @@
-# A push replaces a file that was rewritten with its length and time kept
+# A push replaces a long file that was patched with its length and time kept
 
 Kind: Lost data
-Users see: During a push, another program overwrites the object with as many bytes and gives it the old one's very time, as `cp -p` does from a build with fixed times. The push replaces that file. On NFS or an overlay, a new file that gets the old one's inode is missed too.
+Users see: During a push, another program changes a small part of an object of over a MiB, and gives it its old time to the nanosecond. The push replaces that file. Beyond ext4 and XFS any such rewrite is missed, unless that time is a whole second.
 Found as: an independent review, what is left of ops-6
 
 ## Cause
@@ -10,9 +10,11 @@ Only the time of change shows such a write. A link or a `chmod` moves that time 
 
 ## Attempts
 
-[A time of birth](../fixed/bug-a-push-overwrote-an-unpacked-file.md) tells a new file from the old on ext4 and XFS.
-A version could include a hash of the old file. Each claim would then read that file whole, within one call. That has not been built.
+[A time of birth](../fixed/bug-a-push-overwrote-an-unpacked-file.md) tells a new file from the old, and [samples](../fixed/bug-a-push-replaced-a-file-that-was-rewritten-with-its-time.md) tell other contents, unless they differ only between the samples.
+
+Only a hash of every byte would show the rest. It would have to be taken before the push has its place among its rivals, and again within the commit's turn, which others give up after five seconds.
+So it cannot be had for a file that takes longer to read. And a patch during that first reading would be taken for the old file.
 
 ## Test
 
-`a_push_does_not_replace_a_file_that_was_overwritten_with_its_length_and_time_kept`, in `crates/transfer/tests/transfers/operators.rs`.
+`a_push_does_not_replace_a_long_file_that_was_patched_with_its_time_kept`, in `crates/transfer/tests/transfers/operators.rs`.

@@ -1,6 +1,7 @@
 //! Pushes a folder: asks the server what it wants next, and gives it that, until the folder has been committed.
 
 use std::io;
+use std::mem::take;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -25,6 +26,7 @@ use crate::error::AttemptError;
 use crate::link::Link;
 use crate::message::Ticket;
 use crate::place::working_directory;
+use crate::volumes::Volumes;
 use crate::withdrawal::LastCommit;
 use crate::{Progress, TransferError, lock};
 
@@ -40,23 +42,36 @@ pub(crate) struct FolderPush {
     tree: Option<Tree>,
     survey: Option<Survey>,
     last_commit: LastCommit,
+    volumes: Volumes,
 }
 
 impl FolderPush {
     pub fn new(path: PathBuf) -> Self {
         let base = path.is_relative().then(working_directory).and_then(Result::ok);
         let path = if base.is_some() { path } else { lanebreak::layers::lasting_path(&path).unwrap_or(path) };
-        Self { path, base, tree: None, survey: None, last_commit: LastCommit::default() }
+        Self {
+            path,
+            base,
+            tree: None,
+            survey: None,
+            last_commit: LastCommit::default(),
+            volumes: Volumes::default(),
+        }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
-        let mut last_commit = std::mem::take(&mut self.last_commit);
-        let result = self.send(link, &mut last_commit);
-        self.last_commit = last_commit;
+        let (mut last_commit, mut volumes) = (take(&mut self.last_commit), take(&mut self.volumes));
+        let result = self.send(link, &mut last_commit, &mut volumes);
+        (self.last_commit, self.volumes) = (last_commit, volumes);
         self.last_commit.withdraw_if_cancelled(link, result)
     }
 
-    fn send(&mut self, link: &mut Link<'_>, last_commit: &mut LastCommit) -> Result<(), TransferError> {
+    fn send(
+        &mut self,
+        link: &mut Link<'_>,
+        last_commit: &mut LastCommit,
+        volumes: &mut Volumes,
+    ) -> Result<(), TransferError> {
         let (stop, controls, path) = (link.stop_at_disk(), link.controls, self.path.clone());
         let explain = |error| match error {
             _ if controls.is_cancelled() => TransferError::Cancelled,
@@ -82,7 +97,7 @@ impl FolderPush {
         };
         link.is_push = true;
         link.persist(TransferError::Restarting { peer: link.peer }, |link| {
-            attempt(link, tree, &survey.manifest, last_commit, &mut confirm)
+            attempt(link, tree, &survey.manifest, last_commit, volumes, &mut confirm)
         })
     }
 
@@ -106,6 +121,7 @@ fn attempt(
     tree: &Tree,
     manifest: &Manifest,
     last_commit: &mut LastCommit,
+    volumes: &mut Volumes,
     mut confirm: impl FnMut(&mut Link<'_>) -> Result<(), AttemptError>,
 ) -> Result<(), AttemptError> {
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
@@ -128,7 +144,11 @@ fn attempt(
                     Push::Manifest { name, manifest_bytes, offset },
                     &rest[..rest.len().min(MANIFEST_PART_BYTES)],
                 );
-                if offset == 0 { link.vouch_for(stage)? } else { stage? }
+                if offset == 0 {
+                    link.vouch_for(stage).and_then(|stage| volumes.check(link).map(|()| stage))?
+                } else {
+                    stage?
+                }
             }
             Stage::Working => ask(link, Push::Status, &[])?,
             Stage::Wants { parts, held_bytes } => {

@@ -87,11 +87,11 @@ impl Tree {
     }
 
     fn survey_as(&self, walk: &Walk, logs: &Logs, stop: Stop<'_>) -> Result<Survey, SurveyError> {
-        let mut last = None;
+        let (mut last, mut at_rest_at) = (None, walk.at_rest_at);
         for _ in 0..TRIES {
             let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
             let scanned = self.scan(&walk.entries, logs, Some(&hashes), stop);
-            while Instant::now() < walk.at_rest_at && !stop() {
+            while Instant::now() < at_rest_at && !stop() {
                 std::thread::sleep(AT_REST_AFTER / 100);
             }
             match self.dated_walk()? {
@@ -102,6 +102,8 @@ impl Tree {
                 now if !is_alike(&now.written_at, &walk.written_at, logs) => {
                     return Err(SurveyError::Changed);
                 }
+                // Hashes from before a rest and after it show whether a moved time was a write's.
+                now if scanned.is_err() => at_rest_at = now.at_rest_at,
                 _ => {}
             }
             let (versions, settles_at) = match scanned {
@@ -111,8 +113,10 @@ impl Tree {
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
             let (written_at, mounts, logs) = (walk.written_at.clone(), walk.mounts, logs.clone());
             let survey = Survey { manifest, settles_at, versions, written_at, mounts, logs };
-            if last.replace(survey.manifest.id) == last || self.holds(&survey, stop) {
-                return Ok(survey);
+            match last.replace(survey.manifest.id) {
+                Some(last) if last != survey.manifest.id => break,
+                None if !self.holds(&survey, stop) => {}
+                _ => return Ok(survey),
             }
         }
         Err(SurveyError::Changed)

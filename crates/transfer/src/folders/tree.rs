@@ -12,11 +12,12 @@ use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
 use crate::descriptors::{is_shortage, patiently};
-use crate::drafts::{DRAFT_PREFIX, is_a_drafts_name};
+use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
 use crate::lease::Keeper;
 use crate::locality::mount_of;
 use crate::page_cache::fresh_metadata;
+use crate::recovery::may_have_taken_its_object;
 use crate::root::Root;
 use crate::scaffold::{MARK, Scaffold};
 use crate::source::hash_of;
@@ -90,7 +91,7 @@ impl Tree {
 
     /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
     pub fn dated_walk(&self) -> io::Result<Walk> {
-        let (mut found, mut folders) = (Vec::new(), vec![String::new()]);
+        let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
         let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeSet::new());
         while let Some(folder) = folders.pop() {
             let items = match patiently(|| self.root.read_dir(self.way_to(&folder)?)) {
@@ -112,6 +113,9 @@ impl Tree {
                     // What 0.1.0 left has fewer digits.
                     if is_a_drafts_name(&name) || rest.bytes().take_while(u8::is_ascii_hexdigit).count() == 16
                     {
+                        if may_have_taken_its_object(&self.root, &self.way_to(&folder)?.join(&name)) {
+                            in_a_commit.push((folder.clone(), name));
+                        }
                         continue;
                     }
                     return Err(io::Error::other(format!(
@@ -132,6 +136,14 @@ impl Tree {
             mounts.extend(folder.as_ref().map(mount_of));
             let facts = folder.and_then(|folder| folder.metadata());
             unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
+        }
+        for (folder, hidden) in in_a_commit {
+            let mut names = found.iter().filter_map(|(entry, _)| entry.path.strip_prefix(&folder));
+            if !names.any(|name| hidden_name(name) == hidden) {
+                return Err(io::Error::other(format!(
+                    "a file is missing, since its commit has stopped half way; pull or push that file, which is kept in {folder}{hidden}"
+                )));
+            }
         }
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, written_at) = found.into_iter().unzip();

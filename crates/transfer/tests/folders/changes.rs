@@ -398,3 +398,14 @@ fn a_folder_that_loses_a_file_while_its_server_is_down_arrives_without_it() {
     finish(client.pull(&server, "model", "copy")).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
 }
+
+#[test]
+fn a_folder_is_not_copied_within_a_second_of_a_write_whose_time_was_set_back() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    write(client.path("model/shard-0"), 10);
+    finish(client.push(&server, "model", "old")).unwrap();
+    let began = Instant::now();
+    assert!(sh(client.root.path(), "echo new > model/shard-0 && touch -d 2001-01-01 model/shard-0"));
+    finish(client.push(&server, "model", "new")).unwrap();
+    assert!(began.elapsed() > Duration::from_millis(900));
+}

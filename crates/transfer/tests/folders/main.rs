@@ -11,6 +11,7 @@ mod outages;
 mod paths;
 mod peers;
 mod versions;
+mod volumes;
 mod writers;
 
 use std::collections::BTreeMap;

@@ -125,3 +125,15 @@ fn a_folder_with_another_users_live_log_is_copied() {
         expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
     });
 }
+
+/// Such a puller reads a file twice only if its offer ends with that flag.
+#[test]
+fn a_puller_from_before_files_had_to_settle_is_still_told_to_read_twice() {
+    with_another_users_writer(|server, mut writer| {
+        writer.write_all(b"new").unwrap();
+        let find = [&[0; 25][..], &[11, 0], b"model/shard"].concat();
+        let offer =
+            server.endpoint.call(server.endpoint.address(), "lanebreak.transfer", find).wait().unwrap();
+        assert_eq!(offer[16..], [1]);
+    });
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 
-use crate::remote_file::RemoteFile;
+use crate::remote_file::{RemoteFile, SMB_ACL};
 use crate::turns::{contents, with_an_old_file};
 use crate::*;
 
@@ -63,4 +63,34 @@ fn a_paused_commit_of_a_server_from_before_the_turn_replaces_no_later_push() {
         assert!(fs::rename(finished, there.path().join("a")).is_err(), "it has replaced the later one");
         assert_eq!(contents(there.path()), "later");
     }
+}
+
+#[test]
+fn a_folder_is_not_copied_without_a_file_that_a_stopped_commit_has_moved_out_of_its_way() {
+    in_own_network(|| {
+        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let Some(_) = crate::turns::commit_held(there.path(), move |path| {
+            fs::remove_file(path.join("a")).unwrap();
+            let (server, here) = (serve(Folder::open(path).unwrap()), TempDir::new().unwrap());
+            let pulled = bind(builder()).pull_folder(server.address(), "", here.path().join("copy")).wait();
+            tell.send(pulled.map(drop)).unwrap();
+        }) else {
+            return;
+        };
+        assert!(told.recv().unwrap().unwrap_err().to_string().contains("has stopped half way"));
+    });
+}
+
+#[test]
+fn on_smb_a_replacement_gets_the_old_files_acl() {
+    in_own_network(|| {
+        let (there, mut acl) = (with_an_old_file(), [0; 7]);
+        let path = there.path().join("a");
+        if rustix::fs::setxattr(&path, SMB_ACL, b"private", rustix::fs::XattrFlags::empty()).is_err() {
+            return lanebreak_test_support::skip("it needs extended attributes");
+        }
+        let Some(share) = RemoteFile::mount(File::open(&there).unwrap()) else { return };
+        written(&Folder::open(share.path()).unwrap(), "a", b"new").commit().unwrap();
+        assert_eq!((rustix::fs::getxattr(&path, SMB_ACL, &mut acl), &acl), (Ok(7), b"private"));
+    });
 }

@@ -319,3 +319,40 @@ fn a_copy_is_not_confirmed_at_an_address_that_its_name_has_lost() {
         assert!(store.get("file").is_none());
     });
 }
+
+/// A push's server is paused. `hosts` are what its name has at first, during the pause, and some time after it.
+fn push_through_a_pause(hosts: [&[usize]; 3]) {
+    lanebreak_test_support::in_own_network(|| {
+        let Some(addresses) = crate::hosts::name_with_two_addresses() else { return };
+        let lines = |nth: usize| {
+            String::from_iter(hosts[nth].iter().map(|&it| format!("{} two.test\n", addresses[it].ip())))
+        };
+        // This is the test's own file, which was mounted above.
+        let publish = |nth| fs::write("/etc/hosts", lines(nth)).unwrap();
+        let (site, store) = (Site::new(), lanebreak_transfer::MemoryStore::new(1 << 30));
+        let (server, _) = site.serve(&addresses[0].to_string(), "");
+        let (sent, _other) =
+            (site.write_random("file", LENGTH / 2), site.builder().serve(store).bind(addresses[1]).unwrap());
+        publish(0);
+        let mut copy = site.start(&format!("cp file two.test:7400/ {SLOW}"));
+        wait_for_draft(&site, "served");
+        server.signal(Signal::STOP);
+        publish(1);
+        assert_says(&copy.wait_for("lanebreak: "), "waiting up to 60 s");
+        server.signal(Signal::CONT);
+        std::thread::sleep(Duration::from_secs(4));
+        publish(2);
+        assert_eq!(copy.wait().code(), Some(0));
+        assert!(fs::read(site.path("served/file")).unwrap() == sent);
+    });
+}
+
+#[test]
+fn a_copy_keeps_to_its_server_though_its_name_gains_another() {
+    push_through_a_pause([&[0], &[0, 1], &[0, 1]]);
+}
+
+#[test]
+fn a_copy_waits_for_its_server_to_be_back_in_its_name() {
+    push_through_a_pause([&[0, 1], &[1], &[0, 1]]);
+}
