@@ -59,7 +59,7 @@ async def main() -> None:
     allow: dict[str, list[str]] = {}
     for role, method in (rule.split("=") for rule in os.environ.get("HOST_ALLOW", "").split()):
         allow.setdefault(role, []).append(method)
-    async with lanebreak.AsyncEndpoint(sys.argv[1], handlers, allow=allow or None) as endpoint:
+    async with lanebreak.AsyncEndpoint(sys.argv[1], handlers, allow=allow or {"*": ["*"]}) as endpoint:
         print("ready", flush=True)
         while line := await asyncio.to_thread(sys.stdin.readline):
             print(await call(endpoint, line), flush=True)

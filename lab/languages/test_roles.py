@@ -83,7 +83,9 @@ class Cluster:
             yield b""
 
         handlers = {"get": lambda requests, _: requests, "echo": lambda requests, _: requests, "hang": hang}
-        methods = {name: grpc.stream_stream_rpc_method_handler(it) for name, it in handlers.items()}
+        methods: dict[str, Any] = {
+            name: grpc.stream_stream_rpc_method_handler(it) for name, it in handlers.items()
+        }
         service = grpc.method_handlers_generic_handler("Host", methods)
         server = grpc.server(ThreadPoolExecutor(32), [service], [lanebreak.grpc.Interceptor()])
         server.add_insecure_port(UPSTREAM)
@@ -120,7 +122,7 @@ class Cluster:
         return self.http2_ways(inlet)
 
     def http2_ways(self, address: str) -> dict[str, Way]:
-        channel = self.stack.enter_context(grpc.insecure_channel(address))
+        channel: Any = self.stack.enter_context(grpc.insecure_channel(address))
         grpc.channel_ready_future(channel).result(60)
 
         def way(*requests: bytes) -> Way:
@@ -263,7 +265,8 @@ def test_the_cache_keeps_the_table(cluster: Cluster) -> None:
         caller: cluster.stack.enter_context(lanebreak.Cache([SERVER], timeout=2, key=key))
         for caller, key in cluster.keys.items()
     }
-    admin, keys, values = clients.pop("admin"), ["short", "long"], [b"value", bytes(3_000_000)]
+    admin, keys = clients.pop("admin"), ["short", "long"]
+    values: list[Any] = [b"value", bytes(3_000_000)]
     eventually(lambda: admin.set(keys, values) == [True, True])
 
     def check(client: lanebreak.Cache, may_use: int) -> None:

@@ -18,6 +18,8 @@ Files of keys and of members are read as UTF-16 if they begin with its byte-orde
 
     cargo test -p lanebreak --test api saved_as_utf16
 
+`an_unusable_file_is_refused_with_the_reason` gave UTF-16 as its unreadable encoding, and now gives Latin-1.
+
 ## Cost
 
 None.

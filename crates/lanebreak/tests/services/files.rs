@@ -32,7 +32,7 @@ fn a_list_is_read_however_it_was_saved() {
 fn an_unusable_file_is_refused_with_the_reason() {
     for (result, words) in [
         (open("10.0.0.1:7400\n10.0.0.2\n"), "line 2: \"10.0.0.2\" is not a server's address"),
-        (open(b"\xff\xfe1\x000\x00"), "UTF-8"),
+        (open(b"caf\xe9:7400"), "UTF-8"),
         (Service::file("/no/such/list"), "/no/such/list"),
         (Service::file("/"), "plain file"),
     ] {

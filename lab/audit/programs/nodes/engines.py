@@ -49,7 +49,9 @@ class StandIn:
             list(range(BLOCKS)),
             {},
         )
-        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, Introductions({}), prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(
+            engine, "same id", BLOCK_TOKENS, Introductions({}), prefills=prefills, decodes=not prefills
+        )
         self.workers = []
         for rank, layers in enumerate(self.kv):
             pool = HostPool([Layer(layer, PAGE_BYTES) for layer in layers])

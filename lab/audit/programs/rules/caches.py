@@ -102,7 +102,10 @@ def kept(record):
 
     def is_steady(span):
         is_within = any(it.begin < span.begin and span.end < it.end for it in record.of("steady"))
-        return is_within and held(record, [span.node], span.begin - PROBE_SECONDS, span.end) < TIMEOUT_SECONDS / 2
+        return (
+            is_within
+            and held(record, [span.node], span.begin - PROBE_SECONDS, span.end) < TIMEOUT_SECONDS / 2
+        )
 
     yield from misses(record, is_steady)
 

@@ -24,10 +24,16 @@ def named(record):
 @rule("pool.needless", setting(ok=False))
 def needless(record):
     """A server is `listed` while it is up under its name."""
-    spells, outages = record.by("name", "listed"), [it for it in record.of("fault") if it.target == "resolver"]
+    spells, outages = (
+        record.by("name", "listed"),
+        [it for it in record.of("fault") if it.target == "resolver"],
+    )
     for call in record.of("named"):
         since = call.begin - SETTLE_SECONDS
         is_up = any(it.begin < since and call.end < it.end for it in spells[call.wanted])
         is_calm = is_up and not any(it.begin < call.end and since < it.end for it in outages)
         if is_calm and call.timeout >= 1 and held(record, [call.node, call.wanted], since, call.end) < 0.1:
-            yield call, not call.ok and f"a call by {call.way} failed, though {call.wanted} was well: {call.error}"
+            yield (
+                call,
+                not call.ok and f"a call by {call.way} failed, though {call.wanted} was well: {call.error}",
+            )

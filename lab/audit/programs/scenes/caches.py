@@ -145,7 +145,10 @@ def histories(stage):
 
     def visit(*members):
         publish(*members)
-        stage.wait(stage.python("guest", guests, "caches.guest", servers=servers, number=stage.rng.random()), patience=60)
+        stage.wait(
+            stage.python("guest", guests, "caches.guest", servers=servers, number=stage.rng.random()),
+            patience=60,
+        )
 
     def any_members():
         return stage.rng.sample(addresses, stage.rng.randint(1, 4))

@@ -36,7 +36,9 @@ class Pool:
         # The last caller often makes no call while a server is down.
         for nth, rest in enumerate([0.01, 1]):
             under = ["unshare", "--mount", "sh", "-c", OWN_FILES, "sh"]
-            stage.python(f"caller{nth}", stage.host(), "pools", under=under, hosts=HOSTS, port=PORT, rest=rest)
+            stage.python(
+                f"caller{nth}", stage.host(), "pools", under=under, hosts=HOSTS, port=PORT, rest=rest
+            )
 
     def fill(self):
         free = [it for it in self.hosts if it not in self.places.values()]
