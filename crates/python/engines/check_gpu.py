@@ -38,7 +38,9 @@ class Side:
             StagedPool(self.gpu) if self.gpu else HostPool(layers),
             Engine("127.0.0.1", next(PORTS), 1),
         )
-        self.scheduler = Scheduler(engine, "id", SHAPE["N"], Introductions({"key": KEY}), prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(
+            engine, "id", SHAPE["N"], Introductions({"key": KEY}), prefills=prefills, decodes=not prefills
+        )
         source, destination = (pool, None) if prefills else (None, pool)
         self.worker = Worker(
             engine, 0, {}, source=source, destination=destination, lease_s=60, settings={"key": KEY}

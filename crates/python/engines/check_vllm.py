@@ -361,10 +361,10 @@ def copy_model(name, change=None):
     return "--model", FOLDER / name
 
 
-def check_shares_nothing(prefill, decode):
+def check_shares_nothing(prefill, decode, why="the identity of the weights"):
     prompt, failures = new_prompt(), len(decode.failures())
     output = decode.tokens(prompt, prefill.prefill(prompt))
-    assert "the identity of the weights" in decode.failures()[failures]
+    assert why in decode.failures()[failures]
     decode.ask("reset_prefix_cache", {"": ""})
     assert output == decode.tokens(prompt)
 
@@ -410,6 +410,20 @@ def beside():
     check_shares_nothing(prefill, decode)
     assert decode.tokens(prompt := new_prompt()) != prefill.tokens(prompt)
     yield "engines share only while a .npy file that the model loads is the same"
+
+
+def trained():
+    (prefill,) = ready(Engine("kv_producer"))
+    for order in [FOLDER / "load", FOLDER / "step"]:
+        os.environ["TRAINERS_ORDER"] = str(order)
+        (decode,) = ready(Engine("kv_consumer", "--worker-extension-cls", "trainer.Extension"))
+        check_same_tokens(prefill, prefill, decode)
+        order.touch()
+        wait_until(lambda order=order: not order.exists(), 15)
+        check_shares_nothing(prefill, decode, "other weights")
+        assert decode.tokens(prompt := new_prompt()) != prefill.tokens(prompt)
+        decode.kill()
+        yield f"a decoder shares nothing after a trainer's {order.name} in its process"
 
 
 def mounts():
@@ -463,7 +477,19 @@ def prepare():
 def main():
     checks = {
         check.__name__: check
-        for check in [tokens, deaths, ranks, refusals, settings, weights, identity, beside, mounts, unknown]
+        for check in [
+            tokens,
+            deaths,
+            ranks,
+            refusals,
+            settings,
+            weights,
+            identity,
+            beside,
+            trained,
+            mounts,
+            unknown,
+        ]
     }
     prepare()
     for name in sys.argv[1:] or checks:

@@ -19,6 +19,7 @@ from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-fo
 )
 from sglang.srt.runtime_context import get_context, get_parallel  # type: ignore[import-not-found]
 
+from ._alterations import Alterations
 from ._buffers import Buffer
 from ._cache import Cache
 from ._log import log
@@ -49,6 +50,15 @@ class _Weights:
 
     def __init__(self) -> None:
         self.identities = {}
+
+    def look_for_alterations(self) -> None:
+        """From the first time that this is called."""
+        if self._alterations.are_new():
+            self.replace()
+
+    @cached_property
+    def _alterations(self) -> Alterations:
+        return Alterations()
 
     def replace(self, *_: object, **__: object) -> None:
         if self.era is not None:
@@ -91,6 +101,7 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
             raise SetupError("tp_lcm_size is not supported: only engines of one TP size share pages")
         self._prefix = _prefix(config, given.get("extra_backend_tag", ""), given.get("weights_tag"))
         self._layout, self._weights = "", _WEIGHTS
+        self._weights.look_for_alterations()
         self._cache = Cache(given["servers"], **{name: given[name] for name in _OPTIONS & given.keys()})
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
@@ -114,9 +125,9 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
 
     def batch_set_v1(self, keys: Sequence[str], host_indices: Any, extra_info: object = None) -> list[bool]:
         """A key names its contents, so a page that is there is not sent again."""
+        names, pages = self._named(keys), self._pages(len(keys), host_indices)
         if self._weights.era is None:
             return [False] * len(keys)
-        names, pages = self._named(keys), self._pages(len(keys), host_indices)
         stored = self._cache.exists(names)
         new = [index for index, found in enumerate(stored) if not found]
         results = self._cache.set([names[index] for index in new], [pages[index] for index in new])
@@ -126,6 +137,7 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
 
     def clear(self) -> None:
         """Empties the servers, for every engine. After new weights, a page that survived would give wrong tokens."""
+        self._weights.look_for_alterations()
         if not self._cache.clear():
             raise Error("a cache server could not be cleared: see the logger 'lanebreak'")
         if self._weights.era is None:
@@ -153,6 +165,7 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
         return self.batch_set([key], [value])
 
     def _named(self, keys: Sequence[str]) -> list[str]:
+        self._weights.look_for_alterations()
         era = secrets.token_hex(16) if self._weights.era is None else self._weights.era
         return [f"{self._prefix}{era}/{self._layout}/{key}" for key in keys]
 

@@ -22,10 +22,17 @@ class Unset(SimpleNamespace):
 
 class Tensor:
     layout, is_quantized, is_nested, is_meta = "strided", False, False, False
+    _version = 0
 
     def __init__(self, values):
         self.data = numpy.array(values)
         self.dtype, self.shape, self.nbytes = self.data.dtype, self.data.shape, self.data.nbytes
+
+    def is_inference(self):
+        return False
+
+    def add_(self, step):
+        self.data, self._version = self.data + step, self._version + 1
 
     def numel(self):
         return self.data.size
@@ -48,6 +55,10 @@ class Module:
         vars(self).update(
             {name: parts[name] for name in parts.keys() - self._parameters.keys() - self._modules.keys()}
         )
+
+    def load_weights(self, weights):
+        for name, values in weights:
+            dict(self.named_parameters())[name].data = numpy.array(values)
 
     def modules(self):
         return [self, *(each for child in self._modules.values() for each in child.modules())]
@@ -75,6 +86,17 @@ TORCH = SimpleNamespace(
 
 def model(weights=(1, 2, 3), **more):
     return Module(layer=Module(weight=Parameter(weights)), **more)
+
+
+def loaded_model():
+    return LOADED.models[0].module()
+
+
+# How a trainer in the engine's process gives its model new weights.
+TRAININGS = [
+    lambda module: module.load_weights([("layer.weight", [7])]),
+    lambda module: dict(module.named_parameters())["layer.weight"].add_(1),
+]
 
 
 def pack(module):

@@ -96,10 +96,28 @@ class Watched:
 class FakeEngine:
     """Like vLLM, it acts on a request once every rank has reported it, and a second report is an error."""
 
-    def __init__(self, address, *, prefills, seed, ranks=1, pool=in_place, lease_s=600, layout=LAYOUT, introductions=None):
+    def __init__(
+        self,
+        address,
+        *,
+        prefills,
+        seed,
+        ranks=1,
+        pool=in_place,
+        lease_s=600,
+        layout=LAYOUT,
+        introductions=None,
+    ):
         host, port = address.split(":")
         self.address, engine = address, Engine(host, int(port), ranks)
-        self.scheduler = Scheduler(engine, "same id", BLOCK_TOKENS, introductions or Introductions({}), prefills=prefills, decodes=not prefills)
+        self.scheduler = Scheduler(
+            engine,
+            "same id",
+            BLOCK_TOKENS,
+            introductions or Introductions({}),
+            prefills=prefills,
+            decodes=not prefills,
+        )
         self.kv = [random_kv([seed, rank]) for rank in range(ranks)]
         self.workers = []
         for rank, kv in enumerate(self.kv):

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
-from models import Unset, model, vllm_config
+from models import TRAININGS, Unset, loaded_model, model, vllm_config
 from test_connector import Adapter
 from test_vllm_connector import adapter_at, new_engine_core
 
@@ -265,6 +265,15 @@ def test_a_request_that_waits_as_weights_are_replaced_neither_loads_nor_stores_a
     assert scheduler.get_num_new_matched_tokens(request, 0) == (0, False)
     [after] = scheduler.build_connector_meta([request]).requests
     assert after.cache_salt != before.cache_salt != salt_of(scheduler, lora_request=adapter, cache_salt="own")
+
+
+@pytest.mark.parametrize("train", TRAININGS)
+def test_an_engine_whose_model_a_trainer_has_altered_has_another_salt_each_time(engine, train):
+    trained, salts = engine(), set()
+    for _ in range(3):
+        salts |= {salt_of(trained), salt_of(trained)}
+        train(loaded_model())
+    assert len(salts) == 3
 
 
 def test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past(engine):

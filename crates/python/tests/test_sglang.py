@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import numpy
 import pytest
-from models import Module
+from models import TRAININGS, Module
 from models import model as new_model
 
 import lanebreak
@@ -258,6 +258,17 @@ def test_an_engine_that_has_discarded_its_weights_stores_nothing(
     engine = storage(Pool(1))
     getattr(engine.updater, method)(SimpleNamespace(**fields))
     assert engine.batch_set_v1(["a"], tokens(0)) == [are_kept]
+
+
+@pytest.mark.parametrize("train", TRAININGS)
+def test_an_engine_whose_model_a_trainer_has_altered_uses_no_storage_until_it_is_cleared(storage, train):
+    trained = storage(Pool(1), loaded=(module := new_model()))
+    assert trained.batch_set_v1(["a"], tokens(0)) == [True]
+    train(module)
+    assert trained.batch_set_v1(["b"], tokens(0)) == [False] and not trained.exists("a")
+    train(module)
+    trained.clear()
+    assert trained.batch_set_v1(["b"], tokens(0)) == [True] and not storage(Pool(1)).exists("b")
 
 
 def test_engines_whose_adapters_have_traded_weights_share_no_page(storage):

@@ -237,7 +237,9 @@ def test_parameters_that_make_no_sense_mean_recomputing(prefill, decode, change)
     ids=lambda _: "",
 )
 def test_nothing_unbounded_that_a_client_writes_reaches_a_worker_or_the_log(caplog, name, value):
-    scheduler = Scheduler(Engine("127.0.0.1", 5600, 2), "id", BLOCK_TOKENS, Introductions({}), prefills=True, decodes=True)
+    scheduler = Scheduler(
+        Engine("127.0.0.1", 5600, 2), "id", BLOCK_TOKENS, Introductions({}), prefills=True, decodes=True
+    )
     params = scheduler.finished(request("p", {"do_remote_decode": True}), OFFERED, completed=True)
     scheduler.take_orders()
     scheduler.arrived(request("d", params | {name: value}))
@@ -425,7 +427,9 @@ def test_loads_that_wait_for_a_host_that_serves_nothing_fail_with_the_first(star
 def test_a_client_cannot_choose_whom_its_decoder_calls(prefill, decode, altered):
     params, host = prefill.prefill(), own_address().split(":")[0]
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-        stranger.bind((params["remote_host"], 0) if altered == "remote_port" else (host, params["remote_port"]))
+        stranger.bind(
+            (params["remote_host"], 0) if altered == "remote_port" else (host, params["remote_port"])
+        )
         if altered == "remote_engine_id":
             params[altered] = params[altered].replace(params["remote_host"], host)
         params["remote_host"], params["remote_port"] = stranger.getsockname()

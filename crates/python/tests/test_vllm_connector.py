@@ -11,7 +11,7 @@ from unittest.mock import MagicMock
 
 import numpy
 import pytest
-from models import Unset, model, vllm_config
+from models import TRAININGS, Unset, model, vllm_config
 from stand_ins import request
 
 from lanebreak.errors import SetupError
@@ -228,6 +228,27 @@ def test_an_engine_that_was_given_weights_neither_gives_nor_loads_without_a_tag(
     assert not is_loaded(tagged, offer(other)) and not is_loaded(other, offer(tagged))
     other.core.collective_rpc(method)
     assert is_loaded(tagged, offer(other))
+
+
+@pytest.mark.parametrize("train", TRAININGS)
+def test_an_engine_whose_model_a_trainer_has_altered_neither_gives_nor_loads(engine, engines, train):
+    other = engine()
+    engines.vllm(vllm_config(), module := model())
+    trained = engine()
+    model().load_weights([])
+    assert is_loaded(trained, offer(other)) and is_loaded(other, offer(trained))
+    train(module)
+    assert not is_loaded(other, offer(trained)) and not is_loaded(trained, offer(other))
+
+
+def test_an_update_that_a_tagged_engine_was_told_of_counts_once(engine, engines):
+    other = engine("tag")
+    engines.vllm(vllm_config(), module := model())
+    updated = engine("tag")
+    for each in [updated, other]:
+        each.core.collective_rpc("reload_weights")
+    module.load_weights([])
+    assert is_loaded(updated, offer(other))
 
 
 def test_an_engine_that_discarded_its_weights_to_sleep_neither_gives_nor_loads(engine):

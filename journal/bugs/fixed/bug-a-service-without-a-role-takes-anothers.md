@@ -22,7 +22,7 @@ An earlier plan was to drop a claim once its address had another process. That w
 
 ## Test
 
-The last four in `crates/lanebreak/tests/services/roles.rs`. The very last guards P183, and passed before for a guard alone.
+The last four in `crates/lanebreak/tests/services/roles.rs`. The very last guards P183.
 
 ## Cost
 

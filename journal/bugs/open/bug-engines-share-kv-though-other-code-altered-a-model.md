@@ -1,23 +1,25 @@
-# Engines go on sharing KV after other code has altered one's model
+# Engines go on sharing KV after other code has altered one's model in a way that leaves no trace
 
-Found as: an independent review, C14
+Found as: an independent review, what is left of C14
 
 Kind: Wrong answers
 
-Users see: If other code in an engine's process, such as a trainer, changes the model without telling the engine, that engine still shares KV with unchanged ones, and tokens can be wrong. So can a `weights_tag` that is given to unequal weights.
+Users see: If other code changes an engine's model through `.data`, NumPy or a kernel, replaces a part of it, or does so in a vLLM worker that has a process of its own, that engine still shares KV with unchanged ones, and tokens can be wrong. So can a `weights_tag` that is given to unequal weights.
 
 ## How it showed
 
-A tensor is written after the model has loaded. The engine's identity stays the same, against P154.
+A tensor is written through `.data` after the model has loaded. The engine's identity stays the same, against P154.
 
 ## Cause
 
-The weights are hashed once, as they load. A connector runs only when the engine calls it, and nothing tells it of a write.
+The weights are hashed once, as they load, and nothing tells a connector of such a write.
 
 ## What was tried
 
-[The decision on weights](../../decisions/weights-as-loaded.md#what-no-connector-can-see) shows that no connector can see every such write: one can be made and undone between any two looks.
-Hashing again would find a lasting one only after wrong KV had been shared, and weights that are packed for a CPU cannot be read at all. Code that a setting adds, as SGLang's hooks are, [now counts](../fixed/bug-engines-shared-kv-despite-settings-that-were-on-no-list.md).
+Calls of `load_weights`, and the writes that PyTorch counts, [are now seen](../fixed/bug-engines-shared-kv-after-a-trainer-had-given-one-new-weights.md). Among the latter, those to experts are not, since engines move experts themselves.
+
+[The decision on weights](../../decisions/weights-as-loaded.md#what-no-connector-can-see) shows that no connector can see every write: one can be made and undone between any two looks.
+To sample the values would see a lasting one. It was not built: it would wait for the GPU at each step, and weights that are packed for a CPU cannot be read at all.
 
 ## Test
 

@@ -9,6 +9,7 @@ import hashlib
 import secrets
 from typing import Any
 
+from .._alterations import Alterations
 from .._log import log
 from .._weights import warn, watch
 from ._adapters import Unidentified, adapter_state, digest, download
@@ -27,7 +28,7 @@ class Changes:
         """Empty for as long as the engine has the weights that it started with, and then its own."""
         self.eras = 0
         """How many have begun."""
-        self._tag = tag
+        self._tag, self._alterations, self._is_era_new = tag, Alterations(), False
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
@@ -54,6 +55,13 @@ class Changes:
         if not self.era:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
         self.era, self.eras = secrets.token_hex(16), self.eras + 1
+        self._is_era_new = True
+
+    def look_for_alterations(self) -> None:
+        """Those that came with an era's start are part of it, so that tagged engines count their updates alike."""
+        if self._alterations.are_new() and not self._is_era_new:
+            self.begin_era("other code has altered its model")
+        self._is_era_new = False
 
     def of_adapter(self, adapter: Any) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""

@@ -116,6 +116,7 @@ class LanebreakConnector(KVConnectorBase_V1):
 
     def _weights_for(self, request: Any) -> str:
         """A tag vouches that the engines get the same updates, but not at the same moment."""
+        self._changes.look_for_alterations()
         adapter = self._changes.of_adapter(request.lora_request)
         if adapter is None:
             return secrets.token_hex(16)

@@ -1,4 +1,4 @@
-"""Whom a decoder may call. A client writes the parameters, so they must prove that a prefill engine listens where they say.
+"""Whom a decoder may call. A client writes the parameters, so they must prove that a prefill engine listens there.
 
 An introduction is the engine's host, with a voucher for its address under each key that the engine holds. It travels at
 the end of `remote_engine_id`.
@@ -42,7 +42,9 @@ class Introductions:
         if len(parts) != 3 or len(parts[1]) > MAX_HOST_CHARACTERS or len(parts[2]) > MAX_VOUCHER_CHARACTERS:
             raise ValueError("remote_engine_id introduces no engine of this version")
         engine, theirs = replace(named, host=parts[1]), parts[2].encode(errors="replace").split(b".")
-        if not any(hmac.compare_digest(ours.encode(), it) for ours in self._vouchers(engine) for it in theirs):
+        if not any(
+            hmac.compare_digest(ours.encode(), it) for ours in self._vouchers(engine) for it in theirs
+        ):
             raise ValueError("no key that this engine holds vouches for remote_engine_id and remote_port")
         if named == engine or self._is_listed(named.host):
             return named

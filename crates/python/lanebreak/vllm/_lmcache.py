@@ -139,6 +139,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def _weights_with(self, adapter: Any) -> str | None:
         """`None` if the adapter is unknown."""
+        self._changes.look_for_alterations()
         identity = self._changes.of_adapter(adapter)
         # Whatever a tag says: the engine may have either version, and what it stores outlasts both.
         if identity is None or (adapter and self._changes.was_replaced(adapter)):

@@ -156,6 +156,9 @@ def histories(stage):
     def away_and_back(is_unseen):
         order, count = stage.rng.sample(addresses, 4), stage.rng.randint(1, 3)
         visit(*order[:count])
+        # So that they know nothing of the members.
+        for address in order[count:]:
+            stage.kill(nodes[addresses.index(address)])
         with paused(stage, resident) if is_unseen else contextlib.nullcontext():
             for members in [order[count:], order[:count]] * 2:
                 visit(*members)
