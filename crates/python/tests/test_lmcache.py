@@ -15,7 +15,7 @@ from lanebreak.lmcache import with_settings
 
 ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.lora.utils
 vllm.config.kv_transfer huggingface_hub vllm.distributed.kv_transfer.kv_connector.v1.multi_connector
-lmcache.integration.vllm.lmcache_mp_connector""".split()
+lmcache.integration.vllm.lmcache_mp_connector vllm.v1.request""".split()
 
 
 class LMCacheMPConnector:
@@ -38,6 +38,16 @@ class LMCacheMPConnector:
         return SimpleNamespace(
             requests=[SimpleNamespace(direction="STORE", cache_salt=salt) for salt in salts]
         )
+
+    def update_state_after_alloc(self, request, blocks, num_external_tokens):
+        pass
+
+    def request_finished(self, request, block_ids):
+        """Its workers then report the request as sent, even if they are still loading it."""
+        return True, None
+
+    def update_connector_output(self, connector_output):
+        pass
 
     def _get_connector_metadata(self):
         return self.step
@@ -274,6 +284,29 @@ def test_an_engine_whose_model_a_trainer_has_altered_has_another_salt_each_time(
         salts |= {salt_of(trained), salt_of(trained)}
         train(loaded_model())
     assert len(salts) == 3
+
+
+@pytest.mark.parametrize(
+    ("events", "passed_on"),
+    [
+        (["end", "sent", "received"], ["received"]),
+        (["end", "received", "sent"], ["received"]),
+        (["end", "sent and received"], ["received"]),
+        (["received", "end", "sent"], ["received", "sent"]),
+    ],
+)
+def test_a_request_that_ends_amid_its_load_is_freed_once_and_only_after_that(engine, events, passed_on):
+    scheduler, request, seen = engine(), Unset(request_id="r"), []
+    scheduler.update_state_after_alloc(request, [], 256)
+    request.status = sys.modules["vllm.v1.request"].RequestStatus.WAITING_FOR_REMOTE_KVS
+    scheduler.build_connector_meta([])
+    for event in events:
+        if event == "end":
+            scheduler.request_finished(request, [])
+        sent, received = ({"r"} if kind in event else None for kind in ["sent", "received"])
+        scheduler.update_connector_output(output := Unset(finished_sending=sent, finished_recving=received))
+        seen += ["received"] * bool(output.finished_recving) + ["sent"] * bool(output.finished_sending)
+    assert seen == passed_on
 
 
 def test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past(engine):

@@ -16,6 +16,7 @@ import vllm
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
+from vllm.v1.request import RequestStatus
 
 from .._weights import digest_of, warn, wrap
 from ..lmcache import with_settings
@@ -55,6 +56,10 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         self._changes = Changes(weights_tag(vllm_config))
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
+        self._allocated: list[Any] = []
+        # Requests that any connector is loading, and those that ended meanwhile and have yet to be reported as stored.
+        self._loading: set[str] = set()
+        self._cut_short: set[str] = set()
         if role == KVConnectorRole.SCHEDULER:
             # Late, since it imports the connectors.
             from vllm.v1.engine.core import EngineCore
@@ -102,7 +107,29 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
             return 0, False
         return tokens, is_later
 
+    def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self._allocated.append(request)
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
+
+    def request_finished(self, request: Any, block_ids: list[int]) -> Any:
+        will_report, params = super().request_finished(request, block_ids)
+        if will_report and request.request_id in self._loading:
+            self._cut_short.add(request.request_id)
+        return will_report, params
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        """vLLM frees an ended request at its first report, and dies of a second. Only the load's end may free it."""
+        super().update_connector_output(connector_output)
+        self._loading -= connector_output.finished_recving or set()
+        if needless := self._cut_short & (connector_output.finished_sending or set()):
+            self._cut_short -= needless
+            connector_output.finished_sending -= needless
+
     def build_connector_meta(self, scheduler_output: Any) -> Any:
+        allocated, self._allocated = self._allocated, []
+        self._loading |= {
+            it.request_id for it in allocated if it.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        }
         step = super().build_connector_meta(scheduler_output)
         step.lanebreak_adapters = {}
         for store in _stores(step):

@@ -1,6 +1,6 @@
 //! The rules, checked on the code that carries them out: every short history, and long ones at random.
 //!
-//! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer was of another lineage, or reached
+//! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
 //! neither its server nor any witness that was with that when it was stored. `tests/histories.rs` has that as an open bug.
 
 mod world;

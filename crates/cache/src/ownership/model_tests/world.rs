@@ -63,7 +63,6 @@ enum Told {
     Guardian,
     /// A witness that was across a partition when the value was stored. Only a reader that reaches it too can know.
     Estranged(Run),
-    /// Or the client was of another lineage, and so of another cache.
     Nobody,
 }
 
@@ -280,9 +279,7 @@ impl World {
             else {
                 continue;
             };
-            value.told = if view.unwrap().lineage != ours.lineage && !reached.contains(&server.run) {
-                Told::Nobody
-            } else if view
+            value.told = if view
                 .unwrap()
                 .runs()
                 .any(|run| reached.contains(&run) && value.guardians.contains(&Some(run)))
