@@ -8,7 +8,7 @@ Users see: While 4,096 different names hang in the resolver, a call by a new nam
 
 ## How it showed
 
-With 4,096 lookups hanging for 10 s, a call by a name that resolves at once ended "not executed": the lookup took too long. Names that had resolved before are not affected.
+With 4,096 lookups hanging for 10 s, a call by a name that resolves at once ended "not executed": the lookup took too long. Names that had resolved before are not affected, since they have 4,096 more threads to themselves.
 
 ## Cause
 

@@ -17,6 +17,7 @@ use crate::express::Lanes;
 /// How often calls that wait for a lookup are checked for their deadlines.
 const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// The most lookups at once. A name has one at a time, so all the names of a large cluster may hang together.
+/// Names that have resolved may take as many again, since a restarted peer is not called without one.
 pub(crate) const MAX_LOOKUPS: usize = 4_096;
 
 pub(super) struct Lookups {
@@ -32,6 +33,18 @@ struct State {
     watched: Vec<Arc<Name>>,
     queued: Vec<Arc<Name>>,
     threads: usize,
+}
+
+impl State {
+    /// The queued name that may have a thread now, which is counted.
+    fn take_next(&mut self) -> Option<Arc<Name>> {
+        let has_room = |name: &Arc<Name>| {
+            self.threads < MAX_LOOKUPS || self.threads < 2 * MAX_LOOKUPS && name.has_resolved()
+        };
+        let place = self.queued.iter().rposition(has_room)?;
+        self.threads += 1;
+        Some(self.queued.remove(place))
+    }
 }
 
 impl Lookups {
@@ -107,11 +120,10 @@ impl Lookups {
     /// Gives a queued name its thread. Returns whether there was one, and fails if no thread is to be had.
     fn start_next(self: &Arc<Self>) -> io::Result<bool> {
         let mut state = self.state();
-        if state.threads == MAX_LOOKUPS {
-            return Err(io::ErrorKind::WouldBlock.into());
+        if state.queued.is_empty() {
+            return Ok(false);
         }
-        let Some(name) = state.queued.pop() else { return Ok(false) };
-        state.threads += 1;
+        let name = state.take_next().ok_or(io::ErrorKind::WouldBlock)?;
         drop(state);
         let first = name.clone();
         self.spawn("lb-lookup", |lookups| lookups.look_up(first)).map(|_| true).inspect_err(|_| {
@@ -127,8 +139,8 @@ impl Lookups {
         while let Some(name) = next {
             name.look_up(&self.lanes);
             let mut state = self.state();
-            next = state.queued.pop();
-            state.threads -= usize::from(next.is_none());
+            state.threads -= 1;
+            next = state.take_next();
         }
     }
 
