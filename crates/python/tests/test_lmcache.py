@@ -286,6 +286,17 @@ def test_an_engine_whose_model_a_trainer_has_altered_has_another_salt_each_time(
     assert len(salts) == 3
 
 
+@pytest.mark.parametrize("train", TRAININGS)
+def test_a_worker_whose_model_a_trainer_has_altered_stores_for_nobody(engine, train):
+    worker = engine("worker")
+    for is_shared in [True, False, False]:
+        worker.step = Unset(requests=[Unset(direction="STORE", cache_salt="salt")], lanebreak_adapters={})
+        worker.wait_for_save()
+        assert (worker.stored_under == ["salt"]) == is_shared
+        if is_shared:
+            train(loaded_model())
+
+
 @pytest.mark.parametrize(
     ("events", "passed_on"),
     [

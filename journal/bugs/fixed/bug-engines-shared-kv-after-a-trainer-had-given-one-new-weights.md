@@ -16,6 +16,8 @@ Each time that a connector names the weights, it checks a count of the calls of 
 
 The first form held weak references to the parameters. PyTorch's `swap_tensors` refuses such a tensor, so it now refers to their layers.
 
+At first only the scheduler looked. A real engine on a CPU showed that its one worker has a process of its own, so workers now look at each step too.
+
 Writes that PyTorch does not count are [still open](../open/bug-engines-share-kv-though-other-code-altered-a-model.md).
 
 ## Test
@@ -24,4 +26,4 @@ Writes that PyTorch does not count are [still open](../open/bug-engines-share-kv
 
 ## Cost
 
-A loop over the parameters, a few times for each request.
+A loop over the parameters, at each step and a few times for each request.

@@ -63,6 +63,12 @@ class Changes:
             self.begin_era("other code has altered its model")
         self._is_era_new = False
 
+    def has_unknown_weights(self) -> bool:
+        """For a worker, whose scheduler may be in another process. It cannot tell an update that a tag vouches for."""
+        if not (self._tag or self.era):
+            self.look_for_alterations()
+        return bool(self.era)
+
     def of_adapter(self, adapter: Any) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""
         if not adapter:

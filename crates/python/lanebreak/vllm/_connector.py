@@ -32,6 +32,7 @@ from ._worker import Worker
 
 # NixlConnector's.
 DEFAULT_LEASE_S = 30
+_WEIGHTS = "the identity of the weights"
 
 
 @dataclass(repr=False)
@@ -66,12 +67,12 @@ class LanebreakConnector(KVConnectorBase_V1):
         self._engine = Engine(envs.VLLM_NIXL_SIDE_CHANNEL_HOST, port, ranks)
         self._worker: Worker | None = None
         self._receiving_gpu: Cuda | None = None
+        self._changes = Changes(weights_tag(vllm_config))
         self._is_scheduler = role == KVConnectorRole.SCHEDULER
         if self._is_scheduler:
             # Late, since it imports the connectors.
             from vllm.v1.engine.core import EngineCore
 
-            self._changes = Changes(weights_tag(vllm_config))
             self._changes.follow(EngineCore)
             self._scheduler = Scheduler(
                 self._engine,
@@ -157,6 +158,8 @@ class LanebreakConnector(KVConnectorBase_V1):
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         assert self._worker
         step = self._get_connector_metadata()
+        if self._changes.has_unknown_weights():
+            self._worker.amend_layout(_WEIGHTS, f"altered-{self._changes.era}")
         if self._receiving_gpu and any(isinstance(order, Load) for order in step.orders):
             self._receiving_gpu.follow_the_model()
         self._worker.obey(step.secret, step.orders)
@@ -193,7 +196,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         facts = {
             "vLLM's version": vllm.__version__,
             **model_facts(self._config),
-            "the identity of the weights": self._weights,
+            _WEIGHTS: self._weights,
             "kv_cache_dtype": self._config.cache_config.cache_dtype,
             "block_size": self._block_tokens,
             "tensor_parallel_size": self._engine.ranks,

@@ -141,10 +141,10 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def wait_for_save(self) -> None:
         """The step that has just run may have loaded an adapter anew."""
-        step = self._get_connector_metadata()
+        step, is_altered = self._get_connector_metadata(), self._changes.has_unknown_weights()
         for store in _stores(step):
             path, state = step.lanebreak_adapters.get(store.cache_salt, (None, None))
-            if path and _state_of(path) != state:
+            if is_altered or (path and _state_of(path) != state):
                 store.cache_salt = _salt_of_nobody()
         super().wait_for_save()
 

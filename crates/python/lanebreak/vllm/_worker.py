@@ -78,6 +78,9 @@ class Worker:
                 case Abort(request_id):
                     self._loop.call_soon_threadsafe(self._decode.abort, request_id)
 
+    def amend_layout(self, name: str, fact: str) -> None:
+        self._layout[name] = fact
+
     def take_results(self) -> Results:
         results = Results(released=self._leases.collect())
         while self._ended_loads:

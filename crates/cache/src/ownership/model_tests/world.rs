@@ -68,7 +68,6 @@ enum Told {
 
 #[derive(Clone)]
 struct Server {
-    run: Run,
     ledger: Ledger,
     began: Duration,
     stamp: u64,
@@ -77,7 +76,7 @@ struct Server {
 
 impl Server {
     fn new(run: u64, began: Duration) -> Self {
-        Self { run: Run(run), ledger: Ledger::new(Run(run)), began, stamp: 0, values: [None; _] }
+        Self { ledger: Ledger::new(Run(run)), began, stamp: 0, values: [None; _] }
     }
 
     fn answer(&mut self, query: Query, may_change: bool, now: Duration) -> Reply {
