@@ -361,10 +361,10 @@ def copy_model(name, change=None):
     return "--model", FOLDER / name
 
 
-def check_shares_nothing(prefill, decode, why="the identity of the weights"):
+def check_shares_nothing(prefill, decode):
     prompt, failures = new_prompt(), len(decode.failures())
     output = decode.tokens(prompt, prefill.prefill(prompt))
-    assert why in decode.failures()[failures]
+    assert "the identity of the weights" in decode.failures()[failures]
     decode.ask("reset_prefix_cache", {"": ""})
     assert output == decode.tokens(prompt)
 
@@ -420,7 +420,7 @@ def trained():
         check_same_tokens(prefill, prefill, decode)
         order.touch()
         wait_until(lambda order=order: not order.exists(), 15)
-        check_shares_nothing(prefill, decode, "other weights")
+        check_shares_nothing(prefill, decode)
         assert decode.tokens(prompt := new_prompt()) != prefill.tokens(prompt)
         decode.kill()
         yield f"a decoder shares nothing after a trainer's {order.name} in its process"

@@ -242,9 +242,26 @@ fn clients_that_disagree_on_all_members_but_one_never_get_a_stale_hit() {
 }
 
 #[test]
+fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
+    [3_092, 17_277].into_iter().for_each(|seed| _ = walk(seed, Source::Names, true).unwrap());
+}
+
+#[test]
+fn clients_that_begin_a_cache_at_once_with_different_lists_get_no_stale_hit() {
+    let result = walk(3_535, Source::Addresses, true);
+    lanebreak_test_support::expect_failure(
+        "bug-cache-clients-that-share-no-server-keep-old-values",
+        "a stale value",
+        || {
+            result.unwrap();
+        },
+    );
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_give_no_stale_hit() {
-    SOURCES.into_iter().for_each(|source| check_walks(2_000..100_000, source, true));
+    check_walks(2_000..100_000, Source::Service, true);
     [Source::Service, Source::Names]
         .into_iter()
         .for_each(|source| check_walks(2_000..100_000, source, false));

@@ -1,11 +1,12 @@
 //! What a client knows of one server, and what one server could tell another.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::ownership::messages::{MAX_VIEWS, News, Record, Status, Term};
 use crate::ownership::view::Seat;
-use crate::ownership::{HANDOVER, Run, Stamp, View};
+use crate::ownership::{HANDOVER, Member, Run, Stamp, View};
 
 #[derive(Clone)]
 pub(super) struct Known {
@@ -81,6 +82,13 @@ impl Known {
                 (view, HANDOVER.saturating_sub(self.status.now.saturating_sub(left_at)))
             })
             .filter(|(_, remaining)| !remaining.is_zero())
+    }
+
+    /// Who had the seat of `member` in `view`, which is one of its own, or else last had it before.
+    pub fn last_holder(&self, view: &View, member: Member) -> Option<(Run, SocketAddr)> {
+        let latest_first = self.record.views.iter().rev().map(|(view, _)| view);
+        let earlier = latest_first.skip_while(|&it| !std::ptr::eq(it, view));
+        earlier.map_while(|view| view.seat(member)).find_map(|seat| seat.holder)
     }
 
     /// Whether it has yet to hear of `other` as that is now.

@@ -7,7 +7,7 @@ use super::known::Distrust;
 use super::{Known, Round, Survey, Tidings};
 use crate::ownership::agreement::{Hold, Settling, Standing};
 use crate::ownership::view::Seat;
-use crate::ownership::{Agreement, HANDOVER, Permit, Run, Stamp};
+use crate::ownership::{Agreement, HANDOVER, Permit, Run, Stamp, View};
 
 /// How many servers are remembered that no longer answer.
 const MAX_SILENT: usize = 64;
@@ -100,22 +100,39 @@ impl Survey {
 
     /// Rule 5.
     fn holds(&self, round: &Round, now: Duration) -> Vec<Hold> {
-        let is_absent = |seat: &&Seat| match seat.holder {
-            // Nobody reaches a run whose address another has taken.
-            Some((run, address)) => !self.answers(run) && !round.answering.contains_key(&address),
-            None => !round.listed.iter().any(|it| it.member == seat.member && round.holder(it).is_some()),
+        // Nobody reaches a run whose address another has taken.
+        let is_silent = |(run, address)| !self.answers(run) && !round.answering.contains_key(&address);
+        let is_absent = |teller: &Known, view: &View, seat: &Seat| match seat.holder {
+            Some(holder) => is_silent(holder),
+            // A vacant seat's keys are with whomever its name leads to, which may be another server for another client.
+            None => {
+                let filled =
+                    round.listed.iter().find(|it| it.member == seat.member && round.holder(it).is_some());
+                filled.is_none_or(|it| {
+                    it.is_replaceable && teller.last_holder(view, seat.member).is_none_or(is_silent)
+                })
+            }
         };
-        let mut left = Vec::new();
-        for (view, remaining) in self.present().flat_map(Known::views_just_left) {
-            match left.iter_mut().find(|(other, _)| *other == view) {
-                Some((_, longest)) => *longest = remaining.max(*longest),
-                None => left.push((view, remaining)),
+        let mut left: Vec<(Option<&View>, Duration, &Known)> = Vec::new();
+        for teller in self.present() {
+            for (view, remaining) in teller.views_just_left() {
+                match left.iter_mut().find(|(other, ..)| *other == view) {
+                    Some((_, longest, oldest)) => {
+                        *longest = remaining.max(*longest);
+                        *oldest = std::cmp::max_by_key(*oldest, teller, |it| it.term());
+                    }
+                    None => left.push((view, remaining, teller)),
+                }
             }
         }
-        let holds = left.into_iter().map(|(view, remaining)| Hold {
+        let holds = left.into_iter().map(|(view, remaining, teller)| Hold {
             until: now + remaining,
-            absent: view
-                .map(|view| (view.clone(), view.seated_or_spared().filter(is_absent).copied().collect())),
+            absent: view.map(|view| {
+                (
+                    view.clone(),
+                    view.seated_or_spared().filter(|seat| is_absent(teller, view, seat)).copied().collect(),
+                )
+            }),
         });
         holds.filter(|hold| hold.absent.as_ref().is_none_or(|(_, seats)| !seats.is_empty())).collect()
     }
