@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanebreak_proto::{
     Answer, CallHandle, Event, Express, Failure, Held, Keys, Method, NewCall, Read, Refusal, RequestId,
-    Sends, Sink, Time, ToBulk, ToExpress, Verdict,
+    SHED, Sends, Sink, Time, Timing, ToBulk, ToExpress, Verdict,
 };
 
 use super::Partition;
@@ -144,6 +144,21 @@ impl State {
             cancelled.extend(ending.slot().is_cancelled().then_some(handle));
         });
         cancelled.into_iter().for_each(|handle| self.express.cancel(now, handle));
+    }
+
+    /// How many more calls may start, which is [`usize::MAX`] while the host keeps up.
+    pub fn room_for_calls(&self, now: Time) -> usize {
+        self.express.room_for_calls(now).unwrap_or(usize::MAX)
+    }
+
+    /// Counts a step that finds no room. Its calls are to be ended without the lock.
+    pub fn count_refused(&mut self, now: Time, calls: &[(NewCall, Ending)]) {
+        self.express.count_refused(now, calls.len());
+        for (call, ending) in calls {
+            ending.slot().timeline.on_end(now, Timing::default());
+            self.meter.call_began(call, ending);
+            self.meter.call_ended(ending, &Err(SHED));
+        }
     }
 
     /// A call that was cancelled on its way here had no handle to be cancelled by.

@@ -7,10 +7,14 @@ use bytes::Bytes;
 
 use super::CallHandle;
 use crate::crypto::KeyId;
-use crate::failure::{Failure, Status, Verdict};
+use crate::failure::{Failure, Refusal, Status, Verdict};
 use crate::memory::Buffer;
 use crate::payload::Payload;
 use crate::units::{Method, Seq, SessionId, Time};
+
+/// How the calls of a step end when their caller sheds it.
+pub const SHED: Failure =
+    Failure::NotExecuted(Refusal::Overloaded { retry_after: Duration::from_millis(100) });
 
 /// A call to start.
 #[derive(Debug)]
@@ -46,6 +50,11 @@ impl NewCall {
         let (backup, fail_fast, movable, urgent, one_way, into) = Default::default();
         let timeout = crate::MAX_TIMEOUT;
         Self { peer, backup, fail_fast, movable, urgent, method, body, issued, timeout, one_way, into }
+    }
+
+    /// Such a call passes every window and limit, or a backlog would hide a dead peer, and make a live one seem dead.
+    pub fn is_urgent(&self) -> bool {
+        self.urgent || self.method == Method::PING
     }
 }
 

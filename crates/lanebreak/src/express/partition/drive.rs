@@ -51,6 +51,7 @@ impl Partition {
             (self.shared(), OUTPUT.try_with(Cell::take).ok().flatten().unwrap_or_default());
         let (until, mut again) =
             (self.lanes.clock.now() + DRIVE_TIME, self.pass(held, read, input, &mut output));
+        let until = until + Duration::from_millis(lanebreak_proto::x!("flush").unwrap_or(0.0) as u64); // XX
         while again && self.lanes.clock.now() < until {
             let Some(held) = std::mem::take(&mut again).then(|| shared.state.lock_or_ask()).flatten() else {
                 break;
@@ -107,6 +108,7 @@ impl Partition {
         state.busy += (self.lanes.clock.now() - now).min(8 * LOCK_SPIN);
         shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
         shared.has_open_calls.store(state.has_open_calls(), SeqCst);
+        shared.room.store(state.room_for_calls(now), Relaxed);
         shared.due.store(if more { now } else { Time::NEVER }.min(state.next_timer()).0, SeqCst);
         shared.published.publish(state.stats(), state.suspects_if_changed());
         std::mem::forget(unwinding);

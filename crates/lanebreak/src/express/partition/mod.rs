@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -82,6 +82,8 @@ pub(super) struct Shared {
     due: AtomicU64,
     pub busy_ns: AtomicU64,
     has_open_calls: AtomicBool,
+    /// [`State::room_for_calls`] as of the last pass, less the calls that have been made since.
+    room: AtomicUsize,
 }
 
 /// What a partition's reader sleeps on. One of them is readable whenever there is a packet or a timer is due.
@@ -121,6 +123,7 @@ impl Shared {
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
             has_open_calls: false.into(),
+            room: usize::MAX.into(),
         }
     }
 

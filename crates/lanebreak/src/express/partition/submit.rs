@@ -1,12 +1,13 @@
 //! How calls, answers and other commands reach a partition: in a pass of their own, corked, or by way of another thread.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 #[cfg(feature = "tokio")]
 use std::sync::atomic::Ordering::SeqCst;
 
 #[cfg(feature = "tokio")]
 use lanebreak_proto::reading::Input;
-use lanebreak_proto::{Answer, NewCall, Read, RequestId};
+use lanebreak_proto::{Answer, NewCall, Read, RequestId, SHED};
 
 use super::drive::OUTPUT;
 use super::{Partition, SERVING};
@@ -30,6 +31,7 @@ impl Partition {
 
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
+        let Some(command) = self.refuse_if_full(command) else { return };
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is trusted to it.
         if !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
             self.read();
@@ -38,9 +40,46 @@ impl Partition {
             Command::Call(call, _) if self.lanes.bulk.will_queue(call) => self.post(command),
             _ => self.submit(command),
         }
-        self.lanes.balance_callers();
+        // Another partition would bring no more processor time, and would have to learn the limit anew.
+        if self.shared().room.load(Relaxed) == usize::MAX {
+            self.lanes.balance_callers();
+        }
         #[cfg(feature = "tokio")]
         self.shared().readers.task.on_call();
+    }
+
+    /// Ends the command's calls here and now if the host has no time for them, or else gives it back. The protocol would refuse
+    /// them too (rule R9), but only after they had been corked, and had pushed the calls that go on out of the processor's cache.
+    fn refuse_if_full(&self, command: Command) -> Option<Command> {
+        let room = &self.shared().room;
+        let wanted = match &command {
+            _ if room.load(Relaxed) == usize::MAX => return Some(command),
+            Command::Call(call, _) if !call.is_urgent() => 1,
+            Command::Step(calls) if !calls.iter().any(|(call, _)| call.is_urgent()) => calls.len(),
+            _ => return Some(command),
+        };
+        let take = |left: usize| (1..usize::MAX).contains(&left).then(|| left.saturating_sub(wanted));
+        let is_full = room.fetch_update(Relaxed, Relaxed, take) == Err(0);
+        let Some(mut held) = is_full.then(|| self.lock()).flatten() else { return Some(command) };
+        let (now, state) = (self.lanes.clock.now(), held.state());
+        // An idle partition makes no pass, which would tell that its limit has ended.
+        let (refused, command) = match command {
+            command if state.room_for_calls(now) == usize::MAX => (Vec::new(), Some(command)),
+            Command::Call(call, ending) => (vec![(call, ending)], None),
+            Command::Step(calls) => (calls, None),
+            command => (Vec::new(), Some(command)),
+        };
+        state.count_refused(now, &refused);
+        self.shared().published.publish(state.stats(), None);
+        if held.release() {
+            self.flush();
+        }
+        if lanebreak_proto::x!("help").is_some() && now > lanebreak_proto::Time(self.shared().read_through.load(Relaxed)) + std::time::Duration::from_millis(50) { self.read(); } // XX
+        refused.into_iter().for_each(|(call, ending)| {
+            drop(call);
+            ending.end(Err(SHED));
+        });
+        command
     }
 
     /// Carries out a command, and sends what comes of it.

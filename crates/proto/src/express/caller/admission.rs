@@ -10,13 +10,9 @@ use super::congestion::Gate;
 use super::peers::PeerKey;
 use super::session::Session;
 use super::{Call, CallHandle, Caller, Stage, TOO_LATE_PARTS, Unsent};
-use crate::express::Shared;
-use crate::failure::{Failure, Refusal};
-use crate::units::{Method, Time};
+use crate::express::{SHED, Shared};
+use crate::units::Time;
 
-/// How the calls of a step end when it is shed.
-pub(super) const SHED: Failure =
-    Failure::NotExecuted(Refusal::Overloaded { retry_after: Duration::from_millis(100) });
 /// A peer is gone when it has been silent for this long and two timeouts, which congestion seldom explains.
 const GONE_AFTER: Duration = Duration::from_millis(100);
 
@@ -33,9 +29,8 @@ impl<T> Call<T> {
         matches!(&self.stage, Stage::Unsent(unsent) if unsent.step_calls > 1)
     }
 
-    /// Such a call passes every window, or a backlog would hide a dead peer, and make a live one seem dead.
     pub(super) fn is_urgent(&self) -> bool {
-        matches!(&self.stage, Stage::Unsent(Unsent { request: Some(it), .. }) if it.urgent || it.method == Method::PING)
+        matches!(&self.stage, Stage::Unsent(Unsent { request: Some(it), .. }) if it.is_urgent())
     }
 }
 
@@ -175,20 +170,25 @@ impl<T> Caller<T> {
             Front::Call(handle) => {
                 // A step that has begun to leave should end whole, so near its deadline it has the room that retries have.
                 let hurries = self.calls.get(handle).is_some_and(|call| {
-                    gate == Gate::Shared
+                    (gate == Gate::Shared || crate::x!("hurry").is_some())
                         && call.has_siblings()
-                        && self.congestion.has_room_to_retry()
+                        && self.congestion.has_room_to_retry(gate)
                         && self.is_too_late(now, gate, call, false)
                 });
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
-                    Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
+                    Gate::Peer(peer) => hurries || self.peer_has_room(now, peer, shared),
                     Gate::Shared => hurries || self.congestion.has_room(gate) || self.is_clear(call.peer),
                 });
                 if may_go {
                     self.backlog.pop(gate, front);
                     match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
-                        false => self.admit(now, now - waited, handle, hurries, shared),
+                        false => {
+                            if hurries && gate != Gate::Shared {
+                                self.congestion.take(gate, &mut self.calls[handle].slot);
+                            }
+                            self.admit(now, now - waited, handle, hurries && gate == Gate::Shared, shared)
+                        }
                     }
                 }
                 // Nor may the calls that wait for a faulty peer hold up the steps behind them.

@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::admission::SHED;
 use super::flight::Flight;
 use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
 use crate::config::Config;
-use crate::express::{NewCall, Shared};
+use crate::express::{NewCall, SHED, Shared};
 use crate::flows::Flows;
 use crate::units::{Method, Time};
 
