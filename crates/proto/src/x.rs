@@ -6,7 +6,7 @@ pub fn get(name: &str) -> Option<f64> {
 }
 #[macro_export]
 macro_rules! x { ($n:literal) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| $crate::x::get($n)); *V }} }
-pub static ON: LazyLock<bool> = LazyLock::new(|| get("all").is_some() || get("trace").is_some() && std::env::args().any(|a| a == "seed=0" || a == "me=0"));
+pub static ON: LazyLock<bool> = LazyLock::new(|| get("all").is_some() || get("trace").is_some() && std::env::args().any(|a| a == format!("seed={}", get("trace").unwrap() - 1.0) || a == "me=0"));
 static T: Mutex<(u64, BTreeMap<&'static str, (f64, f64)>)> = Mutex::new((0, BTreeMap::new()));
 pub fn note(now: crate::Time, name: &'static str, v: f64) {
     if !*ON { return }

@@ -188,7 +188,7 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        let is_lost = crate::x!("lostw").is_some_and(|w| wait > w as f32 || self.overload.is_on()) && self.estimate.falls_short(now, crate::x!("lostr").unwrap_or(0.75) as f32);
+        let is_lost = role.keeps_usual_rate && crate::x!("lostw").is_some_and(|w| wait > w as f32 || crate::x!("stale").is_some_and(|w| sample.is_stale && wait >= w as f32) || self.overload.is_on()) && self.estimate.falls_short(now, crate::x!("lostr").unwrap_or(0.75) as f32);
         let times = if is_lost { 0.0 } else { USUAL_TIMES };
         let floor = times * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
