@@ -115,7 +115,7 @@ pub(crate) struct Meter {
     requests: FxHashMap<RequestId, Begun>,
 }
 
-struct Begun {
+pub(crate) struct Begun {
     at: Time,
     method: Method,
     bytes: usize,
@@ -129,10 +129,13 @@ impl Meter {
     #[inline]
     pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
         if self.latencies.wanted.load(Relaxed) {
-            let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
-            let method = true_method(call.method, call.body.pieces());
-            self.calls.insert(ending.slot().key(), Begun { at: call.issued, method, bytes });
+            self.calls.insert(ending.slot().key(), Begun::call(call));
         }
+    }
+
+    pub fn call_refused(&mut self, begun: Begun) {
+        let ended_at = begun.at;
+        begun.count(&self.latencies.calls, ended_at, None);
     }
 
     #[inline]
@@ -165,6 +168,11 @@ impl Meter {
 }
 
 impl Begun {
+    pub fn call(call: &NewCall) -> Self {
+        let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
+        Self { at: call.issued, method: true_method(call.method, call.body.pieces()), bytes }
+    }
+
     fn count(self, durations: &Durations, now: Time, response_bytes: Option<usize>) {
         let bytes = self.bytes.max(response_bytes.unwrap_or(0));
         let size = SIZES.iter().filter(|&&(limit, _)| bytes > limit).count();

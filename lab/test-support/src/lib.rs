@@ -39,7 +39,6 @@ pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
 #[track_caller]
 pub fn expect_excess<T: PartialOrd + Debug>(bug: &str, what: &str, figure: T, limits: RangeInclusive<T>) {
     let (right, ceiling) = limits.into_inner();
-    eprintln!("FIG {} {figure:?}", std::thread::current().name().unwrap_or("")); // XX
     assert!(figure <= ceiling, "{figure:?} {what}, but {bug} explains at most {ceiling:?}");
     expect_failure(bug, what, || assert!(figure <= right, "{figure:?} {what}"));
 }

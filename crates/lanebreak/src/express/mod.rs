@@ -22,6 +22,7 @@ mod port;
 mod readers;
 #[cfg(feature = "tokio")]
 mod registration;
+mod room;
 mod scaling;
 mod send_threads;
 mod sender;

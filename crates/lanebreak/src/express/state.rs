@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanebreak_proto::{
     Answer, CallHandle, Event, Express, Failure, Held, Keys, Method, NewCall, Read, Refusal, RequestId,
-    SHED, Sends, Sink, Time, Timing, ToBulk, ToExpress, Verdict,
+    Sends, Sink, Time, ToBulk, ToExpress, Verdict,
 };
 
 use super::Partition;
 use super::drain::Drain;
 use super::port::Arrival;
-use crate::meter::Meter;
+use crate::meter::{Begun, Meter};
 use crate::names::Check;
 use crate::serve::{Cancellation, Dispatcher, Responses};
 use crate::slot::{Cell, Ending, Slot};
@@ -29,6 +29,8 @@ const REFUSALS_PER_PASS: usize = 1_024;
 pub(crate) enum Command {
     Call(NewCall, Ending),
     Step(Vec<(NewCall, Ending)>),
+    /// Calls that their own thread has refused, which are only to be measured.
+    Refused(Vec<Begun>),
     /// By its latch, a step whose results are taken one by one.
     Split(Slot),
     Connect(SocketAddr, Ending),
@@ -88,6 +90,7 @@ impl State {
         match command {
             Command::Call(call, ending) => self.step(now, [(call, ending)]),
             Command::Step(calls) => self.step(now, calls),
+            Command::Refused(calls) => calls.into_iter().for_each(|call| self.meter.call_refused(call)),
             Command::Split(latch) => latch
                 .calls()
                 .iter()
@@ -146,21 +149,6 @@ impl State {
         cancelled.into_iter().for_each(|handle| self.express.cancel(now, handle));
     }
 
-    /// How many more calls may start, which is [`usize::MAX`] while the host keeps up.
-    pub fn room_for_calls(&self, now: Time) -> usize {
-        self.express.room_for_calls(now).unwrap_or(usize::MAX)
-    }
-
-    /// Counts a step that finds no room. Its calls are to be ended without the lock.
-    pub fn count_refused(&mut self, now: Time, calls: &[(NewCall, Ending)]) {
-        self.express.count_refused(now, calls.len());
-        for (call, ending) in calls {
-            ending.slot().timeline.on_end(now, Timing::default());
-            self.meter.call_began(call, ending);
-            self.meter.call_ended(ending, &Err(SHED));
-        }
-    }
-
     /// A call that was cancelled on its way here had no handle to be cancelled by.
     fn started(&mut self, now: Time, slot: &Slot, handle: CallHandle) {
         slot.set_handle(handle);
@@ -215,6 +203,10 @@ impl State {
     pub fn next_timer(&mut self) -> Time {
         let timers = [self.express.poll_timeout(), self.drain.due(), self.dispatcher.worker_waits.due()];
         timers.into_iter().flatten().min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn room_for_calls(&self, now: Time) -> Option<(usize, Time)> {
+        self.express.room_for_calls(now)
     }
 
     pub fn has_open_calls(&self) -> bool {

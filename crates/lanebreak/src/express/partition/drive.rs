@@ -25,6 +25,9 @@ use crate::express::unopened::PACKETS_PER_PASS;
 
 /// How long a thread spins for the lock before it leaves its work to the holder: about the time to seal a wide step.
 const LOCK_SPIN: Duration = Duration::from_micros(40);
+/// A calling partition's pass takes no more commands. Threads that call faster than one can start their calls would otherwise make
+/// each pass longer than the last, and no answer would be read.
+const COMMANDS_PER_PASS: usize = 1_024;
 
 thread_local! {
     /// It is taken out while it is in use, since a waker may drive a partition itself.
@@ -51,7 +54,6 @@ impl Partition {
             (self.shared(), OUTPUT.try_with(Cell::take).ok().flatten().unwrap_or_default());
         let (until, mut again) =
             (self.lanes.clock.now() + DRIVE_TIME, self.pass(held, read, input, &mut output));
-        let until = until + Duration::from_millis(lanebreak_proto::x!("flush").unwrap_or(0.0) as u64); // XX
         while again && self.lanes.clock.now() < until {
             let Some(held) = std::mem::take(&mut again).then(|| shared.state.lock_or_ask()).flatten() else {
                 break;
@@ -87,7 +89,13 @@ impl Partition {
         let (shared, now, state) = (self.shared(), self.lanes.clock.now(), held.state());
         let (unwinding, mut budget) = (CloseOnPanic(&self.lanes), PACKETS_PER_PASS);
         // A route or a drain that was asked for before a packet was sent must apply to that packet, so commands come first.
-        let obey = |state: &mut State| shared.state.commands().for_each(|command| state.obey(now, command));
+        let mut commands_left = if self.serves() { usize::MAX } else { COMMANDS_PER_PASS };
+        let mut obey = |state: &mut State| {
+            for command in shared.state.commands().take(commands_left) {
+                state.obey(now, command);
+                commands_left -= 1;
+            }
+        };
         obey(state);
         state.take_responses(now, &shared.responses);
         for (arrival, packet) in shared.unopened.take() {
@@ -101,14 +109,14 @@ impl Partition {
             Read::Emptied(at) if !shared.unopened.is_empty() => Read::Filled(at),
             read => read,
         };
-        let more = state.finish_pass(now, read, self, output);
+        let more = state.finish_pass(now, read, self, output) || commands_left == 0;
         #[cfg(test)]
         output.ended.first().and_then(|_| IN_PASS.take()).into_iter().for_each(|hook| hook());
         // A longer pass lost its core, which says nothing of the load.
         state.busy += (self.lanes.clock.now() - now).min(8 * LOCK_SPIN);
         shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
         shared.has_open_calls.store(state.has_open_calls(), SeqCst);
-        shared.room.store(state.room_for_calls(now), Relaxed);
+        shared.room.set(state.room_for_calls(now));
         shared.due.store(if more { now } else { Time::NEVER }.min(state.next_timer()).0, SeqCst);
         shared.published.publish(state.stats(), state.suspects_if_changed());
         std::mem::forget(unwinding);

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -25,6 +25,7 @@ use super::lag::{Gaps, Lag};
 use super::lease::Lease;
 use super::port::Port;
 use super::readers::Readers;
+use super::room::Room;
 use super::sender::Sender;
 use super::state::{Command, State};
 use super::stats::Published;
@@ -76,14 +77,13 @@ pub(super) struct Shared {
     read_through: AtomicU64,
     /// [`Time::NEVER`] once the background thread has come.
     called_for_help_at: AtomicU64,
+    room: Room,
     pub published: Published,
     pub latencies: Arc<Latencies>,
     /// As of the last pass: the next timer, the time spent in passes, and whether any call is open.
     due: AtomicU64,
     pub busy_ns: AtomicU64,
     has_open_calls: AtomicBool,
-    /// [`State::room_for_calls`] as of the last pass, less the calls that have been made since.
-    room: AtomicUsize,
 }
 
 /// What a partition's reader sleeps on. One of them is readable whenever there is a packet or a timer is due.
@@ -118,12 +118,12 @@ impl Shared {
             gaps: Gaps::default(),
             read_through: 0.into(),
             called_for_help_at: Time::NEVER.0.into(),
+            room: Room::default(),
             published: Published::default(),
             latencies,
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
             has_open_calls: false.into(),
-            room: usize::MAX.into(),
         }
     }
 
@@ -199,11 +199,12 @@ impl Partition {
     }
 
     pub(super) fn stats(&self) -> Stats {
-        let shared = self.shared();
+        let (shared, mut stats) = (self.shared(), self.shared().published.stats());
+        shared.room.count_in(&mut stats.counters);
         Stats {
             kernel_drops: shared.port.kernel_drops(),
             failed_sends: shared.sender.failed_sends.load(Relaxed),
-            ..shared.published.stats()
+            ..stats
         }
     }
 }

@@ -44,7 +44,6 @@ impl Partition {
     /// Reads on behalf of the application, within a budget, and renews its lease. Returns whether the reader may sleep.
     pub fn attend(&self) -> bool {
         let (shared, mut spent, until) = (self.shared(), 0, self.lanes.clock.now() + DRIVE_TIME);
-        let until = until + Duration::from_millis(lanebreak_proto::x!("drain").unwrap_or(0.0) as u64); // XX
         let is_finished = loop {
             let progress = self.read();
             if let Some(waited) = progress.lag {

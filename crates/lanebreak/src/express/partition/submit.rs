@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 #[cfg(feature = "tokio")]
 use lanebreak_proto::reading::Input;
-use lanebreak_proto::{Answer, NewCall, Read, RequestId, SHED};
+use lanebreak_proto::{Answer, NewCall, Read, RequestId, SHED, Timing};
 
 use super::drive::OUTPUT;
 use super::{Partition, SERVING};
@@ -16,6 +16,7 @@ use crate::Bytes;
 use crate::express::cork;
 use crate::express::state::Command;
 use crate::metadata::STREAM_ENVELOPE;
+use crate::meter::Begun;
 use crate::slot::Ending;
 
 impl Partition {
@@ -31,7 +32,21 @@ impl Partition {
 
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
-        let Some(command) = self.refuse_if_full(command) else { return };
+        let room = &self.shared().room;
+        let is_limited = room.is_limited(|| self.lanes.clock.now());
+        let command = match command {
+            Command::Call(call, ending) if is_limited && !call.is_urgent() && !room.take(1) => {
+                return self.refuse(vec![(call, ending)]);
+            }
+            Command::Step(calls)
+                if is_limited
+                    && !calls.iter().any(|(call, _)| call.is_urgent())
+                    && !room.take(calls.len()) =>
+            {
+                return self.refuse(calls);
+            }
+            command => command,
+        };
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is trusted to it.
         if !self.shared().has_open_calls() && !self.shared().has_input() && !self.lanes.express.polls() {
             self.read();
@@ -41,45 +56,26 @@ impl Partition {
             _ => self.submit(command),
         }
         // Another partition would bring no more processor time, and would have to learn the limit anew.
-        if self.shared().room.load(Relaxed) == usize::MAX {
+        if !is_limited {
             self.lanes.balance_callers();
         }
         #[cfg(feature = "tokio")]
         self.shared().readers.task.on_call();
     }
 
-    /// Ends the command's calls here and now if the host has no time for them, or else gives it back. The protocol would refuse
-    /// them too (rule R9), but only after they had been corked, and had pushed the calls that go on out of the processor's cache.
-    fn refuse_if_full(&self, command: Command) -> Option<Command> {
-        let room = &self.shared().room;
-        let wanted = match &command {
-            _ if room.load(Relaxed) == usize::MAX => return Some(command),
-            Command::Call(call, _) if !call.is_urgent() => 1,
-            Command::Step(calls) if !calls.iter().any(|(call, _)| call.is_urgent()) => calls.len(),
-            _ => return Some(command),
-        };
-        let take = |left: usize| (1..usize::MAX).contains(&left).then(|| left.saturating_sub(wanted));
-        let is_full = room.fetch_update(Relaxed, Relaxed, take) == Err(0);
-        let Some(mut held) = is_full.then(|| self.lock()).flatten() else { return Some(command) };
-        let (now, state) = (self.lanes.clock.now(), held.state());
-        // An idle partition makes no pass, which would tell that its limit has ended.
-        let (refused, command) = match command {
-            command if state.room_for_calls(now) == usize::MAX => (Vec::new(), Some(command)),
-            Command::Call(call, ending) => (vec![(call, ending)], None),
-            Command::Step(calls) => (calls, None),
-            command => (Vec::new(), Some(command)),
-        };
-        state.count_refused(now, &refused);
-        self.shared().published.publish(state.stats(), None);
-        if held.release() {
-            self.flush();
+    fn refuse(&self, calls: Vec<(NewCall, Ending)>) {
+        if self.shared().latencies.wanted.load(Relaxed) {
+            self.shared()
+                .state
+                .push(Command::Refused(calls.iter().map(|(call, _)| Begun::call(call)).collect()));
         }
-        if lanebreak_proto::x!("help").is_some() && now > lanebreak_proto::Time(self.shared().read_through.load(Relaxed)) + std::time::Duration::from_millis(50) { self.read(); } // XX
-        refused.into_iter().for_each(|(call, ending)| {
+        let now = self.lanes.clock.now();
+        for (call, ending) in calls {
+            // What the caller has lent is back before it hears.
             drop(call);
+            ending.slot().timeline.on_end(now, Timing::default());
             ending.end(Err(SHED));
-        });
-        command
+        }
     }
 
     /// Carries out a command, and sends what comes of it.

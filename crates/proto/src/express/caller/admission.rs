@@ -170,25 +170,20 @@ impl<T> Caller<T> {
             Front::Call(handle) => {
                 // A step that has begun to leave should end whole, so near its deadline it has the room that retries have.
                 let hurries = self.calls.get(handle).is_some_and(|call| {
-                    (gate == Gate::Shared || crate::x!("hurry").is_some())
+                    gate == Gate::Shared
                         && call.has_siblings()
-                        && self.congestion.has_room_to_retry(gate)
+                        && self.congestion.has_room_to_retry()
                         && self.is_too_late(now, gate, call, false)
                 });
                 let may_go = self.calls.get(handle).is_none_or(|call| match gate {
-                    Gate::Peer(peer) => hurries || self.peer_has_room(now, peer, shared),
+                    Gate::Peer(peer) => self.peer_has_room(now, peer, shared),
                     Gate::Shared => hurries || self.congestion.has_room(gate) || self.is_clear(call.peer),
                 });
                 if may_go {
                     self.backlog.pop(gate, front);
                     match self.calls.get(handle).is_some_and(|call| self.is_too_late(now, gate, call, true)) {
                         true => self.end(handle, Err(SHED), shared),
-                        false => {
-                            if hurries && gate != Gate::Shared {
-                                self.congestion.take(gate, &mut self.calls[handle].slot);
-                            }
-                            self.admit(now, now - waited, handle, hurries && gate == Gate::Shared, shared)
-                        }
+                        false => self.admit(now, now - waited, handle, hurries, shared),
                     }
                 }
                 // Nor may the calls that wait for a faulty peer hold up the steps behind them.

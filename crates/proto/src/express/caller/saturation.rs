@@ -9,16 +9,18 @@ use std::time::Duration;
 use crate::MAX_TIMEOUT;
 use crate::units::Time;
 
-/// Answers are averaged over this long, in which a CPU quota comes round twice.
+/// Calls are averaged over this long, in which a CPU quota comes round twice.
 const PERIOD: Duration = Duration::from_millis(200);
-/// The delay that a limit aims at.
+/// The delay that a limit aims at. It leaves a backlog in which many calls share each packet.
 const TARGET: f32 = 0.4;
 /// A load that fits ends its calls within this time.
 const FITS: f32 = 1.2;
 /// A limit begins once the backlog has grown for so many periods in a row. That of a pause shrinks from the second on.
 const GROWING_PERIODS: u8 = 2;
-/// A host whose answers wait so long for it, which is four ticks of the scheduler, is short of time.
-const LATENESS: f32 = 0.016;
+/// A host is late if calls wait so long for its threads, which is four ticks of the scheduler.
+const LATE: f32 = 0.016;
+/// A call with less delay shows that the host is not what holds up the others.
+const PROMPT: Duration = Duration::from_millis(100);
 /// No limit is lower.
 const MIN_LIMIT: f32 = 128.0;
 
@@ -28,9 +30,11 @@ struct Period {
     answers: f32,
     /// Sums over the answers.
     delay: f32,
-    lateness: f32,
-    /// Some call was prompt, so the host is not what holds up the others.
-    has_prompt: bool,
+    socket_wait: f32,
+    has_prompt_answer: bool,
+    /// The least that a call has waited to be started. Others may have waited for something else than a thread, such as a lookup.
+    start_wait: Option<Duration>,
+    most_open: usize,
 }
 
 #[derive(Default)]
@@ -39,63 +43,71 @@ pub(super) struct Saturation {
     /// The calls that were open when the last period ended.
     open: f32,
     growing_periods: u8,
-    limit: Option<f32>,
-    /// A limit ends a call's lifetime after the earlier of these.
-    needed_at: Time,
-    late_at: Time,
-    /// How long the latest call waited for a thread to start it.
-    start_wait: Duration,
+    limit: f32,
+    /// The limit holds until the earlier of these: for a call's lifetime after it was half used, and after the host was late.
+    needed_until: Time,
+    late_until: Time,
 }
 
 impl Saturation {
-    /// How many calls may be open, unless any number may.
-    pub fn limit(&self, now: Time) -> Option<usize> {
-        self.limit.filter(|_| now < self.needed_at.min(self.late_at) + MAX_TIMEOUT).map(|it| it as usize)
+    /// How many calls may be open, and until when at least. `None` if any number may.
+    pub fn limit(&self, now: Time) -> Option<(usize, Time)> {
+        let until = self.needed_until.min(self.late_until);
+        (now < until).then_some((self.limit as usize, until))
     }
 
-    pub fn on_start(&mut self, waited: Duration) {
-        self.start_wait = waited;
+    /// Takes a new call, which has `waited` since it was made, and finds so many `open`.
+    pub fn on_start(&mut self, now: Time, waited: Duration, open: usize) {
+        let period = self.period(now, open);
+        period.start_wait = Some(period.start_wait.map_or(waited, |least| least.min(waited)));
     }
 
-    pub fn on_refusal(&mut self, now: Time) {
-        self.needed_at = now;
+    /// Takes the answer to a short call, whose `delay` is all of its time but for its path's and its handler's.
+    pub fn on_answer(&mut self, now: Time, delay: Duration, socket_wait: Duration, open: usize) {
+        let period = self.period(now, open);
+        period.answers += 1.0;
+        period.delay += delay.as_secs_f32();
+        period.socket_wait += socket_wait.as_secs_f32();
+        period.has_prompt_answer |= delay < PROMPT;
     }
 
-    /// Takes a short call that has been answered, and leaves so many `open`. Its `delay` is all of its time but for its path's and
-    /// its handler's. Its answer has `waited` in our socket.
-    pub fn on_answer(&mut self, now: Time, delay: Duration, waited: Duration, open: usize) {
+    fn period(&mut self, now: Time, open: usize) -> &mut Period {
         if now >= self.period.began + PERIOD {
-            self.end_period(now, open as f32);
+            let ended = std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
+            self.judge(now, &ended, open as f32);
         }
-        self.period.answers += 1.0;
-        self.period.has_prompt |= delay < PERIOD / 2;
-        self.period.delay += delay.as_secs_f32();
-        self.period.lateness += (waited + self.start_wait).as_secs_f32();
+        self.period.most_open = self.period.most_open.max(open);
+        &mut self.period
     }
 
-    fn end_period(&mut self, now: Time, open: f32) {
-        let target = crate::x!("target").map_or(TARGET, |it| it as f32); // XX
-        let limit = self.limit.filter(|_| self.limit(now).is_some());
-        let Period { began, answers, delay, lateness, has_prompt } =
-            std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
-        let [delay, lateness] = [delay, lateness].map(|sum| sum / answers.max(1.0));
-        let rate = answers / (now - began).as_secs_f32();
-        let is_late = lateness > LATENESS;
-        if is_late {
-            self.late_at = now;
-        }
+    fn judge(&mut self, now: Time, period: &Period, open: f32) {
+        let start_wait = period.start_wait.unwrap_or_default().as_secs_f32();
+        let [delay, socket_wait] =
+            [period.delay, period.socket_wait].map(|sum| sum / period.answers.max(1.0));
+        let (delay, is_late) = (delay.max(start_wait), start_wait + socket_wait > LATE);
+        let rate = period.answers / (now - period.began).as_secs_f32();
         let grows = open > std::mem::replace(&mut self.open, open) && is_late;
         self.growing_periods = if grows { self.growing_periods.saturating_add(1) } else { 0 };
-        let begins = self.growing_periods >= GROWING_PERIODS && !has_prompt && delay > target && open > rate * FITS;
-        let begins = begins && crate::x!("nodoor").is_none(); // XX
-        if begins {
-            self.needed_at = now;
+        if self.limit(now).is_none() {
+            let is_behind = !period.has_prompt_answer && delay > TARGET && open > MIN_LIMIT.max(rate * FITS);
+            if !is_behind || self.growing_periods < GROWING_PERIODS {
+                self.needed_until = Time(0);
+                return;
+            }
+            (self.limit, self.needed_until) = (open, now + MAX_TIMEOUT);
+        }
+        if is_late {
+            self.late_until = now + MAX_TIMEOUT;
+        }
+        if 2.0 * period.most_open as f32 > self.limit {
+            self.needed_until = now + MAX_TIMEOUT;
         }
         // Only the excess is taken off, so the calls that wait for slow handlers or dead peers keep their places.
-        self.limit = limit.or(begins.then_some(open)).map(|limit| {
-            let used = if delay > target { limit.min(open) } else { limit };
-            (used + rate * (target - delay) / 2.0).max(rate * target).max(MIN_LIMIT)
-        });
-        crate::x::note(now, "LIMIT", self.limit.unwrap_or(0.0) as f64); // XX
+        let used = if delay > TARGET { self.limit.min(open) } else { self.limit };
+        self.limit = (used + rate * (TARGET - delay) / 2.0).max(rate * TARGET).max(MIN_LIMIT);
     }
 }
+
+#[cfg(test)]
+#[path = "saturation_tests.rs"]
+mod tests;

@@ -116,7 +116,7 @@ impl Estimate {
 
     /// The slots that the usual rate needs now, by Little's law.
     pub fn usual_slots(&self) -> f32 {
-        self.usual_rate * self.held.min(self.path + self.ambient() + crate::x!("fcap").unwrap_or(99.0) as f32)
+        self.usual_rate * self.held
     }
 
     /// The same without the time for repairs, which grows with the loss.
@@ -133,10 +133,6 @@ impl Estimate {
     /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
     pub fn is_impaired(&self, now: Time) -> bool {
         self.silence(now) > self.rtt + RECENT_TIME || self.rate.get(now) < self.usual_rate / 2.0
-    }
-
-    pub fn falls_short(&self, now: Time, share: f32) -> bool {
-        self.rate.get(now) < self.usual_rate * share
     }
 
     /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.

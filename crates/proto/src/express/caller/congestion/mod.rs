@@ -106,8 +106,8 @@ impl Controller {
     }
 
     /// A call that has left must not stall, so retries have more room than new calls.
-    pub fn has_room_to_retry(&self, gate: Gate) -> bool {
-        self.window(gate).is_none_or(Window::has_room_to_retry)
+    pub fn has_room_to_retry(&self) -> bool {
+        self.shared.has_room_to_retry()
     }
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
@@ -145,7 +145,6 @@ impl Controller {
             || is_behind_shared && self.shared.overload.sheds(waited, timeout)
     }
 
-    pub fn trace(&self, now: Time, peer: PeerKey) { use crate::x::*; if let Some(w) = self.window(Gate::Peer(peer)) { note(now, "plim", w.limit as f64); note(now, "pused", w.used as f64); note(now, "povl", 100.0 * w.overload.is_on() as u8 as f64); } note(now, "lim", self.shared.limit as f64); note(now, "used", self.shared.used as f64); note(now, "ovl", 100.0 * self.shared.overload.is_on() as u8 as f64); } // XX
     /// Whether no slot is held.
     pub fn is_idle(&self) -> bool {
         self.shared.used == 0 && self.peers.values().all(|peer| peer.window.used == 0)
@@ -180,7 +179,7 @@ impl Controller {
     }
 
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if (!self.is_impaired(now, gate) || crate::x!("noimp").is_some() && self.window(gate).is_some_and(|w| w.estimate.silence(now) < 0.05 && w.estimate.has_queue()))
+        if !self.is_impaired(now, gate)
             && let Some(window) = self.window_mut(gate)
         {
             window.overload.on_shed(now, waited, timeout);

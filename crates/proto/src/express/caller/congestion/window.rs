@@ -113,7 +113,7 @@ pub(super) struct Window {
     pub used: u32,
     pub estimate: Estimate,
     pub overload: Overload,
-    pub limit: f32,
+    limit: f32,
     loss: LossDetector,
     /// The latest overflow, and the latest loss that called for the tight target.
     overflow: Option<LossEvent>,
@@ -188,15 +188,13 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        let is_lost = role.keeps_usual_rate && crate::x!("lostw").is_some_and(|w| wait > w as f32 || crate::x!("stale").is_some_and(|w| sample.is_stale && wait >= w as f32) || self.overload.is_on()) && self.estimate.falls_short(now, crate::x!("lostr").unwrap_or(0.75) as f32);
-        let times = if is_lost { 0.0 } else { USUAL_TIMES };
-        let floor = times * self.estimate.usual_slots() + spare;
+        let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
-        let least = if role.keeps_usual_rate { times * self.estimate.lossless_slots() } else { 0.0 };
+        let least = if role.keeps_usual_rate { USUAL_TIMES * self.estimate.lossless_slots() } else { 0.0 };
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(least.min(self.limit)).max(1.0);
     }
 

@@ -102,7 +102,6 @@ impl Flight {
         self.probed_at = now;
         (self.active_at, self.probes, self.is_overdue) = (now, self.probes + 1, false);
         shared.counters.probes_sent += 1;
-        crate::x::note(now, if self.is_parked() { "#poll" } else { "#probe" }, 0.0); // XX
         let (channel, stamp) = (&session.channel, self.stamp(now, session));
         match self.reply {
             Reply::Silence | Reply::Working | Reply::Expected if self.cancelled.is_some() => {

@@ -1,0 +1,50 @@
+//! How many more calls a partition takes while its host is short of processor time (rule R9), for threads that lack its lock.
+//!
+//! The protocol would refuse the others too, but only after they had queued for a pass, and had pushed the calls that go on out of
+//! the processor's cache.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use lanebreak_proto::{Counters, Time};
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// As of the last pass, less the calls that have been made since.
+    left: AtomicUsize,
+    /// From then on there is no limit.
+    until: AtomicU64,
+    refused_steps: AtomicU64,
+    refused_calls: AtomicU64,
+}
+
+impl Room {
+    /// Takes [`Express::room_for_calls`](lanebreak_proto::Express::room_for_calls).
+    pub fn set(&self, room: Option<(usize, Time)>) {
+        let (left, until) = room.unwrap_or((usize::MAX, Time(0)));
+        self.left.store(left, Relaxed);
+        self.until.store(until.0, Relaxed);
+    }
+
+    pub fn is_limited(&self, now: impl FnOnce() -> Time) -> bool {
+        let until = Time(self.until.load(Relaxed));
+        until > Time(0) && now() < until
+    }
+
+    /// Takes room for a step of so many `calls`, if any is left. Otherwise it counts the step as refused.
+    pub fn take(&self, calls: usize) -> bool {
+        let take = |left: usize| (left > 0).then(|| left.saturating_sub(calls));
+        let has_room = calls == 0 || self.left.fetch_update(Relaxed, Relaxed, take).is_ok();
+        if !has_room {
+            self.refused_steps.fetch_add(1, Relaxed);
+            self.refused_calls.fetch_add(calls as u64, Relaxed);
+        }
+        has_room
+    }
+
+    /// Adds the refusals that the protocol has not seen to its `counters`.
+    pub fn count_in(&self, counters: &mut Counters) {
+        counters.steps_shed += self.refused_steps.load(Relaxed);
+        counters.calls_not_executed += self.refused_calls.load(Relaxed);
+    }
+}

@@ -1,0 +1,111 @@
+use std::collections::VecDeque;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// A host that works off its calls in order, ten each millisecond.
+#[derive(Default)]
+struct Host {
+    saturation: Saturation,
+    now: Time,
+    queue: VecDeque<Time>,
+    /// Open calls that wait for something else.
+    parked: usize,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
+    answered: usize,
+    refused: usize,
+    slowest: Duration,
+}
+
+impl Host {
+    /// For so many milliseconds, it is `offered` so many calls in each. Up to `socket_wait` of an answer's delay is in its socket.
+    fn run(&mut self, ms: u32, offered: usize, socket_wait: Duration) -> Counts {
+        let mut counts = Counts::default();
+        for _ in 0..ms {
+            self.now = self.now + MS;
+            counts.refused += (0..offered).filter(|_| !self.start(self.now)).count();
+            for _ in 0..10 {
+                let Some(delay) = self.queue.pop_front().map(|issued| self.now - issued) else { break };
+                self.saturation.on_answer(self.now, delay, socket_wait.min(delay), self.open());
+                (counts.answered, counts.slowest) = (counts.answered + 1, counts.slowest.max(delay));
+            }
+        }
+        counts
+    }
+
+    fn start(&mut self, issued: Time) -> bool {
+        let has_room = self.saturation.limit(self.now).is_none_or(|(limit, _)| self.open() < limit);
+        self.saturation.on_start(self.now, self.now - issued, self.open());
+        self.queue.extend(has_room.then_some(issued));
+        has_room
+    }
+
+    fn open(&self) -> usize {
+        self.queue.len() + self.parked
+    }
+}
+
+#[test]
+fn a_late_host_refuses_its_excess_and_no_more_however_many_calls_are_parked() {
+    for (offered, parked) in [(12, 0), (20, 0), (40, 0), (20, 50_000)] {
+        let mut host = Host { parked, ..Host::default() };
+        host.run(12_000, offered, 50 * MS);
+        let counts = host.run(5_000, offered, 50 * MS);
+        assert!(counts.answered == 50_000 && counts.slowest < 500 * MS, "{offered}: {counts:?}");
+    }
+}
+
+#[test]
+fn a_limit_refuses_nothing_once_the_load_fits_and_soon_ends() {
+    let mut host = Host::default();
+    assert!(host.run(6_000, 20, 50 * MS).refused > 0);
+    assert_eq!(host.run(4_000, 5, 50 * MS).refused, 0);
+    assert_eq!(host.saturation.limit(host.now), None);
+}
+
+#[test]
+fn a_limit_does_not_outlast_a_silence() {
+    let mut host = Host::default();
+    host.run(6_000, 20, 50 * MS);
+    assert!(host.saturation.limit(host.now).is_some());
+    assert_eq!(host.saturation.limit(host.now + MAX_TIMEOUT), None);
+}
+
+#[test]
+fn a_prompt_host_leaves_an_overload_to_its_windows() {
+    assert_eq!(Host::default().run(5_000, 40, 5 * MS).refused, 0);
+}
+
+#[test]
+fn a_late_host_whose_other_calls_are_prompt_leaves_an_overloaded_peer_to_its_window() {
+    let mut host = Host::default();
+    for _ in 0..50 {
+        assert_eq!(host.run(100, 40, 50 * MS).refused, 0);
+        host.saturation.on_answer(host.now, 50 * MS, 50 * MS, host.open());
+    }
+}
+
+#[test]
+fn the_backlog_of_a_pause_is_not_refused() {
+    for pause_ms in [500, 1_000, 1_800] {
+        let mut host = Host::default();
+        host.run(1_000, 9, Duration::MAX);
+        let paused_at = std::mem::replace(&mut host.now, Time(0) + (1_000 + pause_ms) * MS);
+        assert!((0..9 * pause_ms).all(|nth| host.start(paused_at + nth * MS / 9)));
+        assert_eq!(host.run(20_000, 9, Duration::MAX).refused, 0, "after {pause_ms} ms");
+    }
+}
+
+#[test]
+fn a_host_that_is_too_far_behind_to_get_any_answer_sets_a_limit_too() {
+    let mut host = Host::default();
+    let refused_at = (1..2_000).find(|&ms| {
+        host.now = Time(0) + ms * MS;
+        !host.start(Time(0) + ms * MS / 4)
+    });
+    assert!(refused_at.is_some_and(|ms| ms < 1_200), "{refused_at:?}");
+}
