@@ -208,11 +208,11 @@ impl<T> Caller<T> {
         let is_exempt = match gate {
             Gate::Peer(peer) => {
                 let mut calls = step.calls.iter().filter_map(|&call| self.calls.get(call));
-                // Only an overload is a reason to refuse the calls to other peers, which have room.
+                // Only an overload is a reason to refuse the calls to other peers.
                 self.is_faulty(now, peer)
                     || now > step.since + GONE_AFTER
                         && self.congestion.is_impaired(now, gate)
-                        && calls.any(|call| self.backlog.front(Gate::Peer(call.peer)).is_none())
+                        && calls.any(|call| call.peer != peer)
             }
             Gate::Shared => step
                 .calls
