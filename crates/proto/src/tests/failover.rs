@@ -451,6 +451,28 @@ fn a_movable_call_soon_ends_if_its_peer_is_silent_and_such_calls_alone_find_that
     network.assert_nothing_is_left();
 }
 
+/// Rule F1. A slow call's request times out long after it left, but its peer has answered others meanwhile.
+#[test]
+fn a_peers_silence_counts_from_its_latest_answer() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|_| vec![30 * MS]);
+    (0..20).for_each(|_| network.echo(0, 1, 10));
+    let mut calls = Vec::new();
+    for ms in 0..1_000 {
+        if ms % 51 == 0 {
+            network.call(0, 1, HOLD, payload(10));
+        }
+        // These come in bursts, so some begin between a timeout and the next answer.
+        if ms % 35 < 25 {
+            calls.push(
+                network.start(0, NewCall { movable: true, ..network.new_call(1, ECHO, payload(10)) }).0,
+            );
+        }
+        network.run(MS);
+    }
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
+}
+
 /// Rule F2. The step is wider than its peer's window, so most of it is still in the backlog when the silence begins.
 #[test]
 fn movable_calls_that_wait_for_a_silent_peers_window_soon_end() {

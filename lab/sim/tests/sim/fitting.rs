@@ -596,7 +596,7 @@ fn a_restart_without_watermarks_costs_no_call_that_begins_seconds_later() {
 /// The loads with restarts that other tests play with watermarks.
 #[test]
 fn restarts_without_watermarks_break_no_promise_and_cost_no_call_that_is_owed() {
-    let storms = (0..40).flat_map(|seed| ["storms", "mixed-storms"].map(|family| format!("{family}:{seed}")));
+    let storms = (0..80).flat_map(|seed| ["storms", "mixed-storms"].map(|family| format!("{family}:{seed}")));
     let names = Vec::from_iter(storms.chain(["outages:737".into()]));
     let failed = names.into_par_iter().filter_map(|name| {
         let name: Name = name.parse().unwrap();

@@ -1,0 +1,26 @@
+# A TCP neighbour amid jitter now and then stalls or fails a call
+
+Found as: a simulated test, when an unrelated fix drew its runs anew
+
+Kind: Waits of over 500 ms, and queues
+
+Users see: In simulation, where every port has 24 ms of jitter and TCP streams overflow one of them, one run in dozens stalls a message for 0.7 s or fails a call.
+
+## How it showed
+
+The generated load 30,020,244 passed on its test's 24 draws. With [a peer's silence counted from its latest answer](../fixed/bug-a-member-that-had-just-answered-passed-for-silent.md), draw 10 stalled a message for 684 ms.
+Without that change, draw 85 fails calls. A hello that is one to three bytes longer fails the test too. So it passed by luck.
+
+## Cause
+
+Not traced.
+
+## What was tried
+
+Nothing.
+
+## Test
+
+An expected failure in `lab/sim/tests/sim/long_messages.rs`. Its first 24 draws still may fail no call.
+
+    cargo test -p lanebreak-sim --test sim neighbour_amid_jitter_on_any_draw
