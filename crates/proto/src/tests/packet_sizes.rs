@@ -1,6 +1,8 @@
 //! Each session finds the packet size that its path carries, and follows that as it changes (rules T1 to T5).
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::network::*;
 use crate::wire::kind;
@@ -59,6 +61,19 @@ fn a_route_with_a_small_mtu_at_either_end_costs_no_packet() {
     narrow(&mut network, 1_400, &[0, 1]);
     [4_000, LONG].into_iter().for_each(|length| network.echo(0, 1, length));
     assert_eq!(network.sent.iter().map(|packet| packet.bytes.len() + 28).max(), Some(1_400));
+}
+
+/// Rule T3. Tests of paths are rationed over all peers, unless they find something.
+#[test]
+fn a_caller_whose_own_mtu_falls_soon_reaches_all_of_its_peers_again() {
+    static MTU: AtomicUsize = AtomicUsize::new(1_500);
+    let config = Config { route_mtu: |_, _| Some(MTU.load(Relaxed)), ..Network::new(0).config };
+    let mut network = Network::with(21, config);
+    (1..21).for_each(|peer| network.echo(0, peer, 100_000));
+    MTU.store(1_450, Relaxed);
+    narrow(&mut network, 1_450, &[0]);
+    let calls = Vec::from_iter((1..21).map(|peer| network.call(0, peer, ECHO, payload(100_000))));
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
 }
 
 /// Rules K4 and T5.

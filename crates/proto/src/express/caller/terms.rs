@@ -79,7 +79,10 @@ impl Session {
         let prober = self.prober.get_or_insert_default();
         if is_stuck && prober.may_check(now) && doubts.try_take(now, age) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
-            shared.counters.mtu_lowered += u64::from(channel.packet_bytes() < before);
+            if channel.packet_bytes() < before {
+                shared.counters.mtu_lowered += 1;
+                doubts.on_finding(now);
+            }
             prober.expiring_since = None;
             // The frame that has just come had the top mark.
             prober.check(
