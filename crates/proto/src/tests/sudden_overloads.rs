@@ -37,12 +37,15 @@ fn overload(
     calls.into_iter().map(|step| step.into_iter().map(&mut outcome).collect()).collect()
 }
 
+fn unknown(outcomes: &[Vec<Option<Outcome>>]) -> usize {
+    outcomes.iter().flatten().filter(|&&outcome| outcome == Some(Outcome::Unknown)).count()
+}
+
 fn expect_many_unknown(outcomes: &[Vec<Option<Outcome>>], ceiling: usize) {
-    let unknown = outcomes.iter().flatten().filter(|&&outcome| outcome == Some(Outcome::Unknown)).count();
     expect_excess(
         "bug-sudden-overloads-leave-thousands-unknown",
         "calls ended unknown",
-        unknown,
+        unknown(outcomes),
         999..=ceiling,
     );
 }
@@ -56,7 +59,8 @@ fn narrow_to_a_third(buffer: Duration) -> Vec<Vec<Option<Outcome>>> {
 
 #[test]
 fn a_port_of_100_ms_that_narrows_leaves_few_calls_unknown() {
-    expect_many_unknown(&narrow_to_a_third(100 * MS), 3_200);
+    let unknown = unknown(&narrow_to_a_third(100 * MS));
+    assert!(unknown <= 999, "{unknown} calls ended unknown");
 }
 
 #[test]
@@ -90,5 +94,15 @@ fn a_step_is_shed_whole_or_not_at_all() {
 
 #[test]
 fn a_step_to_one_peer_is_shed_whole_or_not_at_all() {
-    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(12, 1, 100 * MS), 0..=30);
+    assert_eq!(steps_shed_in_part(12, 1, 100 * MS), 0);
+}
+
+#[test]
+fn a_narrow_step_to_one_peer_is_shed_whole_or_not_at_all() {
+    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(4, 1, 100 * MS), 0..=100);
+}
+
+#[test]
+fn evenly_paced_steps_to_three_peers_are_shed_whole_or_not_at_all() {
+    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(12, 3, 100 * MS), 0..=1_500);
 }

@@ -1,7 +1,7 @@
 //! What a window's answers have shown of its path: now, and while nothing had to wait (rule R6). Times are in seconds.
 //!
 //! What was usual before any trouble began is not its cause. So the usual queue is no sign of congestion, and no delay
-//! holds a window below the usual rate.
+//! holds a window below the usual rate, for as long as the path delivers that.
 
 use std::time::Duration;
 
@@ -23,6 +23,10 @@ pub(super) const AMBIENT_TIMES: f32 = 1.3;
 const QUICK_PARTS: f32 = 4.0;
 /// A path holds many packets if one answer in so many has been overtaken.
 const HELD_PARTS: f32 = 4.0;
+/// Chance seldom takes the recent rate below this share of the usual one.
+const SHORT_SHARE: f32 = 0.75;
+/// Answers that are no further apart keep coming.
+const STEADY_GAP: f32 = 0.05;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -133,6 +137,16 @@ impl Estimate {
     /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
     pub fn is_impaired(&self, now: Time) -> bool {
         self.silence(now) > self.rtt + RECENT_TIME || self.rate.get(now) < self.usual_rate / 2.0
+    }
+
+    /// Whether the path delivers well under its usual rate.
+    pub fn falls_short(&self, now: Time) -> bool {
+        self.rate.get(now) < SHORT_SHARE * self.usual_rate
+    }
+
+    /// Whether answers keep coming from behind a queue. However few they are, that is an overload and no outage.
+    pub fn is_draining_a_queue(&self, now: Time) -> bool {
+        self.silence(now) < STEADY_GAP && self.has_queue()
     }
 
     /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.

@@ -59,6 +59,8 @@ pub(super) struct Sample {
     pub lost: u16,
     /// A packet waited for longer than a late thread explains, so the round trip may include a host's pause.
     pub is_stale: bool,
+    /// That packet was the request, in its server's socket.
+    pub is_server_behind: bool,
     /// Whether the call has got further.
     pub is_progress: bool,
 }
@@ -179,8 +181,9 @@ impl Controller {
     }
 
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
-        if !self.is_impaired(now, gate)
-            && let Some(window) = self.window_mut(gate)
+        let is_impaired = self.is_impaired(now, gate);
+        if let Some(window) = self.window_mut(gate)
+            && (!is_impaired || window.estimate.is_draining_a_queue(now))
         {
             window.overload.on_shed(now, waited, timeout);
         }

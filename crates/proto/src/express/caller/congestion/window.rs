@@ -188,13 +188,17 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        let floor = USUAL_TIMES * self.estimate.usual_slots() + spare;
+        // Jitter too makes answers fall short for a while, but it neither proves an overload nor queues in a socket.
+        let is_overloaded = self.overload.is_on() || sample.is_server_behind && wait > LONG_TARGET;
+        let is_usual_rate_lost = role.keeps_usual_rate && is_overloaded && self.estimate.falls_short(now);
+        let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
+        let floor = usual_times * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
         self.grow(sample, headroom, aimd_share, wait);
         let excess = self.loss.excess(sample, role.patience * wait);
-        let least = if role.keeps_usual_rate { USUAL_TIMES * self.estimate.lossless_slots() } else { 0.0 };
+        let least = if role.keeps_usual_rate { usual_times * self.estimate.lossless_slots() } else { 0.0 };
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(least.min(self.limit)).max(1.0);
     }
 
