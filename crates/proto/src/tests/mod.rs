@@ -57,6 +57,7 @@ mod returns;
 #[cfg(test)]
 mod routers;
 #[cfg(test)]
+mod saturation;
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;

@@ -440,12 +440,17 @@ fn a_readers_lease_does_not_grow_with_use() {
     let call = || _ = client.call(server.address(), "async", "").wait().unwrap();
     // For each partition, its latest read that was seen, and the longest time between two such.
     let mut seen = vec![(Time(0), Duration::ZERO); partitions.len()];
-    for _ in 0..5_000 {
+    let mut reads = 0;
+    while reads < 5_000 {
+        assert!(began.elapsed() < 2 * HUNG_AFTER, "the runtime has read only {reads} times");
         call();
         for (partition, (before, longest)) in partitions.iter().zip(&mut seen) {
             let (remembered, read_at) =
                 (partition.shared().gaps.longest(), partition.shared().gaps.read_at());
-            (*longest, *before) = ((read_at - *before).max(*longest), read_at);
+            // The gaps before the first read that is seen are unknown, and no more than it remembers.
+            let gap = if *before == Time(0) { remembered } else { read_at - *before };
+            reads += usize::from(read_at > *before);
+            (*longest, *before) = (gap.max(*longest), read_at);
             assert!(
                 remembered <= *longest,
                 "it remembers a gap of {remembered:?}, and none was over {longest:?}"
@@ -457,4 +462,34 @@ fn a_readers_lease_does_not_grow_with_use() {
         assert!(began.elapsed() < 2 * HUNG_AFTER, "the lag stays long");
         call();
     }
+}
+
+/// Rule R9.
+#[test]
+fn a_step_that_finds_no_room_is_refused_and_counted_at_once_though_the_lock_is_held() {
+    let (client, server) = (endpoint(), endpoint());
+    let (locks, step) = (hold_locks(&client), || client.step([(server.address(), "echo", ""); 3]));
+    client.lanes().callers().for_each(|partition| partition.shared().room.set(Some((2, Time::NEVER))));
+    let (admitted, ping) = (step(), client.ping(server.address(), ""));
+    let lone = client.call(server.address(), "echo", "").wait();
+    for refused in step().wait().into_iter().chain([lone]) {
+        assert_eq!(refused.unwrap_err().failure, lanebreak_proto::SHED);
+    }
+    let counters = client.stats().counters;
+    assert_eq!((counters.steps_shed, counters.calls_not_executed), (2, 4));
+    drop(locks);
+    assert!(admitted.wait().iter().all(Result::is_ok) && ping.wait().is_ok());
+    assert!(step().wait().iter().all(Result::is_ok), "a pass has not lifted the limit");
+}
+
+#[test]
+fn a_callers_pass_ends_however_many_commands_wait_and_asks_for_another() {
+    let client = endpoint();
+    let (partition, mut output) = (client.lanes().caller(), Output::default());
+    let held = std::iter::repeat_with(|| partition.lock()).flatten().next().unwrap();
+    (0..3 * COMMANDS_PER_PASS)
+        .for_each(|_| partition.shared().state.push(crate::express::Command::RepeatSuspects));
+    let mut is_left = false;
+    let note = |_: &mut State, _, _| is_left = partition.shared().state.has_commands();
+    assert!(partition.pass(held, Read::Skipped, note, &mut output) && is_left);
 }

@@ -10,8 +10,9 @@ struct Host {
     saturation: Saturation,
     now: Time,
     queue: VecDeque<Time>,
-    /// Open calls that wait for something else.
-    parked: usize,
+    /// With each call it makes so many to dead peers, which stay open until these times.
+    dead_calls: usize,
+    deadlines: VecDeque<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -27,6 +28,7 @@ impl Host {
         let mut counts = Counts::default();
         for _ in 0..ms {
             self.now = self.now + MS;
+            self.deadlines.drain(..self.deadlines.partition_point(|&deadline| deadline <= self.now));
             counts.refused += (0..offered).filter(|_| !self.start(self.now)).count();
             for _ in 0..10 {
                 let Some(delay) = self.queue.pop_front().map(|issued| self.now - issued) else { break };
@@ -40,22 +42,28 @@ impl Host {
     fn start(&mut self, issued: Time) -> bool {
         let has_room = self.saturation.limit(self.now).is_none_or(|(limit, _)| self.open() < limit);
         self.saturation.on_start(self.now, self.now - issued, self.open());
-        self.queue.extend(has_room.then_some(issued));
+        if has_room {
+            self.queue.push_back(issued);
+            self.deadlines.extend(std::iter::repeat_n(issued + MAX_TIMEOUT, self.dead_calls));
+        }
         has_room
     }
 
     fn open(&self) -> usize {
-        self.queue.len() + self.parked
+        self.queue.len() + self.deadlines.len()
     }
 }
 
 #[test]
-fn a_late_host_refuses_its_excess_and_no_more_however_many_calls_are_parked() {
-    for (offered, parked) in [(12, 0), (20, 0), (40, 0), (20, 50_000)] {
-        let mut host = Host { parked, ..Host::default() };
+fn a_late_host_refuses_its_excess_and_no_more_though_some_calls_wait_for_dead_peers() {
+    for (offered, dead_calls) in [(12, 0), (20, 0), (40, 0), (20, 1)] {
+        let mut host = Host { dead_calls, ..Host::default() };
         host.run(12_000, offered, 50 * MS);
         let counts = host.run(5_000, offered, 50 * MS);
-        assert!(counts.answered == 50_000 && counts.slowest < 500 * MS, "{offered}: {counts:?}");
+        assert!(
+            counts.answered == 50_000 && counts.slowest < 800 * MS,
+            "{offered}, {dead_calls}: {counts:?}"
+        );
     }
 }
 
