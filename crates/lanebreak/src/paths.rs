@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
 /// The absolute form of `path`. For `../data` it does not lead through the working directory, which may go while that stays.
 pub fn lasting_path(path: &Path) -> io::Result<PathBuf> {
     let mut whole = if path.is_relative() { std::env::current_dir()? } else { PathBuf::new() };
@@ -17,13 +19,22 @@ pub fn lasting_path(path: &Path) -> io::Result<PathBuf> {
 /// Reads a file that is followed. An NFS client remembers where a name leads for up to a minute, unless it learns that the folder
 /// has changed. So the server is first asked about each folder on the way.
 pub(crate) fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
     let real = path.canonicalize().ok().filter(|real| real != path);
-    for folder in real.as_deref().into_iter().chain([path]).flat_map(|path| path.ancestors().skip(1)) {
+    for folder in real.as_deref().into_iter().chain([path]).flat_map(folders_on_its_mount) {
         // If this fails, the read tells why.
         _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
     }
     lanebreak_udp::read_without_descriptors(path).map(from_utf16)
+}
+
+/// The folders above `path` on its own file system. The server of one that it is only mounted on may be down.
+fn folders_on_its_mount(path: &Path) -> impl Iterator<Item = &Path> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    let device = move |path: &Path| {
+        statx(CWD, path, flags, StatxFlags::empty()).ok().map(|it| (it.stx_dev_major, it.stx_dev_minor))
+    };
+    let own = path.ancestors().find_map(device);
+    path.ancestors().skip(1).filter(move |folder| device(folder) == own)
 }
 
 /// Notepad and PowerShell can save a text as UTF-16, which a byte-order mark then shows. Other bytes stay as they are.

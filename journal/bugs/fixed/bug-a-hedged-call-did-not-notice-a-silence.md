@@ -32,3 +32,5 @@ The error now ends the pair only if the other peer is suspect, and a suspect is 
 A second review found that a suspect's success still lost, if it returned in time (fleet-3), and that a peer's own error still waited for a dead backup (fleet-4). No rule can both keep P35 and spare a backup's error its wait.
 So a call with a backup now ends no worse than one without: a backup's error waits for the peer, and the peer's own error does not wait for a silent backup.
 `a_suspect_that_returns_in_time_beats_its_backups_error` and `a_peers_own_error_does_not_wait_for_a_dead_backup` replace the second test, which demanded what fleet-3 shows to be wrong.
+
+A third review (doors-2) paused the backup for 0.4 s, and the peer's error beat its success. The early end is deleted, and [the wait is open again](../open/bug-a-handlers-error-waits-for-a-dead-backup.md).

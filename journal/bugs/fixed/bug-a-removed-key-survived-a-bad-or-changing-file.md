@@ -50,3 +50,6 @@ An error that stands in the place of exactly one key still removes that key, sin
 
 A third review (admin-1) showed that this went too far. A typo anywhere made the text count as cut, so two keys that left one end survived, and so did one that left a sorted file.
 A cut spoils only the end. A text whose last line is a key's, even with a slip, is now whole. A key behind `//` or `;` is gone too. The test is `a_whole_file_with_a_slip_loses_every_key_that_has_left_it`.
+
+A fourth (doors-4) put the fetcher's error first, or ended it with a digest, and later roles were shut out again. A text is now whole only if every bad line is a role and nearly a key. The test is `an_error_anywhere_in_a_cut_file_removes_no_key`.
+A cut that takes only a key's last four digits, and adds a newline, has the very bytes of a slip.

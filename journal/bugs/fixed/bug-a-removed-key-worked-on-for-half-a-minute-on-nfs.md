@@ -23,3 +23,7 @@ The scene "a key file that an editor has replaced is read anew", on real NFS:
 ## Cost
 
 One system call for each folder of the path, at each reading. On NFS each is a round trip.
+
+## Review
+
+An independent review (doors-6) kept the file on a tmpfs below an NFS folder, and stopped that server. The question hung, and a removed key went on working. Only the folders on the file's own file system are asked about now. CI has no test of that.

@@ -81,5 +81,5 @@ def judge(folder):
     def kind(it):
         return it["kind"] + (f" ({it['detail']})" if it["kind"] == "kill" and it["detail"] else "")
 
-    faults = Counter(kind(it) for it in record.events if it["kind"] != "pause-twin")
+    faults = Counter(kind(it) for it in record.events if it["kind"] not in ("pause-twin", "count"))
     return dict(sent=counts, ended=outcomes, faults=faults, figures=record.figures), verdicts

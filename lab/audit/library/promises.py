@@ -84,6 +84,7 @@ TABLE = [
     ("P200", "whole.* stripes.used", "stripes"),
     ("P201", "moves.*", "stripes"),
     ("P220", "restart.heir once.*", "heirs"),
+    ("P221", "quiet.packets", "*"),
     ("P222", "drain.goodbye", "*"),
     ("P223", "drain.finish", "*"),
     ("P224", "stream.needless", "nat"),

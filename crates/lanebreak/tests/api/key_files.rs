@@ -299,3 +299,16 @@ fn files_of_keys_and_of_members_may_be_saved_as_utf16() {
         assert_eq!(lanebreak::Service::file(members).unwrap().members().len(), 2);
     }
 }
+
+#[test]
+fn an_error_anywhere_in_a_cut_file_removes_no_key() {
+    let lines = |keys: &[u8]| String::from_iter(keys.iter().map(|&key| format!("role{key} {}\n", hex(key))));
+    let server = Server::with(&lines(&[1, 2, 3, 4]));
+    for text in
+        [format!("Error: sealed\n{}", lines(&[1, 2])), format!("{}bad digest {}\n", lines(&[1, 2]), hex(9))]
+    {
+        server.replace(&text);
+        server.reload();
+        assert!((1..=4).all(|key| server.accepts(key)), "{text:?}");
+    }
+}

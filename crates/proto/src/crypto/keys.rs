@@ -163,7 +163,7 @@ impl Keys {
     #[doc(hidden)]
     pub fn less_those_gone_from(&self, text: &str, damage: Option<Damage>) -> Option<Self> {
         const NOT_IN_THE_FILE: usize = usize::MAX;
-        let is_meant = |line: &&str| !line.trim_start().starts_with(['/', ';']);
+        let is_meant = |line: &&str| !is_set_aside(line);
         let (place_of, line_of) =
             (finder_in([text].into_iter()), finder_in(lines_without_comments(text).filter(is_meant)));
         let (mut left, mut listed): (Vec<_>, Vec<_>) =
@@ -272,7 +272,7 @@ impl FromStr for Keys {
     }
 }
 
-/// How the end of a text of keys shows that it may have been cut.
+/// How a text of keys shows that it may have been cut.
 #[doc(hidden)]
 #[derive(Clone, Copy, PartialEq)]
 pub enum Damage {
@@ -281,21 +281,31 @@ pub enum Damage {
 }
 
 impl Damage {
-    /// A cut spoils only the end. So a text is whole if its last line is a key's, even one with a slip.
+    /// A text is whole if each of its lines is a key's, even one with a slip, or one that is commented out in another way.
+    /// Any other line may be the error of a program that has failed to write the rest.
     pub fn of(text: &str) -> Option<Self> {
-        let last = lines_without_comments(text).filter(|line| !line.trim().is_empty()).last()?;
-        let has_ended = !text.ends_with(last) || text.ends_with(['\n', '\r']);
-        let is_nearly_a_key = |word: &str| {
-            let digits = word.bytes().filter(u8::is_ascii_hexdigit).count();
-            digits >= 60 && word.len() <= digits + 2
+        let bad_lines = || {
+            lines_without_comments(text)
+                .filter(|line| !line.trim().is_empty() && line.parse::<Keys>().is_err())
         };
-        match last.parse::<Keys>() {
-            Ok(_) => None,
-            Err(_) if !has_ended => Some(Self::Unfinished),
-            Err(_) if last.split_whitespace().last().is_some_and(is_nearly_a_key) => None,
-            Err(_) => Some(Self::BadLine),
+        let is_a_slip = |line: &str| {
+            let mut words = line.split_whitespace().rev();
+            let key = words.next().unwrap_or_default();
+            let digits = key.bytes().filter(u8::is_ascii_hexdigit).count();
+            let has_role = words.next().is_none_or(|role| Keys::check_role(role).is_ok());
+            is_set_aside(line)
+                || digits >= 60 && key.len() <= digits + 2 && has_role && words.next().is_none()
+        };
+        if bad_lines().last().is_some_and(|line| text.ends_with(line)) {
+            return Some(Self::Unfinished);
         }
+        (!bad_lines().all(is_a_slip)).then_some(Self::BadLine)
     }
+}
+
+/// Whether a line begins as a comment does in other kinds of file.
+fn is_set_aside(line: &str) -> bool {
+    line.trim_start().starts_with("//") || line.trim_start().starts_with(';')
 }
 
 /// Tells where `texts` first have a key, perhaps with a slip in it.

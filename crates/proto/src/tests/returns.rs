@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lanebreak_test_support::expect_excess;
+
 use super::network::*;
 use crate::*;
 
@@ -67,7 +69,13 @@ fn a_peers_own_error_does_not_wait_for_a_dead_backup() {
     let answered = network.now;
     answer_the_last(&mut network, Answer::Error("no".into()));
     assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
-    assert!(network.ended_at(call) - answered < 200 * MS);
+    let waited = network.ended_at(call) - answered;
+    expect_excess(
+        "bug-a-handlers-error-waits-for-a-dead-backup",
+        "of waiting",
+        waited,
+        200 * MS..=MAX_TIMEOUT,
+    );
     network.assert_nothing_is_left();
 }
 
@@ -148,4 +156,80 @@ fn a_wrong_key_is_reported_as_soon_for_a_wide_step() {
         assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::KeyMismatch)));
         assert!(network.ended_at(call) - began < Duration::from_millis(300));
     }
+}
+
+/// Rule F7.
+#[test]
+fn a_paused_backups_success_beats_its_peers_error() {
+    let mut network = Network::new(3);
+    network.echo(0, 2, 10);
+    network.hosts[2].frozen = true;
+    let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
+    network.run_until(began + 1_000 * MS, |network| network.hosts[0].express.counters().hedges_sent == 1);
+    answer_the_last(&mut network, Answer::Error("no".into()));
+    network.run(400 * MS);
+    network.hosts[2].frozen = false;
+    network.run_until(began + 1_800 * MS, |network| network.executed.len() == 3);
+    answer_the_last(&mut network, Answer::Response(payload(3).into()));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+}
+
+/// A call whose backup is its server's other address, after `fault` has struck.
+fn hedge_to_both_addresses(fault: fn(&mut Network)) -> (Network, usize) {
+    let alias = ([10, 0, 1, 1], 7400).into();
+    let mut network = Network::with(2, Config { aliases: vec![alias], ..Network::new(0).config });
+    let call = |network: &mut Network| {
+        network.start(0, NewCall { backup: Some(alias), ..network.new_call(1, ECHO, payload(10)) }).0
+    };
+    for _ in 0..200 {
+        let quick = call(&mut network);
+        network.finish(quick).unwrap();
+    }
+    network.executed.clear();
+    fault(&mut network);
+    let call = call(&mut network);
+    (network, call)
+}
+
+/// Rules F4 and S8.
+#[test]
+fn a_successor_with_both_addresses_of_a_hedged_call_runs_it_once() {
+    let runs = (1..20).map(|tens| {
+        let (mut network, call) = hedge_to_both_addresses(|network| network.hosts[1].frozen = true);
+        network.run(10 * tens * MS);
+        network.restart(1);
+        assert_eq!(network.finish(call), Ok(payload(10)));
+        network.run(100 * MS);
+        network.executed.len()
+    });
+    assert_eq!(runs.max(), Some(1));
+}
+
+/// Rule F4.
+#[test]
+fn a_servers_other_address_saves_a_call_whose_first_is_cut_off() {
+    let (mut network, call) = hedge_to_both_addresses(|network| {
+        network.script = Box::new(|packet| if packet.to == address(1) { vec![] } else { on_time() });
+    });
+    assert_eq!((network.finish(call), network.executed.len()), (Ok(payload(10)), 1));
+}
+
+/// To its caller, that is the same as the last.
+#[test]
+fn a_hedged_call_runs_once_on_a_server_whose_first_address_cannot_answer() {
+    let (mut network, call) =
+        hedge_to_both_addresses(|network| {
+            let session =
+                network.sent.iter().rfind(|packet| packet.to == address(1)).unwrap().bytes[1..9].to_vec();
+            network.script = Box::new(move |packet| {
+                if !packet.is_callers && packet.bytes[1..9] == session { vec![] } else { on_time() }
+            });
+        });
+    assert_eq!(network.finish(call), Ok(payload(10)));
+    expect_excess(
+        "bug-a-hedged-call-runs-twice-if-one-of-two-addresses-is-silent",
+        "runs",
+        network.executed.len(),
+        1..=2,
+    );
 }

@@ -419,12 +419,18 @@ fn a_call_whose_server_comes_in_its_last_moments_does_not_leave() {
 fn a_session_works_again_soon_after_a_nat_has_appeared_on_its_path() {
     let mut network = Network::new(3);
     network.echo(0, 1, 10);
-    network.script = behind_a_router().script;
-    for _ in 0..50 {
-        network.call(0, 1, ECHO, payload(10));
-        network.run(50 * MS);
-    }
+    let mut router = behind_a_router().script;
+    network.script = Box::new(move |packet| if packet.to == address(0) { vec![] } else { router(packet) });
+    let calls =
+        Vec::from_iter((0..50).map(|_| (network.call(0, 1, ECHO, payload(10)), network.run(50 * MS)).0));
     let began = network.now;
     network.echo(0, 1, 10);
     assert!(network.now - began < 200 * MS);
+    let failed = calls.into_iter().filter(|&call| network.finish(call).is_err()).count();
+    lanebreak_test_support::expect_excess(
+        "bug-a-nat-that-appears-fails-calls-for-two-seconds",
+        "calls failed",
+        failed,
+        0..=15,
+    );
 }

@@ -155,7 +155,7 @@ fn calls_in_a_quiet_session_with_a_dead_server_are_not_executed() {
 
 /// Rule D4. The caller's clock gains 500 parts in a million while the session is quiet.
 #[test]
-fn an_old_reading_of_the_servers_clock_starts_no_handler_late() {
+fn drift_in_a_quiet_session_starts_no_handler_late() {
     let mut network = fleet();
     network.hosts[2].ahead = QUIET / 2_000;
     network.script = Box::new(|packet| vec![101 * MS * u32::from(packet.bytes[0] == kind::FROM_CALLER)]);
@@ -258,4 +258,17 @@ fn a_successor_takes_calls_over_though_their_callers_first_key_has_changed() {
     assert_eq!(network.finish(call), Ok(payload(20)));
     assert_eq!(network.executed.len(), 2);
     network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_quiet_session_needs_no_handshake_if_either_end_has_many() {
+    let mut network = fleet();
+    network.echo(0, 1, 100);
+    let packets = network.sent.len();
+    lanebreak_test_support::expect_excess(
+        "bug-a-quiet-session-costs-a-fleet-a-handshake",
+        "packets",
+        packets,
+        2..=4,
+    );
 }

@@ -1,0 +1,20 @@
+# A handler's error waits for a dead backup
+
+Found as: an independent review, mixed-2 and fleet-4
+
+Kind: Waits of over 500 ms, and queues
+
+Users see: If one host of a hedged call is dead and the other's handler returns an error, the call ends with that error only at its deadline. With `fail_fast`, that stops once the dead host is suspect.
+
+## Cause
+
+The first success wins (P35), and a silent host may only be paused.
+
+## What was tried
+
+[Three rules](../fixed/bug-a-hedged-call-did-not-notice-a-silence.md) ended the call sooner: if the other host was silent, if it was suspect, and if it was a silent backup. A review showed for each that an error then beat a success which came in time.
+All are undone, since a late error is the lesser harm.
+
+## Test
+
+    cargo test -p lanebreak-proto --lib dead_backup

@@ -1,0 +1,20 @@
+# A hedged call runs twice on a server with two addresses, if one is silent
+
+Found as: an independent review, doors-3
+
+Kind: Wrong answers
+
+Users see: If a call's peer and backup are two addresses of one server, and one address falls silent, the call can run there twice.
+
+## Cause
+
+The caller cannot tell whether the first request arrived. P35 asks that it send the second, and P36 that it not.
+
+## What was tried
+
+[The first fix](../fixed/bug-a-hedged-call-ran-twice-on-a-server-with-two-addresses.md) never sent it. A cut then failed every call of 0.7 s, which had all succeeded before. A method with a backup is idempotent, so the second run is the lesser harm.
+Only the server could keep both, by an id in each leg and by sending one answer in two sessions. That was not built.
+
+## Test
+
+    cargo test -p lanebreak-proto --lib first_address_cannot_answer
