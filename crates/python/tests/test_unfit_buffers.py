@@ -58,6 +58,8 @@ UNFIT = exported(
         "broadcast": lambda: numpy.lib.stride_tricks.as_strided(matrix(), (3, 4), (0, 8)),
     }
 ) | {
+    "every other of ctypes": lambda: memoryview((ctypes.c_int64 * 12)())[::2],
+    "broadcast of ctypes": lambda: numpy.lib.stride_tricks.as_strided((ctypes.c_int64 * 4)(), (3, 4), (0, 8)),
     "reversed": lambda: Careless(numpy.arange(12)[3::-1]),
     "columns around objects": lambda: numpy.zeros(2, TABLE)[["id", "score"]],
     "column before objects": lambda: numpy.zeros(2, TABLE)[["id"]],
@@ -66,6 +68,7 @@ UNFIT = exported(
     "pickle buffer around objects": lambda: pickle.PickleBuffer(numpy.zeros(2, TABLE)[["id", "score"]]),
     "careless around objects": lambda: Careless(numpy.zeros(2, TABLE)[["id", "score"]]),
     "columns around numbers": lambda: numpy.zeros(2, NUMBERS)[["a", "b"]],
+    "careless around numbers": lambda: Careless(numpy.zeros(2, NUMBERS)[["a", "b"]]),
     "columns that look padded": lambda: numpy.zeros(2, PADDED)[["a", "b"]],
     "columns with a date": lambda: numpy.zeros(2, [*NUMBERS, ("when", "M8[s]")])[["a", "when"]],
     "ctypes structure with an object": Holder,
@@ -74,7 +77,8 @@ UNFIT = exported(
     "ctypes heir of an object": Heir,
 }
 READ_ONLY = exported({"read-only": lambda: numpy.frombuffer(bytes(bytearray(48)), "u1")}) | {
-    "read-only pyarrow buffer": lambda: pyarrow.py_buffer(bytes(bytearray(48)))
+    "read-only pyarrow buffer": lambda: pyarrow.py_buffer(bytes(bytearray(48))),
+    "read-only ctypes": lambda: memoryview((Plain * 6)()).toreadonly(),
 }
 # Nothing tells these from whole records with padding.
 AMBIGUOUS = {
@@ -118,6 +122,21 @@ def awaited(method, *arguments):
     return asyncio.run(run())
 
 
+def served_on_a_loop(buffer, ask):
+    async def respond(_):
+        return buffer
+
+    async def run():
+        handler = respond if ask == "call" else lanebreak.long_running(respond)
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"it": handler}) as server:
+            return await getattr(server, ask)(server.address, "it")
+
+    try:
+        return asyncio.run(run())
+    except errors.HandlerFailed as error:
+        raise ValueError(str(error)) from None
+
+
 def completed(connector, _batch):
     while not connector.drain_completions():
         time.sleep(0.001)
@@ -142,6 +161,8 @@ SENDERS = {
         e, lanebreak.long_running(lambda _: it), lanebreak.Endpoint.long_call
     ),
     "item": yielded,
+    "coroutine's response": lambda _, it: served_on_a_loop(it, "call"),
+    "coroutine's item": lambda _, it: served_on_a_loop(it, "long_call"),
     "push": lambda e, it: e.client.push(e.peer, "pushed", it),
     "insert": lambda e, it: lanebreak.MemoryStore(1_000).insert("inserted", it),
     "cache": lambda e, it: e.cache.set(["stored"], [it]),
@@ -199,6 +220,14 @@ def test_a_buffer_that_is_not_just_its_data_is_never_sent(ends):
 
 def test_a_buffer_that_is_read_only_or_not_just_its_data_is_never_filled(ends):
     assert list(accepted(ends, FILLERS, UNFIT | READ_ONLY | AMBIGUOUS)) == []
+
+
+def test_metadata_is_bytes_and_no_other_buffer(ends):
+    for make in UNFIT.values():
+        with pytest.raises(TypeError):
+            ends.client.call(ends.peer, "echo", metadata=make())
+        with pytest.raises(TypeError):
+            ends.client.step([(ends.peer, "echo", b"", make())])
 
 
 def test_contiguous_buffers_of_the_same_exporters_are_taken_everywhere(ends):
