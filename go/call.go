@@ -6,7 +6,6 @@ import "C"
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 )
 
@@ -48,26 +47,6 @@ func (e *Endpoint) CallInto(ctx context.Context, peer Peer, method string, reque
 // Step makes all the calls at once, and gives a result for each, in order. One call's failure stops no other. But an unusable
 // argument fails them all before any has left, and a cancellation of ctx fails them all too.
 func (e *Endpoint) Step(ctx context.Context, calls ...Call) []Result {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline || slices.ContainsFunc(calls, func(call Call) bool { return call.Into != nil || len(call.Request) > copyBytes }) {
-		return e.step(ctx, calls)
-	}
-	// Another goroutine enters C, with copies, so that this one can leave without it.
-	calls, done := slices.Clone(calls), make(chan []Result, 1)
-	for i, call := range calls {
-		calls[i].Request, calls[i].Metadata = slices.Clone(call.Request), slices.Clone(call.Metadata)
-	}
-	go func() { done <- e.step(ctx, calls) }()
-	select {
-	case results := <-done:
-		return results
-	case <-time.After(time.Until(deadline) + 25*time.Millisecond):
-		err := &Error{Kind: ErrTimedOut, Outcome: ErrOutcomeUnknown, message: "outcome unknown: no answer came in time", cause: context.DeadlineExceeded}
-		return slices.Repeat([]Result{{Err: err}}, len(calls))
-	}
-}
-
-func (e *Endpoint) step(ctx context.Context, calls []Call) []Result {
 	results := make([]Result, len(calls))
 	s := newSubmission(ctx, calls)
 	defer s.free()

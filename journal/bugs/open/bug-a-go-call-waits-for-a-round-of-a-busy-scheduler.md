@@ -25,6 +25,19 @@ In Go's trace of the test below, the caller's own goroutine loses its processor 
 
 A call that is due now needs no other goroutine. Go offers no way to keep a processor during a call into C, or to give a goroutine priority.
 
+Two more designs were measured with the test's load, built without the race detector. Each made 1,800 calls of 30 ms to a dead peer, on busy cores:
+
+| | Waited for a round | Ended *unknown*, for *not executed* |
+|---|---|---|
+| A plain timer | 0 | |
+| The package | 9 | 0 |
+| A lone call does not poll for its reply | 3 | 0 |
+| Another goroutine enters C, and the caller leaves 25 ms after its deadline | 0 | 31 |
+
+The last is the commit "Try ending a Go call without entering C". It is as prompt as a timer, but only by ending a call without its outcome. A step would so lose the responses that had arrived, and a call with `Into` cannot leave at all. It was not kept.
+
+The race detector shuffles Go's queue. With it half of the calls wait in every design, and three quarters of plain timers do. The test is built so, and therefore overstates the bug.
+
 ## Test
 
 `test_a_go_call_ends_without_waiting_for_a_round_of_a_busy_scheduler`, in `lab/languages/test_libraries.py`, is an expected failure.
