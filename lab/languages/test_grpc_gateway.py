@@ -12,8 +12,12 @@ from grpc_rig import SERVER, STOCK, Actor, Rig
 
 from lanebreak.grpc import Interceptor
 
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug-a-vouched-for-c-core-takes-cut-uploads-for-whole"
+)
 
-@pytest.mark.parametrize("is_guarded", [False, True])
+
+@pytest.mark.parametrize("is_guarded", [pytest.param(False, marks=UNSEEN), True])
 def test_grpcio_behind_a_gateway_is_given_uploads_only_with_the_interceptor(is_guarded: bool) -> None:
     runs = []
 
@@ -31,9 +35,13 @@ def test_grpcio_behind_a_gateway_is_given_uploads_only_with_the_interceptor(is_g
         rig = Rig(stack, "proxies")
         rig.server.kill()
         Actor(stack, [*STOCK, "forward", SERVER, BACKEND])
-        verdict = (
-            (grpc.StatusCode.OK, "") if is_guarded else (grpc.StatusCode.FAILED_PRECONDITION, "not-executed")
-        )
-        for call in [rig.call([1, 2], streams=True) for _ in range(20)]:
-            call.expect(*verdict)
-    assert len(runs) == 20 * is_guarded
+        calls = [rig.call([1, 2], streams=True) for _ in range(20)]
+        codes = {call.code() for call in calls}
+        if not is_guarded and codes == {grpc.StatusCode.OK} and len(runs) == len(calls):
+            pytest.fail("it was given uploads")
+        for call in calls:
+            if is_guarded:
+                call.expect(grpc.StatusCode.OK)
+            else:
+                call.expect(grpc.StatusCode.FAILED_PRECONDITION, "not-executed")
+    assert len(runs) == len(calls) * is_guarded

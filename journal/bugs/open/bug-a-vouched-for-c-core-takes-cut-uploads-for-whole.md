@@ -4,7 +4,7 @@ Found as: an independent review, grpc-3
 
 Kind: Wrong answers
 
-Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or unguarded grpcio handler that does not in fact check its uploads can take a cut one for whole, as it can without Lanebreak. So can one behind a gateway in Go or Rust, unless it is grpcio and gets every method.
+Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or unguarded grpcio handler that does not in fact check its uploads can take a cut one for whole, as it can without Lanebreak. So can one behind a proxy that greets as grpc-go or tonic does.
 
 ## How it showed
 
@@ -21,10 +21,23 @@ gRPC's C core shows a failed read as the end of the requests. Only Python has [a
 No proxy can do better: the server fails that read by itself, after bytes that it must be sent if its limit is higher. So such servers are [refused by default](../fixed/bug-proxy-out-gave-uploads-to-an-unguarded-grpcio.md).
 Removing the flag would shut out every C++ and Ruby server, sound or not.
 
-[Another proxy is probed](../fixed/bug-a-gateway-hid-an-unguarded-grpcio.md), which finds grpcio behind it. That shows nothing if the proxy denies the probe or routes by method, and C++ refuses a method in no words of its own.
+An independent review showed the case of another proxy (rpcs-7). Behind a forwarder in grpc-go, an unguarded grpcio took 53 and 37 of 400 cancelled uploads for whole, against 1 of 30 at 44806875.
+The forwarder is admitted by its settings, with no probe.
+
+Probing such a server too, and refusing grpcio's own "Method not found!", is the commit "Probe a sound server for a grpcio behind it". No upload then reached the handler. But a review found that it broke sound servers:
+
+| Find | What the probe did |
+|---|---|
+| relays-5 | It ran a Go handler for all methods without the metadata that all its clients send, and that server died |
+| relays-1 | It used up a limit on rates, so the call behind it failed |
+| relays-3 | It made a gateway's own method wait for a stalled backend |
+| relays-2 | It timed out in a pause of the backend, and the uploads passed again |
+
+Those servers follow the guide, and one that lacks the interceptor does not, so it was taken out. No ordinary response shows what is behind a gateway.
 
 ## Test
 
-An expected failure in `crates/python/tests/test_proxies.py`:
+Expected failures in `crates/python/tests/test_proxies.py` and `lab/languages/test_grpc_gateway.py`:
 
     scripts/test-python -k with_the_flag_and_no_interceptor
+    scripts/test-python lab/languages -k gateway

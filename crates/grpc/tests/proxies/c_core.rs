@@ -236,22 +236,11 @@ async fn a_request_of_one_message_goes_only_to_a_server_that_is_known_to_report_
 }
 
 #[tokio::test]
-async fn a_server_that_greets_as_grpc_go_and_tonic_do_is_called_though_it_denies_or_ignores_the_probe() {
-    for answer in [Some(Code::Unauthenticated), Some(Code::Unavailable), Some(Code::Ok), None] {
-        let (listener, address) = listener().await;
-        let _call = tokio::spawn(guarded(address).oneshot(unary()));
-        let mut server = Core::accept_with(&listener, b"\0\x05\0\0\x40\0").await;
-        server.read_request().await;
-        if let Some(code) = answer {
-            server.answer(1, b"", code).await;
-        }
-        // A probe that is given up is reset first.
-        let mut request = server.read_request().await;
-        if request.0.is_empty() {
-            request = server.read_request().await;
-        }
-        assert_eq!(request, (message(b"one").into(), Ending::EndStream), "{answer:?}");
-    }
+async fn a_server_that_greets_as_grpc_go_and_tonic_do_is_not_probed() {
+    let (listener, address) = listener().await;
+    let _call = tokio::spawn(guarded(address).oneshot(unary()));
+    let mut server = Core::accept_with(&listener, b"\0\x05\0\0\x40\0").await;
+    assert_eq!(server.read_request().await, (message(b"one").into(), Ending::EndStream));
 }
 
 #[tokio::test]

@@ -6,25 +6,21 @@
 //! call, since an upload of one message looks like a unary request.
 //!
 //! Each connection is judged for itself: the server may have restarted, and several processes may share its port.
-//! A sound library may itself be a proxy. So it is probed too, and refused only if the answer is an unguarded grpcio's.
 
-use std::sync::{Arc, Mutex, Once};
+use std::sync::Once;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
 use h2::Reason;
-use h2::client::ResponseFuture;
 use http::header::{DATE, SERVER};
 use http::{Request, StatusCode, Uri};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tonic::{Code, Status};
 use tower::BoxError;
 
 use super::connection::Connection;
 use crate::proxy::frame::MAX_PAYLOAD_BYTES;
-use crate::proxy::lock;
 use crate::status;
 
 /// grpc-go and tonic state its default. The C core states only the settings that differ from theirs.
@@ -39,95 +35,39 @@ const PROBE_ANSWER: &[u8] = b"\0\0\0\0\x13uploads are checked";
 /// How grpc-go and grpc-java say that they lack the probe's method.
 const SOUND_REFUSALS: [&str; 2] =
     ["unknown service lanebreak.Proxy", "Method not found: lanebreak.Proxy/CheckInterceptor"];
-const GRPCIOS_REFUSAL: &str = "Method not found!";
 /// An event loop may be blocked for seconds, and a handler for all methods may never answer.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(60);
-/// A call to a sound library waits no longer for a probe.
-const SOUND_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
-/// For so long its answer counts for all connections, so that its handler for all methods, or its limit on rates, sees few probes.
-const SOUND_ANSWER_LASTS: Duration = Duration::from_secs(2);
 
 /// It must fit a status that is [brief](status::misconfigured).
 const ADVICE: &str = "put lanebreak.grpc.Interceptor() or AsyncInterceptor() first in grpcio's interceptors. \
                       For other servers, see proxy out --server-checks-uploads";
 
-/// What an answer to the probe shows.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Sign {
-    ReportsCuts,
-    UnguardedGrpcio,
-    Nothing,
-}
-
-impl Sign {
-    fn reports_cuts_if(is_sure: bool) -> Self {
-        if is_sure { Self::ReportsCuts } else { Self::Nothing }
-    }
-}
-
-/// A probe that any number of calls wait for, and until when its answer counts.
-type SharedProbe = Shared<BoxFuture<'static, (Sign, Instant)>>;
-
-/// Judges the connections to one address. Clones are the same.
-#[derive(Clone, Debug, Default)]
-pub struct Guard {
-    /// The latest of a sound library.
-    probe: Arc<Mutex<Option<SharedProbe>>>,
-}
-
-impl Guard {
-    /// Decides before anything of the call is sent. The error is a [`Status`] for the client, or else the connection's failure.
-    pub async fn admit(&self, connection: &Connection, uri: &Uri) -> Result<(), BoxError> {
-        if connection.reports_cuts.initialized() || !greets_as_a_sound_library(connection) {
-            return connection.reports_cuts.get_or_try_init(|| judge(connection, uri)).await.copied();
-        }
-        match self.latest_probe(connection, uri).await.0 {
-            Sign::UnguardedGrpcio => return Err(refusal().into()),
-            Sign::ReportsCuts => _ = connection.reports_cuts.set(()),
-            Sign::Nothing => {}
-        }
-        Ok(())
-    }
-
-    fn latest_probe(&self, connection: &Connection, uri: &Uri) -> SharedProbe {
-        let mut latest = lock(&self.probe);
-        latest.take_if(|probe| probe.peek().is_some_and(|&(_, until)| until <= Instant::now()));
-        let begin = || {
-            let probe = timeout(SOUND_ANSWERS_WITHIN, probe(connection, uri)).map(|answer| match answer {
-                Ok(sign) => (sign.unwrap_or(Sign::Nothing), Instant::now() + SOUND_ANSWER_LASTS),
-                Err(_) => (Sign::Nothing, Instant::now() + ANSWERS_WITHIN),
-            });
-            let probe = probe.boxed().shared();
-            // It holds its connection until it ends, and its call may give up sooner.
-            tokio::spawn(probe.clone());
-            probe
-        };
-        latest.get_or_insert_with(begin).clone()
-    }
+/// Decides before anything of the call is sent. The error is a [`Status`] for the client, or else the connection's failure.
+pub async fn admit(connection: &Connection, uri: &Uri) -> Result<(), BoxError> {
+    connection.reports_cuts.get_or_try_init(|| judge(connection, uri)).await.copied()
 }
 
 async fn judge(connection: &Connection, uri: &Uri) -> Result<(), BoxError> {
+    if connection.tap.setting(MAX_FRAME_SIZE) == Some(MAX_PAYLOAD_BYTES as u32) && !is_c_core(connection) {
+        return Ok(());
+    }
     let answer = connection.probing.or_give_up(timeout(ANSWERS_WITHIN, probe(connection, uri)).map(Ok)).await;
     let status = match answer.ok().and_then(Result::ok).ok_or("it does not answer")? {
-        Ok(Sign::ReportsCuts) => return Ok(()),
-        Ok(_) => refusal(),
+        Ok(true) => return Ok(()),
+        Ok(false) => {
+            // A client that is still writing may report an error of its own instead.
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "refusing calls, since the server could take a cut upload for a whole one: {ADVICE}"
+                );
+            });
+            status::misconfigured(ADVICE)
+        }
         Err(NoAnswer::Refused(why)) => status::not_executed(format_args!("the gRPC server is busy: {why}")),
         Err(NoAnswer::Lost(error)) => return Err(error),
     };
     Err(status.into())
-}
-
-fn refusal() -> Status {
-    // A client that is still writing may report an error of its own instead.
-    static WARNING: Once = Once::new();
-    WARNING.call_once(|| {
-        tracing::warn!("refusing calls, since the server could take a cut upload for a whole one: {ADVICE}");
-    });
-    status::misconfigured(ADVICE)
-}
-
-fn greets_as_a_sound_library(connection: &Connection) -> bool {
-    connection.tap.setting(MAX_FRAME_SIZE) == Some(MAX_PAYLOAD_BYTES as u32) && !is_c_core(connection)
 }
 
 fn is_c_core(connection: &Connection) -> bool {
@@ -150,12 +90,8 @@ impl From<h2::Error> for NoAnswer {
     }
 }
 
-fn probe(connection: &Connection, server: &Uri) -> impl Future<Output = Result<Sign, NoAnswer>> + use<> {
-    let (response, is_c_core) = (send_probe(connection, server), is_c_core(connection));
-    async move { read_answer(response?, is_c_core).await }
-}
-
-fn send_probe(connection: &Connection, server: &Uri) -> Result<ResponseFuture, h2::Error> {
+/// Whether the server reports a cut upload. A handler for all methods may say anything else, at any length.
+async fn probe(connection: &Connection, server: &Uri) -> Result<bool, NoAnswer> {
     let uri = http::uri::Builder::from(server.clone()).path_and_query(PROBE_METHOD).build();
     let request = Request::post(uri.expect("only a valid path has changed"))
         .header("content-type", "application/grpc")
@@ -163,21 +99,18 @@ fn send_probe(connection: &Connection, server: &Uri) -> Result<ResponseFuture, h
     let (response, mut stream) = connection.start(request.body(()).expect("the headers are valid"))?;
     // The server may have answered the head already, and then the response says how.
     let _ = stream.send_data(Bytes::from_static(PROBE_REQUEST), true);
-    Ok(response)
-}
 
-/// A handler for all methods may say anything, at any length.
-async fn read_answer(response: ResponseFuture, is_c_core: bool) -> Result<Sign, NoAnswer> {
     let ((head, mut body), mut answer) = (response.await?.into_parts(), Vec::new());
     // hyper and Go's `net/http` date their answers, as the C core does not. nginx and Envoy do too, but name themselves.
-    let is_tonic_or_go = head.headers.contains_key(DATE) && !head.headers.contains_key(SERVER) && !is_c_core;
+    let is_tonic_or_go =
+        head.headers.contains_key(DATE) && !head.headers.contains_key(SERVER) && !is_c_core(connection);
     if head.status == StatusCode::NOT_FOUND {
-        return Ok(Sign::reports_cuts_if(is_tonic_or_go));
+        return Ok(is_tonic_or_go);
     }
     while let Some(data) = body.data().await.transpose()? {
         answer.extend_from_slice(&data);
         if !PROBE_ANSWER.starts_with(&answer) {
-            return Ok(Sign::Nothing);
+            return Ok(false);
         }
     }
     match Status::from_header_map(&body.trailers().await?.unwrap_or(head.headers)) {
@@ -187,11 +120,10 @@ async fn read_answer(response: ResponseFuture, is_c_core: bool) -> Result<Sign, 
             Err(NoAnswer::Refused(status.message().into()))
         }
         // A C core that says the same has passed the probe on to another server.
-        Some(status) if SOUND_REFUSALS.contains(&status.message()) => Ok(Sign::reports_cuts_if(!is_c_core)),
-        Some(status) if status.message().ends_with(GRPCIOS_REFUSAL) => Ok(Sign::UnguardedGrpcio),
+        Some(status) if SOUND_REFUSALS.contains(&status.message()) => Ok(!is_c_core(connection)),
         Some(status) if status.code() == Code::Unimplemented && status.message().is_empty() => {
-            Ok(Sign::reports_cuts_if(is_tonic_or_go))
+            Ok(is_tonic_or_go)
         }
-        _ => Ok(Sign::reports_cuts_if(answer == PROBE_ANSWER)),
+        _ => Ok(answer == PROBE_ANSWER),
     }
 }

@@ -25,7 +25,6 @@ use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::BoxError;
 
-use self::interceptor::Guard;
 use self::pool::{Lease, Pool};
 use self::requests::Requests;
 use self::sending::Sending;
@@ -43,7 +42,6 @@ const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug)]
 pub struct Upstream {
     pool: Arc<Pool>,
-    guard: Guard,
     server_checks_uploads: bool,
 }
 
@@ -52,7 +50,7 @@ impl Upstream {
     /// Python's `lanebreak.grpc`. Another may take a cut upload for a whole one.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
-        Ok(Self { pool, guard: Guard::default(), server_checks_uploads: false })
+        Ok(Self { pool, server_checks_uploads: false })
     }
 
     /// Whether each handler that takes a stream of requests, if there is one, tells a cut upload from a whole one, such as by
@@ -86,7 +84,7 @@ impl Upstream {
             let mut lease = self.pool.lend().await?;
             if !self.server_checks_uploads {
                 // A call that is refused has not used its connection.
-                let admitted = self.guard.admit(lease.connection(), &head.uri).await;
+                let admitted = interceptor::admit(lease.connection(), &head.uri).await;
                 admitted.inspect_err(|why| lease.is_reusable = why.is::<Status>())?;
             }
             timeout::shorten_to(deadline, &mut head.headers);
