@@ -17,6 +17,7 @@ Calls share connections once the proxy or the server has no descriptor left, or 
 
 ## What was tried
 
+A call now shares a stalled connection only if all are stalled (`a_call_that_must_share_a_connection_gets_one_that_is_not_stalled`). That does not help one whose connection stalls later.
 Refusing a call that would have to share was built. Nothing then stalls, but calls that the server could serve end as `UNAVAILABLE`, and both tests of `calls_share_connections_when` fail. That is worse: sharing harms only beside a reader that has stopped.
 Keeping each call to a part of the window was not built. A server need not give any window back until it has read much of it, so a call that is held to less could stall though it is read.
 

@@ -71,6 +71,28 @@ fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
     });
 }
 
+#[test]
+fn a_call_that_must_share_a_connection_gets_one_that_is_not_stalled() {
+    in_own_process(|| {
+        let limit = |files| Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
+        block_on(async {
+            let process = Process::start();
+            let server =
+                process.serve(&Witness::default(), Server::builder().initial_stream_window_size(4 << 20));
+            // This leaves the proxy three connections.
+            setrlimit(Resource::Nofile, limit(131)).unwrap();
+            let proxy = proxy_out(server);
+            setrlimit(Resource::Nofile, limit(400)).unwrap();
+            let mut client = TalkClient::new(channel_to(&proxy));
+            let _idle = client.converse(stream::pending::<Note>()).await.unwrap();
+            start_uploads_that_nobody_reads(&proxy).await;
+            for _ in 0..6 {
+                soon(client.say(Note::new(0, 0, 900_000))).await.unwrap();
+            }
+        });
+    });
+}
+
 #[tokio::test]
 async fn one_clients_streams_do_not_use_up_the_servers_limit() {
     let process = Process::start();

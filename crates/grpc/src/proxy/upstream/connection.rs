@@ -39,6 +39,8 @@ pub struct Connection {
     pub tap: Arc<Tap>,
     /// Set once the server at its other end has been [admitted](super::interceptor).
     pub reports_cuts: OnceCell<()>,
+    /// Each call holds a clone while it has data that the server's window has yet to take.
+    pub unsent: Arc<()>,
 }
 
 #[derive(Debug, Default)]
@@ -99,7 +101,7 @@ impl Connection {
         .await?;
         let probing = Arc::<Probing>::default();
         tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
-        Ok(Self { sender, probing, tap, reports_cuts: OnceCell::new() })
+        Ok(Self { sender, probing, tap, reports_cuts: OnceCell::new(), unsent: Arc::default() })
     }
 
     pub fn start(&self, request: Request<()>) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
@@ -111,6 +113,11 @@ impl Connection {
         calls < self.sender.current_max_send_streams()
             && self.probing.unanswered_intervals.load(Relaxed) == 0
             && self.is_open()
+    }
+
+    /// Whether the server's window may be used up, so that a new call's requests would wait too.
+    pub fn may_be_stalled(&self) -> bool {
+        Arc::strong_count(&self.unsent) > 1
     }
 
     /// Whether the server has neither sent `GOAWAY` nor closed the connection.

@@ -57,7 +57,16 @@ impl Connections {
 
     fn share(&mut self) -> Option<Arc<Connection>> {
         let has_room = |busy: &Arc<Connection>| busy.has_room_beside(Arc::strong_count(busy) - 1);
-        (0..self.all.len()).find_map(|_| self.next_in_turn().filter(has_room))
+        let mut stalled = None;
+        for _ in 0..self.all.len() {
+            match self.next_in_turn().filter(has_room) {
+                Some(next) if !next.may_be_stalled() => return Some(next),
+                next => stalled = stalled.or(next),
+            }
+        }
+        // So that these take turns too.
+        drop(self.next_in_turn());
+        stalled
     }
 
     /// The next connection to share. One that has closed is forgotten instead.

@@ -5,9 +5,9 @@
 //! stream that nobody holds.
 
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -29,8 +29,13 @@ pub struct Sending {
 impl Sending {
     pub fn start(requests: Requests, stream: SendStream<Bytes>, connection: &Connection) -> Self {
         let (is_answered, (wanted, _wanted)) = (Arc::<AtomicBool>::default(), oneshot::channel());
-        let task =
-            Task { stream, tap: connection.tap.clone(), is_answered: is_answered.clone(), has_ended: false };
+        let task = Task {
+            stream,
+            tap: connection.tap.clone(),
+            unsent: Arc::downgrade(&connection.unsent),
+            is_answered: is_answered.clone(),
+            has_ended: false,
+        };
         let mut running = Box::pin(task.run(requests, wanted));
         // A first poll here lets a short request leave in one write with its head.
         if (&mut running).now_or_never().is_none() {
@@ -48,6 +53,7 @@ impl Sending {
 struct Task {
     stream: SendStream<Bytes>,
     tap: Arc<Tap>,
+    unsent: Weak<()>,
     is_answered: Arc<AtomicBool>,
     has_ended: bool,
 }
@@ -55,7 +61,7 @@ struct Task {
 impl Task {
     async fn run(mut self, mut requests: Requests, mut wanted: oneshot::Sender<()>) {
         let sending = async {
-            if send(&mut requests, &mut self.stream).await.is_ok() {
+            if send(&mut requests, &mut self.stream, &self.unsent).await.is_ok() {
                 drop(requests);
                 pending().await
             }
@@ -82,9 +88,14 @@ impl Drop for Task {
 }
 
 /// Fails only if `requests` do. If the server stops reading, its response says why.
-async fn send(requests: &mut Requests, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
+async fn send(
+    requests: &mut Requests,
+    stream: &mut SendStream<Bytes>,
+    unsent: &Weak<()>,
+) -> Result<(), Status> {
     loop {
         let (piece, is_last) = requests.next().await?;
+        let _until_sent = unsent.upgrade();
         if data::send(piece, stream).await.is_none() {
             return Ok(());
         }
