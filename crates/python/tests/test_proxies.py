@@ -4,7 +4,7 @@ import asyncio
 import json
 import subprocess
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from signal import SIGCONT, SIGSTOP, SIGUSR1
 from typing import Any
@@ -439,19 +439,28 @@ def test_a_call_that_its_server_ends_with_the_connection_invites_no_retry(option
     run(test, options=options, style=style)
 
 
-def retrying(target: str, backoff: str = "0.1s") -> Any:
+def retrying(target: str, backoff: str = "0.1s", more: Sequence[tuple[str, int]] = ()) -> Any:
     policy = dict(maxAttempts=5, initialBackoff=backoff, maxBackoff="10s", backoffMultiplier=2)
     method = {"name": [{}], "retryPolicy": policy | {"retryableStatusCodes": ["UNAVAILABLE"]}}
     options = [("grpc.enable_http_proxy", 0), ("grpc.service_config", json.dumps({"methodConfig": [method]}))]
-    return grpc.aio.insecure_channel(target, options)
+    return grpc.aio.insecure_channel(target, [*options, *more])
 
 
-ANOTHER_INLET = pytest.mark.xfail(
+async def ends_with_no_second_run(rig: Rig, call: Any) -> None:
+    await call.done_writing()
+    if await call.code() == grpc.StatusCode.OK:
+        assert [await rig.server.seen(), await rig.server.seen()] == ["message", "complete"]
+        pytest.fail("the handler ran again")
+    assert await call.code() == grpc.StatusCode.UNKNOWN
+    assert (await call.trailing_metadata())["lanebreak-outcome"] == "unknown"
+
+
+REPEATS = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="bug-a-retry-policy-repeats-calls-when-proxy-in-dies"
 )
 
 
-@pytest.mark.parametrize("heir", ["at the same address", pytest.param("elsewhere", marks=ANOTHER_INLET)])
+@pytest.mark.parametrize("heir", ["at the same address", pytest.param("elsewhere", marks=REPEATS)])
 def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies(heir: str) -> None:
     async def test(rig: Rig) -> None:
         first, rig.inlet = rig.inlet, own_address() if heir == "elsewhere" else rig.inlet
@@ -463,12 +472,27 @@ def test_a_retry_policy_does_not_run_a_handler_again_when_the_inlet_dies(heir: s
             rig.near.wait()
             assert await rig.server.seen() == "cut"
             rig.start_inlet()
-            await call.done_writing()
-            if await call.code() == grpc.StatusCode.OK:
-                assert [await rig.server.seen(), await rig.server.seen()] == ["message", "complete"]
-                pytest.fail("the handler ran again")
-            assert await call.code() == grpc.StatusCode.UNKNOWN
-            assert (await call.trailing_metadata())["lanebreak-outcome"] == "unknown"
+            await ends_with_no_second_run(rig, call)
+
+    run(test)
+
+
+@REPEATS
+def test_a_retry_policy_does_not_run_a_handler_again_when_a_keepalive_gives_a_paused_inlet_up() -> None:
+    keepalive = [
+        (f"grpc.{name}_ms", 2000) for name in ["keepalive_time", "keepalive_timeout", "http2.ping_timeout"]
+    ]
+
+    async def test(rig: Rig) -> None:
+        async with retrying(rig.inlet, more=keepalive) as rig.channel:
+            call = rig.upload(wait_for_ready=True)
+            await call.write(b"m")
+            assert await rig.server.seen() == "message"
+            rig.near.send_signal(SIGSTOP)
+            await rig.channel.wait_for_state_change(grpc.ChannelConnectivity.READY)
+            assert await rig.server.seen() == "cut"
+            rig.near.send_signal(SIGCONT)
+            await ends_with_no_second_run(rig, call)
 
     run(test)
 

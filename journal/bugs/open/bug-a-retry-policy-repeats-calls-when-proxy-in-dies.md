@@ -1,14 +1,15 @@
 # A client's retry can run a handler again when `proxy in` is killed
 
-Found as: an independent review, grpc-4
+Found as: an independent review, grpc-4 and relays-4
 
 Kind: Wrong answers
 
-Users see: If `proxy in` is killed, a client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches a proxy at another address or with another `/dev/shm`.
+Users see: If `proxy in` is killed, or paused past a client's keepalive, the client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches any proxy but a successor with the same address and `/dev/shm`.
 
 ## How it showed
 
 It is what is left of [the retries that reach a successor](../fixed/bug-a-retry-policy-repeated-calls-after-proxy-in-restarted.md). A grpcio client had the addresses of two proxies, and retried `UNAVAILABLE`. The first was killed during a call, whose handler then ran twice (P77, P86).
+So did one whose proxy was paused for 3 s, with a keepalive of 1 s (relays-4).
 
 ## Cause
 
@@ -21,8 +22,10 @@ The handler then ran once. But HTTP/2 has no second set of headers, so every ser
 
 [The need for a policy](../fixed/bug-a-stopping-server-invited-retries-through-the-proxies.md) was removed instead.
 
+Counting a connection that breaks with open calls as a death was not built. Each client that exits amid a call would stop the retries of all others, and a proxy that wakes may read the retry before it sees the break.
+
 ## Test
 
-An expected failure in `crates/python/tests/test_proxies.py`:
+Expected failures in `crates/python/tests/test_proxies.py`:
 
-    scripts/test-python -k 'a_retry_policy and elsewhere'
+    scripts/test-python -k a_retry_policy
