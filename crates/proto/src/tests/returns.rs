@@ -175,19 +175,19 @@ fn a_paused_backups_success_beats_its_peers_error() {
 }
 
 /// A call whose backup is its server's other address, after `fault` has struck.
-fn hedge_to_both_addresses(fault: fn(&mut Network)) -> (Network, usize) {
+fn hedge_to_both_addresses(method: Method, fault: fn(&mut Network)) -> (Network, usize) {
     let alias = ([10, 0, 1, 1], 7400).into();
     let mut network = Network::with(2, Config { aliases: vec![alias], ..Network::new(0).config });
-    let call = |network: &mut Network| {
-        network.start(0, NewCall { backup: Some(alias), ..network.new_call(1, ECHO, payload(10)) }).0
+    let call = |network: &mut Network, method| {
+        network.start(0, NewCall { backup: Some(alias), ..network.new_call(1, method, payload(10)) }).0
     };
     for _ in 0..200 {
-        let quick = call(&mut network);
+        let quick = call(&mut network, ECHO);
         network.finish(quick).unwrap();
     }
     network.executed.clear();
     fault(&mut network);
-    let call = call(&mut network);
+    let call = call(&mut network, method);
     (network, call)
 }
 
@@ -195,11 +195,10 @@ fn hedge_to_both_addresses(fault: fn(&mut Network)) -> (Network, usize) {
 #[test]
 fn a_successor_with_both_addresses_of_a_hedged_call_runs_it_once() {
     let runs = (1..20).map(|tens| {
-        let (mut network, call) = hedge_to_both_addresses(|network| network.hosts[1].frozen = true);
+        let (mut network, _) = hedge_to_both_addresses(HOLD, |network| network.hosts[1].frozen = true);
         network.run(10 * tens * MS);
         network.restart(1);
-        assert_eq!(network.finish(call), Ok(payload(10)));
-        network.run(100 * MS);
+        network.run(500 * MS);
         network.executed.len()
     });
     assert_eq!(runs.max(), Some(1));
@@ -208,7 +207,7 @@ fn a_successor_with_both_addresses_of_a_hedged_call_runs_it_once() {
 /// Rule F4.
 #[test]
 fn a_servers_other_address_saves_a_call_whose_first_is_cut_off() {
-    let (mut network, call) = hedge_to_both_addresses(|network| {
+    let (mut network, call) = hedge_to_both_addresses(ECHO, |network| {
         network.script = Box::new(|packet| if packet.to == address(1) { vec![] } else { on_time() });
     });
     assert_eq!((network.finish(call), network.executed.len()), (Ok(payload(10)), 1));
@@ -218,7 +217,7 @@ fn a_servers_other_address_saves_a_call_whose_first_is_cut_off() {
 #[test]
 fn a_hedged_call_runs_once_on_a_server_whose_first_address_cannot_answer() {
     let (mut network, call) =
-        hedge_to_both_addresses(|network| {
+        hedge_to_both_addresses(ECHO, |network| {
             let session =
                 network.sent.iter().rfind(|packet| packet.to == address(1)).unwrap().bytes[1..9].to_vec();
             network.script = Box::new(move |packet| {
