@@ -15,7 +15,6 @@ CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
 TOKEN = bytes([10, 11, 12, 13])
 UNMARKED, HAS_CHUNKS = 1 << 15, 1 << 14
 SUCCESSION = 1 << 62 | 12
-HOST = int.from_bytes(hmac.digest(bytes(32), b"kv-0\x01", "sha256")[:8], "big") % (1 << 21)
 SIGHTING = CALLER + TOKEN
 PARAMETERS = pack(">7H", 1472, 8192, 1387, 2048, 8192, 65535, 9188)
 
@@ -140,7 +139,7 @@ def packets(key):
 
 
 HINTS = {
-    "succession_with_tenant": pack(">Q", 0b0110 << 60 | HOST << 39 | 9),
+    "succession_with_tenure": pack(">Q", 0b0110 << 60 | 9),
     "reject": b"\x03\x03" + NONCE,
     "misdirected": b"\x07\x03" + NONCE,
     "reset": pack(">BQ", 4, SESSION) + bytes(103),

@@ -35,7 +35,7 @@ At first the last answer then served for any process, to keep P164, and [strange
 | Give the welcome a field for its age | A hello must be as long, and every packet of a caller is padded to that |
 | **Put it in the watermark's bits, which are free on first contact** | |
 
-That also spares a first call its second lookup, and replaced two constants by which a plain name guessed the same.
+To believe that age outright spared a first call its second lookup, but [sent calls to a standby](../bugs/fixed/bug-a-servers-own-word-on-its-age-was-misused.md) with healthy DNS. So it counts only when the lookup fails. The clock stands in where there is no age.
 A call that has waited for the lookup gives a server that answers its first hello the benefit of that round trip. That is still less than a TCP connection gives.
 
 What is left is [a resolver that gives an old record](../bugs/open/bug-a-stale-record-lets-a-stranger-be-called.md).

@@ -117,6 +117,13 @@ impl User {
     }
 }
 
+/// An open client that may only read.
+fn watcher(members: &[&Node]) -> User {
+    let user = User::new("router", members);
+    user.count("");
+    user
+}
+
 #[test]
 fn a_member_that_returns_has_no_old_value_though_the_only_server_that_saw_it_leave_is_silent_or_has_restarted()
  {
@@ -160,11 +167,48 @@ fn a_client_that_may_only_read_gets_no_old_value_from_a_member_that_nobody_has_t
     a.silence();
     User::with_fixed_list(&[b]).store("new");
     a.resume();
-    let router = User::with_fixed_list_as("router", &[a, b]);
+    let routers = [User::with_fixed_list_as, User::new].map(|user| user("router", &[a, b]));
+    let router = &routers[0];
+    assert_eq!(routers[1].count("old"), 0);
     assert_eq!((router.count("old"), router.count("new")), (0, KEYS - a.keys()));
     User::with_fixed_list(&[a, b]).store("last");
-    assert_eq!(router.count("old"), 0);
-    eventually("the router found the later values", || router.count("last") == KEYS);
+    for router in routers {
+        assert_eq!(router.count("old"), 0);
+        eventually("the router found the later values", || router.count("last") == KEYS);
+    }
+}
+
+#[test]
+fn a_services_client_that_may_only_read_finds_the_new_values_beside_a_member_that_nobody_has_told() {
+    let [a, b] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store("old");
+    a.silence();
+    let _watcher = watcher(&[b]);
+    User::with_fixed_list(&[b]).store("new");
+    a.resume();
+    let router = User::new("router", &[a, b]);
+    assert_eq!((router.count("old"), router.count("new")), (0, KEYS - a.keys()));
+}
+
+#[test]
+fn a_cache_that_grows_beside_a_client_that_may_only_read_has_its_values_after_the_next_store() {
+    let [a, b, c, d] = &nodes();
+    let router = watcher(&[a, b]);
+    User::new("engine", &[a, b]).store("value");
+    for members in [&[a, b, c][..], &[a, b, c, d]] {
+        router.follow(members);
+        let_the_leases_run_out();
+    }
+    let stayed = keys()
+        .filter(|key| [a, b].iter().any(|it| router.0.server_of(key) == it.address.to_string()))
+        .count();
+    assert_eq!(router.count("value"), stayed);
+    let engine = User::new("engine", &[a, b, c, d]);
+    expect_failure("bug-a-services-cache-misses-after-a-second-with-no-client", "values missed", || {
+        assert_eq!(engine.count("value"), stayed, "values missed");
+    });
+    eventually("it stored", || block_on(engine.0.set([("another", "value")])) == [Ok(())]);
+    eventually("it found those that stayed", || engine.count("value") == stayed);
 }
 
 #[test]
@@ -196,8 +240,7 @@ fn a_client_from_before_a_restart_of_all_servers_finds_what_others_have_stored_s
 #[test]
 fn a_cache_that_nobody_uses_keeps_its_values() {
     let [a, b, c, d, e] = &nodes();
-    let idle = User::new("router", &[a, b]);
-    idle.count("value");
+    let _idle = watcher(&[a, b]);
     User::new("engine", &[a, b]).store("value");
     User::with_fixed_list(&[c, d]).store("value");
     User::new("engine", &[e]).store("value");
@@ -388,6 +431,7 @@ fn a_key_that_was_stored_on_both_sides_of_a_partition_has_no_old_value_once_that
 #[test]
 fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_the_news() {
     let [a, b, c] = &mut nodes();
+    let watcher = watcher(&[a, b]);
     User::with_fixed_list(&[a, b]).store("value");
     a.silence();
     let writer = User::with_fixed_list(&[a, b, c]);
@@ -397,9 +441,10 @@ fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_t
     });
     drop(writer);
     a.resume();
-    let router = User::with_fixed_list_as("router", &[a, b, c]);
+    eventually("the watcher reached it", || block_on(watcher.0.exists(keys())).iter().all(Result::is_ok));
+    let router = User::new("router", &[a, b, c]);
     let before = router.count("value");
-    let kept = User::with_fixed_list(&[a, b, c]).count("value");
+    let kept = User::new("engine", &[a, b, c]).count("value");
     assert!(before < kept);
     eventually("the router found all that was kept", || router.count("value") == kept);
 }

@@ -29,7 +29,9 @@ pub(crate) enum RoleFrom {
 pub(crate) enum KeptRole {
     Nothing,
     /// It was a name or a service with no role, and its address is not known yet.
-    Roleless,
+    Roleless {
+        is_name: bool,
+    },
     Role(RoleId),
 }
 
@@ -40,6 +42,7 @@ impl Found {
             is_backup,
             self.lookup.map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
         );
+        let is_by_name = matches!(self.role, RoleFrom::Name(_));
         let role = match self.role {
             RoleFrom::Address => return dialled(self.address),
             RoleFrom::Name(name) => slot.kept_role().or_else(|| lanes.role_of(&*name)),
@@ -49,7 +52,7 @@ impl Found {
                 slot.kept_role()
             }
         };
-        slot.set_role(is_backup, role.unwrap_or_else(|| lanes.role_of_found(self.address)));
+        slot.set_role(is_backup, role.unwrap_or_else(|| lanes.role_of_found(self.address, is_by_name)));
         dialled(self.address)
     }
 }

@@ -79,10 +79,14 @@ impl Endpoint {
     pub fn in_role_of(&self, peer: impl ToPeer) -> Self {
         let (mut endpoint, lanes) = (self.clone(), self.lanes());
         let (role, otherwise) = match (peer.to_peer(), self.role) {
-            (Peer::Service(choice), _) => (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless),
+            (Peer::Service(choice), _) => {
+                (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless { is_name: false })
+            }
             (_, KeptRole::Role(_)) => (None, self.role),
-            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless),
-            (Peer::Address(address), KeptRole::Roleless) => (Some(lanes.role_of_found(address)), self.role),
+            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless { is_name: true }),
+            (Peer::Address(address), KeptRole::Roleless { is_name }) => {
+                (Some(lanes.role_of_found(address, is_name)), self.role)
+            }
             (Peer::Address(address), KeptRole::Nothing) => (lanes.role_of(address), self.role),
         };
         endpoint.role = role.map_or(otherwise, KeptRole::Role);

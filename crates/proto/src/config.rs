@@ -18,10 +18,8 @@ const MAX_PARTITIONS: usize = 1 << Route::BITS;
 pub struct Config {
     /// The addresses at which callers reach this endpoint through a relay (rule S7).
     pub aliases: Vec<SocketAddr>,
-    /// The IP addresses at which it has listened since time zero (rule S10).
+    /// The IP addresses that its host had at time zero (rule S10).
     pub first_ips: Vec<IpAddr>,
-    /// Its host's name.
-    pub host: crate::HostId,
     /// The ports at which the express lane and the bulk lane listen, or zeros if the driver does not say.
     pub ports: [u16; 2],
     /// Which of the endpoint's express partitions of one kind this is: under 16.
@@ -49,7 +47,6 @@ impl Default for Config {
         Self {
             aliases: Vec::new(),
             first_ips: Vec::new(),
-            host: crate::HostId::default(),
             ports: [0; 2],
             partition: 0,
             partitions: 1,

@@ -15,9 +15,9 @@ A lookup that failed or was late stamped the old answer with the present time. T
 An answer keeps the time at which its lookup began, and a held call leaves only on one that began after its server had the address. Otherwise it ends *not executed* with the resolver's reason, or moves to another member if it may.
 
 A welcome now says for how long the server has had the address. So a server that is older than the last good answer is still called while the resolver is down, as P164 asks.
-An address that a running host gains, as a floating one, counts from the first hello to it. See [the decision](../../decisions/an-address-is-trusted-for-a-process.md).
+Its first form [had faults](bug-a-servers-own-word-on-its-age-was-misused.md). See [the decision](../../decisions/an-address-is-trusted-for-a-process.md).
 
-A resolver that answers with an old record is [only partly cured](../open/bug-a-stale-record-lets-a-stranger-be-called.md).
+A resolver that answers with an old record is [still open](../open/bug-a-stale-record-lets-a-stranger-be-called.md).
 
 ## Test
 
@@ -25,4 +25,4 @@ In `crates/lanebreak/tests/services/reused_addresses.rs`: `a_stranger_is_not_cal
 
 ## Cost
 
-A server that restarts while the resolver is down is not called by name until that answers. Before, it was. A server of an earlier release states no age, so the same goes for its first call. No packet has grown.
+A server that restarts while the resolver is down is not called by name until that answers. Before, it was. No packet has grown.

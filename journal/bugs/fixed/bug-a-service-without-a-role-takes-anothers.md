@@ -13,7 +13,7 @@ A call with no role of its own took that of its address, and services wrote thei
 
 ## Fix
 
-A call through a service or by a name now always carries its role, which may be "the first key". A service's claim on an address counts only for calls that are addressed to that address.
+A call through a service or by a name now always carries its role, which may be "the first key". A service's claim on an address never counts for another service. For a plain name it [counts only while the service's source lists somebody](bug-another-name-of-a-member-was-shown-the-first-key.md).
 So that a writer can still call the names which `members_for` gives, a service also claims its members' names. Streams, transfers and a service's probes follow the same rule.
 
 A role that the application gave to an address itself still holds for any name or roleless service that leads there. It is the only way to give a plain name a role, and P183 promises it.
@@ -22,8 +22,8 @@ An earlier plan was to drop a claim once its address had another process. That w
 
 ## Test
 
-The last four in `crates/lanebreak/tests/services/roles.rs`. The very last guards P183.
+`a_service_without_a_role_shows_the_first_key_...` and those after it, in `crates/lanebreak/tests/services/roles.rs`.
 
 ## Cost
 
-A program that has two services of the same servers must give each its role. So must one that calls a service's members by names which the service does not list.
+A program that has two services of the same servers must give each its role.

@@ -1,10 +1,10 @@
 # A service's cache misses its older values after a second in which no client ran
 
-Found as: the price of [never giving an old value under a service](../fixed/bug-caches-that-never-meet-keep-each-others-old-values.md)
+Found as: the price of [never giving an old value under a service](../fixed/bug-caches-that-never-meet-keep-each-others-old-values.md), and tenants-6
 
 Kind: Restarts, failover and the rest
 
-Users see: If every client of a cache is closed or paused for a second, clients of a `Service` miss the values from before. Clients with a fixed list still find them.
+Users see: If every client of a cache is closed or paused for a second, clients of a `Service` miss the values from before. Clients with a fixed list still find them. If the members change while the only open clients may just look up, new clients miss until the next store, or for good if a member was added and then any left.
 
 ## How it showed
 
@@ -21,4 +21,4 @@ A longer lease would make each first store wait as long. [The decision](../../de
 
 ## Test
 
-`a_cache_that_nobody_uses_keeps_its_values` in `crates/cache/tests/histories.rs`. Outside the mark, an idle client and a fixed list must keep every value.
+`a_cache_that_nobody_uses_keeps_its_values` in `crates/cache/tests/histories.rs`. Outside the mark, an idle client and a fixed list must keep every value. The test that begins `a_cache_that_grows_beside` has the readers' case.

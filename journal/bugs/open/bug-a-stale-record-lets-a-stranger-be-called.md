@@ -1,10 +1,10 @@
 # While DNS still gives an old record, a name's calls can reach whoever has that address
 
-Found as: an independent review, what is left of once-1 and hedges-3
+Found as: an independent review, what is left of once-1, hedges-3, tenants-1 and tenants-8
 
 Kind: Wrong answers
 
-Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. A name that begins with its server's host name, as a StatefulSet's pod's does, is safe for 30 s if it was called before.
+Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down, if a floating address returns to a server that had it at its start, and the name has not been called yet.
 
 ## Cause
 
@@ -14,7 +14,7 @@ The name is [looked up again](../../decisions/an-address-is-trusted-for-a-proces
 
 | Design | Result |
 |---|---|
-| A welcome has a hash of the host's name. If the name was that of its server's host, a successor on another host is not believed for 30 s | Kept. It cures the names that mean one particular server in Kubernetes |
+| A welcome has a hash of the host's name. If the name was that of its server's host, a successor on another host is not believed for 30 s | Built, and [taken out](../fixed/bug-a-servers-own-word-on-its-age-was-misused.md). It cost a replaced host 30 s of errors, and there were three ways past it |
 | Look the name up again after 0.2 s, and ever more seldom. `dns:` now does so too, whatever its TTL | Kept. It ends the error soon after the cache has the new record |
 | Doubt every successor whose host's name differs | Not built. A container that is made anew has a new host name and often its old address, so each such restart would cost 30 s |
 | Wait out the TTL after every restart | Not built. It breaks P161 for every name |
@@ -24,4 +24,4 @@ Services with [a key each](../../../docs/roles.md#a-key-for-each-service) never 
 
 ## Test
 
-`a_stale_record_of_any_other_name_does_not_lead_to_a_stranger` in `crates/lanebreak/tests/services/reused_addresses.rs`. Outside the mark, calls must follow the new record within seconds, though the TTL is 300.
+`a_stale_record_does_not_lead_to_a_stranger` in `crates/lanebreak/tests/services/reused_addresses.rs`. Outside the mark, calls must follow the new record within seconds, though the TTL is 300.

@@ -24,4 +24,4 @@ Two beginnings that share a server look just like [two caches with one reused ad
 ## Test
 
 `a_client_that_never_hears_that_all_members_were_replaced_leaves_no_old_value` in `crates/cache/tests/histories.rs`. Outside the mark, the old values must go as soon as one client stores with all the servers of both.
-The model has `clients_that_begin_a_cache_at_once_with_different_lists_get_no_stale_hit`.
+The model has `fixed_lists_that_count_as_two_caches_get_no_stale_hit`.

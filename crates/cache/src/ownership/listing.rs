@@ -1,6 +1,6 @@
 //! Rule 6: a service may pass to servers that have never met the old ones, and back. Only a client that was open all the while can say that it has not.
 //!
-//! What must stay true: a key is changed at a server only after the service has given it to that one for a [`HANDOVER`] on end.
+//! What must stay true: a key is changed at a server only after the service has given it to that one for a handover on end.
 //! Every other server's listing has then had a break, or has lost the key.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Term;
-use super::{HANDOVER, LEASE, Listed, Member, Stamp};
+use super::{LEASE, Listed, Member, Stamp};
 
 /// A client's word that its members have given a server all the keys that it may hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Attestation {
     pub as_of: Duration,
     /// For how long that had been so by then.
     pub has_lasted: Duration,
+    /// The members have not changed at all for a handover.
+    pub is_settled: bool,
 }
 
 /// The time for which a server has been listed without a break.
@@ -43,7 +45,7 @@ pub(super) struct Listing {
 impl Listing {
     pub fn hear(
         &mut self,
-        Attestation { as_of, has_lasted }: Attestation,
+        Attestation { as_of, has_lasted, is_settled }: Attestation,
         term: Term,
         stamp: Stamp,
         now: Duration,
@@ -59,7 +61,7 @@ impl Listing {
             self.spell.floor = floor;
         }
         self.ends = self.ends.max(ends);
-        if has_lasted >= HANDOVER {
+        if is_settled {
             self.spell.settled_in = term;
         }
     }
@@ -72,7 +74,12 @@ impl Listing {
 /// A client's part: since when it has run without a pause, with the same members at the same addresses.
 #[derive(Clone, Default)]
 pub struct Vigil {
-    since: Duration,
+    awake_since: Duration,
+    changed_at: Duration,
+    /// The last change that may have given a server keys. One that only adds members does not.
+    shrunk_at: Duration,
+    /// The last change that a round has seen.
+    noted: Duration,
     ends: Duration,
     addresses: BTreeMap<Member, (Option<SocketAddr>, Duration)>,
 }
@@ -80,13 +87,21 @@ pub struct Vigil {
 impl Vigil {
     /// A client does this several times in each lease, and before each pass.
     pub fn keep(&mut self, has_same_members: bool, now: Duration) {
-        if !has_same_members || now >= self.ends {
-            self.since = now;
+        if now >= self.ends {
+            self.awake_since = now;
+        }
+        if !has_same_members {
+            self.changed_at = now;
         }
         self.ends = now + LEASE;
     }
 
     pub(super) fn note_addresses(&mut self, listed: &[Listed], now: Duration) {
+        let stayed = listed.iter().filter(|it| self.addresses.contains_key(&it.member)).count();
+        let has_grown = stayed == self.addresses.len() && stayed < listed.len();
+        if std::mem::replace(&mut self.noted, self.changed_at) != self.changed_at && !has_grown {
+            self.shrunk_at = self.changed_at;
+        }
         let noted = listed.iter().map(|it| {
             let address = it.addresses.first().copied();
             (
@@ -102,6 +117,12 @@ impl Vigil {
     }
 
     pub(super) fn since(&self, member: Member) -> Duration {
-        self.addresses.get(&member).map_or(self.since, |&(_, moved_at)| self.since.max(moved_at))
+        self.has_had_its_keys_since(member).max(self.changed_at)
+    }
+
+    /// Those keys that the last round's members give it.
+    pub(super) fn has_had_its_keys_since(&self, member: Member) -> Duration {
+        let moved_at = self.addresses.get(&member).map_or(Duration::ZERO, |&(_, at)| at);
+        self.awake_since.max(self.shrunk_at).max(moved_at)
     }
 }

@@ -4,10 +4,10 @@
 //! leave in a session which has not been checked for that, and whoever gave the call its address gets a [`Check`]. What must stay true: a check is made and
 //! answered with no lock held.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use lanebreak_proto::{Config, Failure, Held, HostId, Incarnation, Refusal};
+use lanebreak_proto::{Failure, Held, Incarnation, Refusal};
 
 use crate::error::out_of_reach;
 use crate::express::{Command, Partition, dialled};
@@ -19,16 +19,8 @@ const REFRESH_AFTER: Duration = Duration::from_secs(30);
 /// A name's records may lag behind a restart. So it is then looked up after a quarter of the time since, but at least this.
 const MIN_REFRESH_AFTER: Duration = Duration::from_millis(200);
 
-/// For how long a cache may give a record that has been changed. Kubernetes' name server keeps one for this long.
-const STALE_FOR: Duration = Duration::from_secs(30);
 /// A server's clock may gain `1 / DRIFT_PARTS` on ours.
 const DRIFT_PARTS: u32 = 1_000;
-
-/// Gives a server that has just begun to listen at `ip` what its callers' checks need.
-pub(crate) fn describe_host(config: &mut Config, ip: IpAddr) {
-    config.host = HostId::of(&rustix::system::uname().nodename().to_string_lossy());
-    config.first_ips = if ip.is_unspecified() { lanebreak_udp::own_ips() } else { vec![ip.to_canonical()] };
-}
 
 /// Answers a check, now or later.
 pub(crate) type Checker = Box<dyn FnOnce(Check) + Send>;
@@ -88,8 +80,6 @@ struct Known {
     seen_at: Instant,
     /// It has followed another at that address.
     is_successor: bool,
-    /// The name is its host's own, as that of a StatefulSet's pod is.
-    is_named: bool,
 }
 
 /// Which lookups speak for a process, by the time at which they began.
@@ -98,49 +88,43 @@ pub(crate) struct Arrival {
     pub address: SocketAddr,
     /// It is known to have had the address from then on.
     pub since: Instant,
-    /// Later than that if it runs on another host than the one named, since a record that leads to it is then likely to be stale.
-    pub believed_from: Instant,
-}
-
-impl Arrival {
-    pub const WHY_DOUBTED: &str =
-        "its address has just passed to a host of another name, so its record seems out of date";
+    /// And from then on by its own word. That counts only if no lookup can tell, since an address can float away and back.
+    pub claimed: Instant,
 }
 
 impl Occupant {
-    /// Takes note of the process that a call by `name` is held for.
-    pub fn meet(&mut self, name: &str, check: &Check) -> Arrival {
-        let (Held { peer: address, incarnation, tenant, .. }, seen_at) = (check.held, check.opened_at());
-        let by_its_word =
-            tenant.and_then(|it| seen_at.checked_sub(it.tenure - it.tenure / DRIFT_PARTS)).unwrap_or(seen_at);
+    /// Takes note of the process that a call is held for.
+    pub fn meet(&mut self, check: &Check) -> Arrival {
+        let (Held { peer: address, incarnation, tenure, .. }, seen_at) = (check.held, check.opened_at());
+        let claimed = seen_at.checked_sub(tenure - tenure / DRIFT_PARTS).unwrap_or(seen_at);
         let mut before = self.0.as_mut().filter(|known| known.arrival.address == address);
         if let Some(known) = before.take_if(|known| known.incarnation == incarnation) {
-            known.seen_at = known.seen_at.max(seen_at);
-            if !known.is_successor && by_its_word < known.arrival.since {
-                known.arrival = Arrival { address, since: by_its_word, believed_from: by_its_word };
+            (known.seen_at, known.arrival.since) =
+                (known.seen_at.max(seen_at), known.arrival.since.min(seen_at));
+            if !known.is_successor {
+                known.arrival.claimed = known.arrival.claimed.min(claimed);
             }
             return known.arrival;
         }
-        let (is_successor, is_named) = (
-            before.is_some(),
-            tenant.map_or(before.as_ref().is_some_and(|it| it.is_named), |it| it.host == HostId::of(name)),
-        );
-        let is_doubted = !is_named
-            && before.is_some_and(|it| {
-                it.is_named || (it.arrival.since..it.arrival.believed_from).contains(&seen_at)
-            });
-        // An address can float away from a process and back.
-        let since = if is_successor { seen_at } else { by_its_word };
-        let arrival =
-            Arrival { address, since, believed_from: if is_doubted { since + STALE_FOR } else { since } };
-        self.0 = Some(Known { incarnation, arrival, seen_at, is_successor, is_named });
+        let is_false = before.as_ref().is_some_and(|known| claimed < known.seen_at);
+        let arrival = Arrival { address, since: seen_at, claimed: if is_false { seen_at } else { claimed } };
+        self.0 = Some(Known { incarnation, arrival, seen_at, is_successor: before.is_some() });
         arrival
+    }
+
+    /// Returns whether a process claims to be older than a lookup that began at `as_of`, and if so believes it from now on.
+    pub fn take_its_word(&mut self, arrival: Arrival, as_of: Instant) -> bool {
+        let is_older = arrival.claimed <= as_of;
+        if let Some(known) = self.0.as_mut().filter(|it| is_older && it.arrival.since == arrival.since) {
+            known.arrival.since = arrival.claimed;
+        }
+        is_older
     }
 
     /// No session with `address` that was opened by this time needs a check, if a lookup that began at `as_of` gave it.
     pub fn cleared_until(&self, address: SocketAddr, as_of: Instant) -> Option<Instant> {
         let Known { arrival, seen_at, .. } = self.0.as_ref()?;
-        (arrival.address == dialled(address) && arrival.believed_from <= as_of).then_some(*seen_at)
+        (arrival.address == dialled(address) && arrival.since <= as_of).then_some(*seen_at)
     }
 
     /// When a name that was looked up at this time is due again.

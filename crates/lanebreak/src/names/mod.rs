@@ -19,7 +19,7 @@ use std::sync::{Arc, PoisonError, RwLock, mpsc};
 
 use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Time};
 
-pub(crate) use self::check::{Arrival, Check, Checker, Occupant, describe_host};
+pub(crate) use self::check::{Arrival, Check, Checker, Occupant};
 use self::lookups::Lookups;
 pub(crate) use self::lookups::MAX_LOOKUPS;
 pub(crate) use self::name::Name;

@@ -12,7 +12,6 @@ use super::lookups::Lookups;
 use super::reachable::{self, Miss, too_slow};
 use super::{Arrival, Check, Checker, Occupant, Resolver};
 use crate::clock::Clock;
-use crate::error::unresolved;
 use crate::express::{Lanes, dialled};
 use crate::found::{Found, RoleFrom};
 use crate::slot::{Failover, Slot};
@@ -103,26 +102,24 @@ impl Name {
         needs_lookup
     }
 
-    /// If the call `has_waited` for this answer, a server that welcomes its first hello has the benefit of that round trip.
-    /// Else one that started just before the lookup would cost a second one.
     fn found(self: &Arc<Self>, state: &State, address: SocketAddr, has_waited: bool) -> Found {
         let name = self.clone();
-        let checker: Checker = Box::new(move |mut check| {
-            let doubt = check.held.prompt_rtt.filter(|_| has_waited);
-            if let Some((tenant, rtt)) = check.held.tenant.as_mut().zip(doubt) {
-                tenant.tenure += rtt + TENURE_STEP;
-            }
-            name.check(check);
-        });
+        let checker: Checker = Box::new(move |check| name.check(check, has_waited));
         let cleared_until = state.as_of.and_then(|as_of| state.occupant.cleared_until(address, as_of));
         Found { address, lookup: Some((cleared_until, checker)), role: RoleFrom::Name(self.text.clone()) }
     }
 
     /// Answers a held call, once the name has been looked up with its server in place.
-    fn check(self: Arc<Self>, check: Check) {
+    ///
+    /// A lookup that it `has_waited` for will do, if the server answered the first hello and was up by then. Else a first call would take two.
+    fn check(self: Arc<Self>, mut check: Check, has_waited: bool) {
+        let rtt = check.held.prompt_rtt.filter(|_| has_waited);
+        check.held.tenure += rtt.map_or(Duration::ZERO, |rtt| rtt + TENURE_STEP);
         let mut state = self.state();
-        let arrival = state.occupant.meet(&self.text, &check);
-        if let Some((address, _)) = state.address.filter(|&(address, _)| state.speaks_for(arrival, address)) {
+        let arrival = state.occupant.meet(&check);
+        let is_confirmed =
+            Some(arrival.since) <= state.as_of || rtt.is_some() && state.takes_word_of(arrival);
+        if let Some((address, _)) = state.address.filter(|_| is_confirmed) {
             let found = self.found(&state, address, false);
             drop(state);
             return check.answer(Ok(found));
@@ -130,7 +127,7 @@ impl Name {
         let (now, slot) = (check.partition.lanes().clock.now(), check.slot.clone());
         let until = slot.deadline() - (slot.deadline() - now) / TOO_LATE_PARTS;
         let waiting = Waiting::new(now, until, slot, |found| check.answer(found));
-        state.calls.push(Waiting { held_for: Some(arrival), stale_at: Time::NEVER, ..waiting });
+        state.calls.push(Waiting { held_for: Some(arrival), ..waiting });
         if let Some(lookups) = self.lookups.upgrade().filter(|_| !state.looking) {
             state.looking = true;
             drop(state);
@@ -205,11 +202,12 @@ impl Name {
         let calls = Vec::from_iter(state.calls.extract_if(.., is_served));
         let (listeners, goes_on) = (std::mem::take(&mut state.listeners), !state.calls.is_empty());
         (state.address, state.looking) = (chosen.as_ref().ok().map(|&it| (it, Instant::now())), goes_on);
-        let verdict = |call: &Waiting| match (chosen.clone()?, call.held_for) {
-            (address, Some(arrival)) if !state.speaks_for(arrival, address) => {
-                Err(found.clone().err().unwrap_or_else(|| unresolved(&self.text, Arrival::WHY_DOUBTED)))
+        let verdict = |call: &Waiting| {
+            let address = chosen.clone()?;
+            match (&found, call.held_for) {
+                (Err(failure), Some(arrival)) if !state.takes_word_of(arrival) => Err(failure.clone()),
+                _ => Ok(self.found(&state, address, found.is_ok())),
             }
-            (address, _) => Ok(self.found(&state, address, found.is_ok())),
         };
         let verdicts = Vec::from_iter(calls.iter().map(verdict));
         drop(state);
@@ -219,17 +217,22 @@ impl Name {
     }
 
     /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed. Sends those
-    /// that are not held by the last answer, once one of them has waited long enough for a new one.
+    /// that it can speak for by the last answer, once one of them has waited long enough for a new one.
     pub(super) fn expire(self: &Arc<Self>, lanes: &Lanes) {
         let (now, is_closed, mut state) = (lanes.clock.now(), lanes.is_closed(), self.state());
         state.listeners.retain(|&(_, deadline)| now < deadline);
         let stale = state.stale_address().filter(|_| state.calls.iter().any(|call| now >= call.stale_at));
         state.address = stale.map(|address| (address, Instant::now())).or(state.address);
-        let stale_for = |call: &Waiting| stale.filter(|_| call.held_for.is_none());
+        let as_of = state.as_of;
+        let stale_for =
+            |call: &Waiting| stale.filter(|_| call.held_for.is_none_or(|it| Some(it.claimed) <= as_of));
         let is_over = |call: &mut Waiting| {
             stale_for(call).is_some() || is_closed || now >= call.deadline || call.slot.is_cancelled()
         };
         let over = Vec::from_iter(state.calls.extract_if(.., is_over));
+        over.iter()
+            .filter_map(|call| stale.and(call.held_for))
+            .for_each(|arrival| _ = state.takes_word_of(arrival));
         let found = Vec::from_iter(over.iter().map(|call| Some(self.found(&state, stale_for(call)?, false))));
         drop(state);
         for (Waiting { slot, resume, .. }, found) in over.into_iter().zip(found) {
@@ -266,10 +269,8 @@ impl State {
         (Instant::now() <= self.occupant.refresh_at(asked_at)).then_some(address)
     }
 
-    /// Whether the last answer may send a call to `address`, if that is held for this `arrival`.
-    fn speaks_for(&self, arrival: Arrival, address: SocketAddr) -> bool {
-        Some(if dialled(address) == arrival.address { arrival.believed_from } else { arrival.since })
-            <= self.as_of
+    fn takes_word_of(&mut self, arrival: Arrival) -> bool {
+        self.as_of.is_some_and(|as_of| self.occupant.take_its_word(arrival, as_of))
     }
 
     fn stale_address(&self) -> Option<SocketAddr> {

@@ -1,8 +1,8 @@
 //! The roles that have been given to addresses and names.
 //!
 //! Each guard *claims* some addresses, and each service with a role claims its members. What must stay true: a claim keeps its
-//! rank while its guard's others change, and one for a member that has left outranks no other. A service's claim counts only
-//! for a call that was addressed to just that, and never for one whose own name or service has led there.
+//! rank while its guard's others change, and one for a member that has left outranks no other. A service's claim never counts
+//! for a call through another service.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -56,6 +56,8 @@ pub(super) struct Claims {
     pub roles: Vec<String>,
     /// Oldest first.
     by_peer: FxHashMap<Addressee, Vec<Claim>>,
+    /// The services whose sources list nobody. Their last known members' addresses may have passed to anybody.
+    emptied: Vec<Claimant>,
     claimants: u64,
 }
 
@@ -94,7 +96,13 @@ impl Claims {
     }
 
     pub fn withdraw(&mut self, by: Claimant) -> bool {
+        self.set_emptied(by, false);
         self.remove(|claim| claim.by == by)
+    }
+
+    pub fn set_emptied(&mut self, by: Claimant, is_emptied: bool) {
+        self.emptied.retain(|&it| it != by);
+        self.emptied.extend(is_emptied.then_some(by));
     }
 
     /// Ends the claims for the members that have left `peer`.
@@ -111,9 +119,11 @@ impl Claims {
         Some(self.by_peer.get(peer)?.iter().max_by_key(|claim| claim.lapses_at.is_none())?.by.role)
     }
 
-    /// The role that the application has given to `address` itself.
-    pub fn guarded_role_of(&self, address: SocketAddr) -> Option<RoleId> {
-        Some(self.by_peer.get(&address.into())?.iter().rfind(|claim| !claim.by.is_service)?.by.role)
+    /// The role that the application has given to `address` itself. A plain name may also be another name of a service's member.
+    pub fn role_of_found(&self, address: SocketAddr, is_by_name: bool) -> Option<RoleId> {
+        let is_listed = |claim: &Claim| claim.lapses_at.is_none() && !self.emptied.contains(&claim.by);
+        let claims = self.by_peer.get(&address.into())?;
+        Some(claims.iter().rfind(|claim| !claim.by.is_service || is_by_name && is_listed(claim))?.by.role)
     }
 
     pub fn roles_by_peer(&self) -> impl Iterator<Item = (SocketAddr, RoleId)> {

@@ -48,6 +48,11 @@ impl RoleGuard {
         self.change(|claims| claims.claim(self.claimant, peers));
     }
 
+    pub(crate) fn set_emptied(&self, is_emptied: bool) {
+        // The partitions need not know.
+        self.change(|claims| (claims.set_emptied(self.claimant, is_emptied), false).1);
+    }
+
     /// Lets all of its peers lapse but the `members`. Returns when to do that again.
     pub(crate) fn retire(&self, members: &FxHashSet<Addressee>, now: Instant) -> Option<Instant> {
         self.change(|claims| claims.retire(self.claimant, members, now));
@@ -66,9 +71,9 @@ impl Lanes {
     }
 
     /// The role of a call whose name or service has none, and has led to `address`.
-    pub fn role_of_found(&self, address: SocketAddr) -> RoleId {
-        let guarded = || self.keyring.read_claims(|claims| claims.guarded_role_of(address));
-        self.keyring.has_claims().then(guarded).flatten().unwrap_or(RoleId::FIRST_KEY)
+    pub fn role_of_found(&self, address: SocketAddr, is_by_name: bool) -> RoleId {
+        let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, is_by_name));
+        self.keyring.has_claims().then(claimed).flatten().unwrap_or(RoleId::FIRST_KEY)
     }
 
     /// Learns that `peer` is a member of a service that has no role, so it must not be shown the key of one that it has left.

@@ -63,15 +63,16 @@ impl MembersCheck {
         };
         let member = &mut members.all[index];
         if member.is_at(peer) {
-            let arrival = member.occupant.meet(service.listing_name().unwrap_or(name), &self.check);
+            let arrival = member.occupant.meet(&self.check);
             let hurries = self.check.partition.lanes().clock.now() >= self.hurries_at;
-            let Some(verdict) =
-                member.lookup.as_mut().or(members.lookup.as_mut())?.speaks_for(arrival, hurries)
-            else {
+            let lookup = member.lookup.as_mut().or(members.lookup.as_mut())?;
+            let Some(verdict) = lookup.speaks_for(arrival, hurries) else {
                 service.wake_follower();
                 return None;
             };
-            if let Err(miss) = verdict {
+            if let Err(miss) = verdict
+                && !member.occupant.take_its_word(arrival, lookup.as_of)
+            {
                 (member.addresses, member.avoided_for) = (Err(miss), None);
             }
         }

@@ -79,7 +79,10 @@ impl Follower {
             list::checked(addresses.iter().map(SocketAddr::to_string)).map_err(|error| error.to_string())
         }));
         let found = found.map_err(Miss::from);
-        let roles = service.roles();
+        let mut roles = service.roles();
+        if matches!(found, Err(Miss::Denied(_))) {
+            roles.set_emptied(true);
+        }
         roles.admit(found.iter().flatten().copied());
         service.write().end_lookup(found.as_ref().err());
         found.ok()

@@ -51,11 +51,8 @@ impl Lookup {
     /// Whether the addresses speak for a process that has one of them. `None` until a lookup that began after its `arrival`
     /// has ended, or one hangs, or the call `hurries`.
     pub fn speaks_for(&mut self, arrival: Arrival, hurries: bool) -> Option<Result<(), Miss>> {
-        if arrival.believed_from <= self.as_of {
-            return Some(Ok(()));
-        }
         if arrival.since <= self.as_of {
-            return Some(Err(Miss::Failed(Arrival::WHY_DOUBTED.into())));
+            return Some(Ok(()));
         }
         if let Some((miss, _)) = self.miss.as_ref().filter(|(_, began_at)| arrival.since <= *began_at) {
             return Some(Err(miss.clone()));

@@ -13,31 +13,41 @@ use crate::RoleGuard;
 use crate::express::Lanes;
 use crate::roles::Addressee;
 
-/// One guard for each endpoint.
 #[derive(Default)]
-pub(super) struct Roles(Vec<RoleGuard>);
+pub(super) struct Roles {
+    /// One for each endpoint.
+    guards: Vec<RoleGuard>,
+    is_emptied: bool,
+}
 
 impl Roles {
     /// Returns each endpoint's role.
     pub fn add(&mut self, guard: RoleGuard) -> Vec<(Weak<Lanes>, RoleId)> {
-        self.0.retain(|known| known.lanes().strong_count() > 0 && !known.lanes().ptr_eq(guard.lanes()));
-        self.0.push(guard);
-        self.0.iter().map(|guard| (guard.lanes().clone(), guard.role())).collect()
+        self.guards.retain(|known| known.lanes().strong_count() > 0 && !known.lanes().ptr_eq(guard.lanes()));
+        guard.set_emptied(self.is_emptied);
+        self.guards.push(guard);
+        self.guards.iter().map(|guard| (guard.lanes().clone(), guard.role())).collect()
     }
 
     /// Takes addresses or names that members are about to have.
     pub fn admit(&self, peers: impl IntoIterator<Item: Into<Addressee>>) {
         let peers = Vec::from_iter(peers.into_iter().map(Into::into));
-        self.0.iter().for_each(|guard| guard.add(&peers));
+        self.guards.iter().for_each(|guard| guard.add(&peers));
+    }
+
+    /// Takes whether the source lists nobody.
+    pub fn set_emptied(&mut self, is_emptied: bool) {
+        self.is_emptied = is_emptied;
+        self.guards.iter().for_each(|guard| guard.set_emptied(is_emptied));
     }
 
     /// Lets all addresses lapse but those of the `members`. Returns how long it is until the next does.
     pub fn retire(&self, members: impl FnOnce() -> Vec<Addressee>, now: Instant) -> Duration {
-        if self.0.is_empty() {
+        if self.guards.is_empty() {
             return Duration::MAX;
         }
         let members = FxHashSet::from_iter(members());
-        self.0
+        self.guards
             .iter()
             .filter_map(|guard| guard.retire(&members, now))
             .min()

@@ -5,7 +5,6 @@ use std::process::Command;
 use hickory_resolver::proto::op::ResponseCode;
 use lanebreak::{Bytes, Endpoint, Failure, Outcome, Refusal, Service, Target, ToPeer};
 use lanebreak_test_support::{expect_failure, in_own_network};
-use nix::sched::CloneFlags;
 
 use crate::name_server::{NameServer, Reply, SystemFile};
 use crate::{caller, eventually, key_of, old_server_at, server_at, silent_peer, who};
@@ -304,41 +303,42 @@ fn an_old_server_that_is_given_a_floating_address_is_new_there() {
     });
 }
 
-/// A server at 127.0.0.2, on a host with this name.
-fn server_on(host: &'static str) -> Endpoint {
-    let start = move || {
-        nix::sched::unshare(CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWNS).unwrap();
-        // It must not find its predecessor's watermarks.
-        assert!(Command::new("mount").args("-t tmpfs tmpfs /dev/shm".split(' ')).status().unwrap().success());
-        rustix::system::sethostname(host.as_bytes()).unwrap();
-        server_at("127.0.0.2:7400", host)
-    };
-    std::thread::spawn(start).join().unwrap()
-}
-
 #[test]
-fn a_stale_record_of_a_hosts_own_name_does_not_lead_to_another_host() {
+fn a_servers_age_does_not_stand_in_for_a_lookup_while_the_resolver_answers() {
     in_own_network(|| {
-        NameServer::start(300).list([2]);
-        let (mut server, ways) = (server_on("kv-0"), ThreeWays::new());
+        let (names, _stranger) = (NameServer::start(300), old_server_at("127.0.0.2:7400", "a stranger"));
+        names.list([2]);
+        let (ways, _moved) = (ThreeWays::new(), server_at("127.0.0.3:7400", "kv-0"));
+        ways.1.resolve(ThreeWays::NAME).unwrap();
+        names.list([3]);
         assert!(ways.all_reach("kv-0"));
-        for host in ["kv-0", "kv-1", "kv-2", "kv-0"] {
-            close(&server, &ways.1);
-            server = server_on(host);
-            if host == "kv-0" { assert!(ways.all_reach(host)) } else { ways.assert_none_runs() }
-        }
     });
 }
 
 #[test]
-fn a_stale_record_of_any_other_name_does_not_lead_to_a_stranger() {
+fn a_server_that_restarted_before_the_last_good_answer_outlives_the_resolver() {
+    in_own_network(|| {
+        let (names, caller, old) = (NameServer::start(300), caller(), server_at("127.0.0.2:7400", "old"));
+        names.list([2]);
+        assert_eq!(who(&caller, ThreeWays::NAME).unwrap(), "old");
+        close(&old, &caller);
+        let _new = old_server_at("127.0.0.2:7400", "new");
+        caller.resolve(ThreeWays::NAME).unwrap();
+        *names.addresses.lock().unwrap() = None;
+        assert_eq!(who(&caller, ThreeWays::NAME).unwrap(), "new");
+    });
+}
+
+#[test]
+fn a_stale_record_does_not_lead_to_a_stranger() {
     in_own_network(|| {
         let names = NameServer::start(300);
         names.list([2]);
-        let (server, ways) = (server_on("pod-a"), ThreeWays::new());
+        let (server, ways) = (server_at("127.0.0.2:7400", "pod-a"), ThreeWays::new());
         assert!(ways.all_reach("pod-a"));
         close(&server, &ways.1);
-        let (_stranger, _moved) = (server_on("pod-b"), server_at("127.0.0.3:7400", "moved"));
+        let (_stranger, _moved) =
+            (server_at("127.0.0.2:7400", "pod-b"), server_at("127.0.0.3:7400", "moved"));
         expect_failure("bug-a-stale-record-lets-a-stranger-be-called", "pod-b", || ways.assert_none_runs());
         names.list([3]);
         eventually("calls follow the name again", || ways.all_reach("moved"));

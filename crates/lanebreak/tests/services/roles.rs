@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use lanebreak::{Endpoint, Handler, Key, Keys, Service, ToPeer};
 
+use crate::name_server::SystemFile;
 use crate::{eventually, silent_peer, who};
 
 /// It holds three roles' keys, and its method `who` answers with the caller's role.
@@ -83,11 +84,11 @@ fn a_service_without_a_role_shows_the_first_key_though_another_still_lists_its_m
 }
 
 #[test]
-fn a_name_has_the_role_of_a_service_that_lists_it_and_not_of_one_that_lists_its_address() {
+fn a_name_has_the_role_of_a_service_that_lists_it_or_else_of_one_that_lists_its_address() {
     let (caller, server) = (endpoint(), endpoint());
     let name = format!("localhost:{}", server.address().port());
     let _weights = service_as("weights", &caller, server.address());
-    assert_eq!(who(&caller, &name).unwrap(), "admin");
+    assert_eq!(who(&caller, &name).unwrap(), "weights");
     let kv = Service::new([&name]).unwrap();
     kv.call_as(&caller, "kv").unwrap();
     let _newer = service_as("weights", &caller, server.address());
@@ -100,16 +101,28 @@ fn what_goes_on_by_address_keeps_the_key_of_its_name_or_service() {
     let _weights = service_as("weights", &caller, server.address());
     let (kv, name) =
         (Service::new([server.address()]).unwrap(), format!("localhost:{}", server.address().port()));
-    for began in [caller.in_role_of(kv.any()), caller.in_role_of(name)] {
-        assert_eq!(who(&began.in_role_of(server.address()), server.address()).unwrap(), "admin");
+    for (began, role) in [(caller.in_role_of(kv.any()), "admin"), (caller.in_role_of(name), "weights")] {
+        assert_eq!(who(&began.in_role_of(server.address()), server.address()).unwrap(), role);
     }
 }
 
 #[test]
-fn an_address_that_was_given_a_role_keeps_it_whatever_roleless_name_or_service_leads_there() {
+fn an_address_that_was_given_a_role_keeps_it_whatever_roleless_service_leads_there() {
     let (caller, server) = (endpoint(), endpoint());
     let _guard = caller.call_as("kv", [server.address()]).unwrap();
     let _weights = service_as("weights", &caller, server.address());
     assert_eq!(who(&caller, Service::new([server.address()]).unwrap().any()).unwrap(), "kv");
-    assert_eq!(who(&caller, format!("localhost:{}", server.address().port())).unwrap(), "kv");
+}
+
+#[test]
+fn a_name_does_not_take_the_role_of_a_service_that_has_been_scaled_to_zero() {
+    lanebreak_test_support::in_own_network(|| {
+        let (hosts, caller, server) = (SystemFile::hosts("127.0.0.1 weights kv"), endpoint(), endpoint());
+        let [weights, kv] = ["weights", "kv"].map(|host| format!("{host}:{}", server.address().port()));
+        let weights = Service::dns(&weights).unwrap();
+        weights.call_as(&caller, "weights").unwrap();
+        hosts.write("127.0.0.1 kv");
+        eventually("the name has the first key", || who(&caller, &kv).unwrap() == "admin");
+        assert_eq!(weights.members().len(), 1);
+    });
 }

@@ -159,8 +159,8 @@ pub struct Held {
     pub incarnation: Incarnation,
     /// When the session was opened.
     pub opened_at: Time,
-    /// What the server said of itself then.
-    pub tenant: Option<crate::Tenant>,
+    /// For how long the server had had its address by then, by its own word.
+    pub tenure: Duration,
     /// How long the session's first hello took, if that is the one which was answered.
     pub prompt_rtt: Option<Duration>,
 }

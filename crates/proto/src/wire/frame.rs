@@ -170,6 +170,10 @@ impl Reading {
         Self(((time.0 / 1_000) as u32).into())
     }
 
+    pub fn since_last_wrap(self) -> Duration {
+        Duration::from_micros(self.0.get().into())
+    }
+
     /// How long after `other` it is, or zero.
     pub fn since(self, other: Self) -> Duration {
         let micros = self.0.get().wrapping_sub(other.0.get()).cast_signed();

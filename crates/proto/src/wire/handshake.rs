@@ -12,7 +12,6 @@ use super::frame::Reading;
 use super::terms::RawTerms;
 use super::{Features, Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
-use crate::tenant::{HostId, Tenant};
 use crate::units::{Seq, WireAddress};
 
 /// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer them.
@@ -70,6 +69,13 @@ pub(crate) struct Welcome {
     pub terms: RawTerms,
 }
 
+impl Welcome {
+    /// The server has had the address for at least this long, by its own word (rule S10). A clock starts with its server.
+    pub fn tenure(&self) -> Duration {
+        self.succession.tenure().unwrap_or(self.clock.since_last_wrap())
+    }
+}
+
 /// What a server knows of the hello's previous session, and what its own successor will know of this one (rule S8).
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
@@ -77,26 +83,21 @@ pub(crate) struct Succession(U64);
 
 impl Succession {
     const IS_KEPT: u64 = 1 << 62;
-    /// Puts what follows above any call's number. That is a [`Tenant`], unless the next bit is set too.
+    /// Puts what follows above any call's number. That is a tenure in milliseconds, unless the next bit is set too.
     const NO_WATERMARK: u64 = 1 << 61;
-    const NO_TENANT: u64 = 1 << 60;
-    const TENURE_BITS: u32 = 60 - HostId::BITS;
-    const MAX_TENURE: u64 = (1 << Self::TENURE_BITS) - 1;
+    const NO_TENURE: u64 = 1 << 60;
 
-    /// A watermark takes the `tenant`'s place. It says by itself that the server is new, and on its predecessor's host.
-    pub fn new(is_kept: bool, watermark: Option<Seq>, tenant: Tenant) -> Self {
-        let millis = tenant.tenure.as_millis().min(Self::MAX_TENURE.into()) as u64;
-        let tenant = Self::NO_WATERMARK | u64::from(tenant.host.0) << Self::TENURE_BITS | millis;
-        let rest = watermark.map(|seq| seq.0).filter(|&seq| seq < Self::NO_WATERMARK).unwrap_or(tenant);
+    /// A watermark takes the `tenure`'s place.
+    pub fn new(is_kept: bool, watermark: Option<Seq>, tenure: Duration) -> Self {
+        let tenure = Self::NO_WATERMARK | tenure.as_millis().min((Self::NO_TENURE - 1).into()) as u64;
+        let rest = watermark.map(|seq| seq.0).filter(|&seq| seq < Self::NO_WATERMARK).unwrap_or(tenure);
         Self((if is_kept { Self::IS_KEPT | rest } else { rest }).into())
     }
 
-    pub fn tenant(self) -> Option<Tenant> {
+    pub fn tenure(self) -> Option<Duration> {
         let bits = self.0.get();
-        (bits & (Self::NO_WATERMARK | Self::NO_TENANT) == Self::NO_WATERMARK).then(|| Tenant {
-            host: HostId::from_low_bits(bits >> Self::TENURE_BITS),
-            tenure: Duration::from_millis(bits & Self::MAX_TENURE),
-        })
+        (bits & (Self::NO_WATERMARK | Self::NO_TENURE) == Self::NO_WATERMARK)
+            .then(|| Duration::from_millis(bits % Self::NO_TENURE))
     }
 
     /// Whether the server keeps a watermark of the welcomed session.

@@ -14,6 +14,10 @@ use super::{HEARTBEAT, LEASE};
 
 const SOURCES: [Source; 3] = [Source::Service, Source::Names, Source::Addresses];
 
+/// Those that show an open bug.
+const OPEN_WALKS: [(u64, Source, bool); 2] =
+    [(3_535, Source::Addresses, true), (97_272, Source::Names, false)];
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     /// Paused or cut off, for one phase.
@@ -220,7 +224,7 @@ fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String
 }
 
 fn check_walks(seeds: std::ops::Range<u64>, source: Source, is_anchored: bool) {
-    let hits = seeds.clone().map(|seed| {
+    let hits = seeds.clone().filter(|&seed| !OPEN_WALKS.contains(&(seed, source, is_anchored))).map(|seed| {
         walk(seed, source, is_anchored).unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"))
     });
     assert!(hits.sum::<usize>() > 100 * seeds.count(), "it is safe only because it misses");
@@ -247,15 +251,12 @@ fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
 }
 
 #[test]
-fn clients_that_begin_a_cache_at_once_with_different_lists_get_no_stale_hit() {
-    let result = walk(3_535, Source::Addresses, true);
-    lanebreak_test_support::expect_failure(
-        "bug-cache-clients-that-share-no-server-keep-old-values",
-        "a stale value",
-        || {
-            result.unwrap();
-        },
-    );
+fn fixed_lists_that_count_as_two_caches_get_no_stale_hit() {
+    for (seed, source, is_anchored) in OPEN_WALKS {
+        let (result, bug) =
+            (walk(seed, source, is_anchored), "bug-cache-clients-that-share-no-server-keep-old-values");
+        lanebreak_test_support::expect_failure(bug, "a stale value", || _ = result.unwrap());
+    }
 }
 
 #[test]

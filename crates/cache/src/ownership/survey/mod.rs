@@ -14,7 +14,7 @@ use self::known::Known;
 use super::listing::{Attestation, Vigil};
 use super::messages::{News, Record, Term, Testimony, Update};
 use super::view::{Lineage, Seat};
-use super::{Agreement, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
+use super::{Agreement, HANDOVER, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
 
 /// Only other clients' claims can make a round this long.
 const MAX_PASSES: u64 = 16;
@@ -325,9 +325,12 @@ impl Survey {
     /// Rule 6. A round whose members are out of date attests nothing.
     fn attest(&self, round: &Round, server: &Known, now: Duration) -> Option<Attestation> {
         let since = server.own_seats().map(|seat| self.vigil.since(seat.member)).max()?;
+        let kept_since =
+            server.own_seats().map(|seat| self.vigil.has_had_its_keys_since(seat.member)).max()?;
         (since <= round.began && round.leaves_its_keys_to(server)).then(|| Attestation {
             as_of: server.status.now + (now - server.heard_at),
-            has_lasted: now - since,
+            has_lasted: now - kept_since,
+            is_settled: now - since >= HANDOVER,
         })
     }
 

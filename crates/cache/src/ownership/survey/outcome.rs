@@ -36,7 +36,7 @@ impl Survey {
             let Some(known) = round.holder(listed).and_then(|(run, _)| self.known.get_mut(&run)) else {
                 continue;
             };
-            let since = self.vigil.since(listed.member);
+            let since = self.vigil.has_had_its_keys_since(listed.member);
             let (floor, earlier) = (known.status.spell.floor, known.attested.filter(|it| it.0 == since));
             known.attested = Some((since.min(round.began), earlier.map_or(floor, |it| it.1.min(floor))));
         }
@@ -117,10 +117,10 @@ impl Survey {
         for teller in self.present() {
             for (view, remaining) in teller.views_just_left() {
                 match left.iter_mut().find(|(other, ..)| *other == view) {
-                    Some((_, longest, oldest)) => {
-                        *longest = remaining.max(*longest);
-                        *oldest = std::cmp::max_by_key(*oldest, teller, |it| it.term());
+                    Some(known) if teller.term() > known.2.term() => {
+                        *known = (view, remaining.max(known.1), teller)
                     }
+                    Some((_, longest, _)) => *longest = remaining.max(*longest),
                     None => left.push((view, remaining, teller)),
                 }
             }

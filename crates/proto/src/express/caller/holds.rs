@@ -29,7 +29,7 @@ impl<T> Caller<T> {
             peer: session.channel.peer,
             incarnation: session.incarnation,
             opened_at: session.opened_at,
-            tenant: session.tenant,
+            tenure: session.tenure,
             prompt_rtt: session.prompt_rtt,
         }));
         let peer = call.peer;

@@ -17,7 +17,6 @@ use crate::express::idle::tidy_at;
 use crate::express::return_address::ReturnAddress;
 use crate::path::Path;
 use crate::route::Route;
-use crate::tenant::Tenant;
 use crate::units::{SessionId, Time};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::Reading;
@@ -64,14 +63,18 @@ impl Server {
             None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
-        let tenure = self.later_addresses.tenure(now, to.ip(), &shared.config.first_ips);
-        let (channel, tenant) = (&self.sessions[&id].channel, Tenant { host: shared.config.host, tenure });
+        // Any other address may have floated here just now.
+        let ip = to.ip().to_canonical();
+        let is_our_own =
+            hello.server == to.into() && (ip.is_loopback() || shared.config.first_ips.contains(&ip));
+        let (channel, tenure) =
+            (&self.sessions[&id].channel, if is_our_own { now - Time(0) } else { Duration::ZERO });
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: self.incarnation,
-            succession: self.succession(id, hello, tenant),
+            succession: self.succession(id, hello, tenure),
             parameters: channel.ours,
             clock: Reading::of(now),
             features: hello.features.common(shared.config.features),
@@ -83,13 +86,13 @@ impl Server {
     }
 
     /// What a welcome to session `id` says of watermarks (rule S8).
-    fn succession(&self, id: SessionId, hello: &Hello, tenant: Tenant) -> Succession {
+    fn succession(&self, id: SessionId, hello: &Hello, tenure: Duration) -> Succession {
         let (previous, check) = (SessionId(hello.previous.get()), hello.previous_check.get());
         let inherited = self.common.watermarks.as_ref().and_then(|it| it.inherited(previous, check));
         Succession::new(
             self.common.watermarks.is_some() && self.sessions[&id].slot.is_some(),
             inherited,
-            tenant,
+            tenure,
         )
     }
 

@@ -32,7 +32,6 @@ use super::{Answer, RequestId, Shared, Watermarks};
 use crate::crypto::{TokenKey, Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
-use crate::tenant::LaterAddresses;
 use crate::timers::{TIMERS_PER_PASS, Timers};
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
@@ -98,7 +97,6 @@ pub(super) struct Server {
     timers: Timers<SessionId>,
     /// When each session that has been idle may be forgotten. Calls do not move these timers.
     expiries: Timers<SessionId>,
-    later_addresses: LaterAddresses,
     common: Common,
 }
 
@@ -113,7 +111,6 @@ impl Server {
             hello_order: VecDeque::new(),
             timers: Timers::default(),
             expiries: Timers::default(),
-            later_addresses: LaterAddresses::default(),
             common: Common::default(),
         }
     }
