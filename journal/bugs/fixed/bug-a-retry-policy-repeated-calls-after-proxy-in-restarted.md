@@ -14,6 +14,7 @@ The client's library makes that status when its connection breaks, and the new p
 
 A policy's retries have the header `grpc-previous-rpc-attempts`. For 150 s after a `proxy in` has died at its address, its successor ends those as `UNKNOWN`, which is what is known of them.
 It learns of the death from a file in `/dev/shm`, which each proxy locks, and removes after its drain.
+At first another user's file, which cannot be removed, counted anew at every start (relays-6). Now it does not count.
 
 | Also considered | Why not |
 |---|---|

@@ -4,7 +4,7 @@ Found as: an independent review, grpc-4 and relays-4
 
 Kind: Wrong answers
 
-Users see: If `proxy in` is killed, or paused past a client's keepalive, the client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches any proxy but a successor with the same address and `/dev/shm`.
+Users see: If `proxy in` is killed, or paused past a client's keepalive, the client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches any proxy but a successor with the same address, user and `/dev/shm`.
 
 ## How it showed
 

@@ -100,9 +100,9 @@ impl Succession {
 impl Predecessors {
     fn check(&mut self) -> &Self {
         for ended in self.marks.extract_if(.., |mark| mark.file.try_lock_shared().is_ok()) {
-            if ended.path.exists() {
+            // Another user's mark would stay, and count again at every start.
+            if fs::remove_file(ended.path).is_ok() {
                 self.last_death = Some(Instant::now());
-                let _ = fs::remove_file(ended.path);
             }
         }
         self

@@ -48,3 +48,13 @@ async fn a_brief_successor_does_not_hide_a_death() {
     begin(&folder).end();
     assert!(!takes_retries(&begin(&folder)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_cannot_be_removed_does_not_count() {
+    let folder = tempdir().unwrap();
+    let (Succession { own, .. }, heir) = (begin(&folder), begin(&folder));
+    let path = own.unwrap().path;
+    // Not even root can unlink this.
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    assert!(takes_retries(&heir));
+}
