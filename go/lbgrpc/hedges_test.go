@@ -39,23 +39,20 @@ func TestAHedgedCallSucceedsThoughItsOtherHandlerFailsFirst(t *testing.T) {
 	}
 }
 
-func TestAHandlersErrorDoesNotWaitForABackupThatHasDied(t *testing.T) {
-	dying, failing, began := freeAddress(t), freeAddress(t), make(chan struct{})
-	endpoint := must(lanebreak.Open(dying, lanebreak.Config{GRPC: func(context.Context, *lanebreak.GRPCRequest) {
+func TestWithNoDeadlineAPeersErrorDoesNotWaitForEverForItsBackup(t *testing.T) {
+	stuck, failing, began := freeAddress(t), freeAddress(t), make(chan struct{})
+	serve(t, lbgrpc.NewServer(), stuck, func(ctx context.Context) error {
 		close(began)
-		<-t.Context().Done()
-	}}))
+		<-ctx.Done()
+		return nil
+	})
 	serve(t, lbgrpc.NewServer(), failing, func(context.Context) error {
 		<-began
-		endpoint.Close()
 		return status.Error(codes.NotFound, "")
 	})
-	// The leg itself would last for ten seconds.
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	if expect(ctx, t, over(t, lanebreak.At(failing).Or(dying)), codes.NotFound, ""); ctx.Err() != nil {
-		t.Error("it waited")
-	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(20*time.Second, cancel).Stop()
+	expect(ctx, t, over(t, lanebreak.At(failing).Or(stuck)), codes.NotFound, "")
 }
 
 func TestASlowMethodsBackupIsCalledAtOnceIfItsPeerIsDead(t *testing.T) {
@@ -76,7 +73,9 @@ func TestASlowMethodsBackupIsCalledAtOnceIfItsPeerIsDead(t *testing.T) {
 
 	length.Store(0)
 	began := time.Now()
-	if expect(t.Context(), t, client, codes.OK, ""); time.Since(began) > slow*3/8 {
+	ctx, cancel := context.WithTimeout(t.Context(), slow)
+	defer cancel()
+	if expect(ctx, t, client, codes.OK, ""); time.Since(began) > slow*3/8 {
 		t.Error("it took", time.Since(began))
 	}
 }

@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use http::HeaderMap;
 use lanebreak::{Bytes, Endpoint, Key, Peer, ToPeer};
 use lanebreak_grpc::unary::{self, Call};
@@ -44,4 +45,21 @@ fn a_call_that_has_begun_outlasts_a_flood_of_new_calls_at_its_client() {
     request.responder.respond(HeaderMap::new(), "late".into(), HeaderMap::new());
     let answer = calling.block_on(first).unwrap();
     assert_eq!(answer.message, ["late"], "{:?}", answer.trailers);
+}
+
+#[tokio::test]
+async fn slow_hedged_calls_share_the_pings_of_their_peer() {
+    const CALLS: u64 = 300;
+    let ((arrive, _unanswered), builder) = (mpsc::channel(), || Endpoint::builder().keys(Key::from([7; 32])));
+    let [peer, backup] = [arrive.clone(), arrive].map(|arrive| {
+        let server = unary::serve(1 << 20, move |request| _ = arrive.send(request));
+        builder().handle(unary::METHOD, server.handler()).bind("127.0.0.1:0").unwrap()
+    });
+    let (client, addresses) = (builder().bind("127.0.0.1:0").unwrap(), [peer.address(), backup.address()]);
+    // With such a deadline, each leg is one Lanebreak call, and one more to close it.
+    let (method, deadline) = ("/a.B/C".parse().unwrap(), Some(Instant::now() + Duration::from_millis(1_800)));
+    let call = Call { method, headers: HeaderMap::new(), message: Bytes::from_static(&[0; 5]), deadline };
+    join_all((0..CALLS).map(|_| unary::hedge(&call, &client, &addresses[0], &addresses[1]))).await;
+    let requests = peer.stats().counters.requests_dispatched;
+    assert!((1..3 * CALLS).contains(&requests), "{requests}");
 }

@@ -1,6 +1,6 @@
 # Go's gRPC calls were hedged by older rules than plain calls
 
-Found as: an independent review, apps-1 and apps-3
+Found as: an independent review, apps-1, apps-3, and relays-7 to relays-9
 
 ## How it showed
 
@@ -15,14 +15,23 @@ A whole gRPC call is hedged in `crates/grpc`, which lacked two fixes of the expr
 
 ## Fix
 
-Once both legs have begun, a backup's error waits for the peer, and the peer's for a backup that is not silent. A call pings its peer from 25 ms on, and calls its backup when a ping has had no answer for 250 ms.
+Once both legs have begun, an error waits for the other. One task pings a peer for all its calls. A call that is not yet late goes to its backup once the peer has been silent for an eighth of its time, but 0.2 to 0.9 s.
+
+A review of the first version found three faults, which are mended too:
+
+| Find | What happened | Now |
+|---|---|---|
+| relays-7 | Each call pinged for itself, and most of 8,000 slow calls timed out | The pings are shared |
+| relays-8 | With no deadline, the peer's error waited for ever for a stuck backup | It waits for as long as it took, and 1.9 s more |
+| relays-9 | A pause of 0.5 s sent all 400 running calls to the backup | A call that has the time sits that out |
 
 ## Test
 
-`go/lbgrpc/hedges_test.go`:
+`go/lbgrpc/hedges_test.go`, and `slow_hedged_calls_share_the_pings_of_their_peer`:
 
     scripts/test languages
+    cargo nextest run -p lanebreak-grpc share_the_pings
 
 ## Cost
 
-A slow hedged call costs about four pings a second. A call whose one handler has failed lasts as long as the other.
+A peer that has slow hedged calls gets 40 pings a second. A call whose one handler has failed lasts as long as the other.

@@ -1,6 +1,7 @@
 //! A unary call that has a backup. The whole call is hedged: that a server has answered one of a stream's Lanebreak calls
 //! says nothing of how the stream will end.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -8,26 +9,26 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use lanebreak::layers::HedgePolicy;
-use lanebreak::{CallError, Choice, Doubt, Endpoint, Failure, MAX_TIMEOUT, Outcome, Refusal, WithBackup};
-use tokio::time::{Instant, sleep};
+use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use super::legs::HedgeId;
+use super::watcher::Watcher;
 use super::{Answer, Call, Peer};
 use crate::status::outcome;
 
-/// A peer that does not answer a ping in this time is away, and the budget does not apply.
-const PING_TIMEOUT: Duration = Duration::from_millis(50);
-/// The same for a call that is not yet late. It is longer, since every slow call asks, on any path.
-const SILENT_AFTER: Duration = Duration::from_millis(250);
-/// A call that ends sooner costs no ping.
-const FIRST_PING_AFTER: Duration = Duration::from_millis(25);
+/// A peer that is silent for this long is away, and the budget does not apply to its late calls.
+const LATE_SILENCE: Duration = Duration::from_millis(50);
+/// The same for a call that is not yet late. One that has the time sits out a short pause.
+const EARLY_SILENCE: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(900);
+/// A call that ends sooner, and is not late, costs no ping.
+const WATCH_AFTER: Duration = Duration::from_millis(25);
 /// A hedge that the budget has denied asks again after as long as its call has taken, but no later than this.
 const MAX_RECHECK: Duration = Duration::from_millis(500);
 
 /// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first success
-/// wins. So does the peer's own error if the backup is silent.
-/// The outcome is "not executed" only if that is true of both.
+/// wins. The outcome is "not executed" only if that is true of both.
 pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
     let (began, id) = (Instant::now(), HedgeId::generate());
     let first = pin!(call.make_as(Some(id), endpoint, peer).map(Some));
@@ -39,10 +40,10 @@ pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer)
             Either::Left((Some(answer), _)) | Either::Right((Some(answer), _)) if is_success(&answer) => {
                 (Some(answer), None)
             }
-            Either::Left((Some(error), second)) if is_handlers(&error) => tokio::select! {
-                later = second => (Some(error), later),
-                () = falls_silent(endpoint, backup) => (Some(error), None),
-            },
+            // The backup may be stuck, and the call would have ended without one.
+            Either::Left((Some(error), second)) if is_handlers(&error) && call.deadline.is_none() => {
+                (Some(error), timeout(began.elapsed() + MAX_TIMEOUT, second).await.ok().flatten())
+            }
             Either::Left((answer, second)) => (answer, second.await),
             Either::Right((answer, first)) => (first.await, answer),
         },
@@ -110,38 +111,30 @@ async fn call_backup(
     Some(call.make_as(Some(id), endpoint, backup).await)
 }
 
-/// Returns once the backup may be called.
+/// Returns once the backup may be called: the call is late and the budget allows it, or its peer is silent.
 async fn needs_backup(call: &Call, endpoint: &Endpoint, peer: &Peer) {
-    tokio::select! {
-        () = is_late(call, endpoint, peer) => {}
-        () = falls_silent(endpoint, peer) => {}
-    }
-}
-
-/// Returns once `host` is suspect, or has not answered a ping in time. A refusal is an answer.
-async fn falls_silent(endpoint: &Endpoint, host: &Peer) {
-    let (pinger, mut pause) = (endpoint.fail_fast().with_timeout(SILENT_AFTER), FIRST_PING_AFTER);
-    loop {
-        sleep(pause).await;
-        if let Err(CallError {
-            failure: Failure::NotExecuted(Refusal::Unreachable) | Failure::Unknown(Doubt::TimedOut),
-            ..
-        }) = pinger.ping(host, "").await
-        {
-            return;
-        }
-        pause = SILENT_AFTER.min(2 * pause);
-    }
-}
-
-/// Returns once the call has taken longer than most, and the budget allows a second leg or does not apply.
-async fn is_late(call: &Call, endpoint: &Endpoint, peer: &Peer) {
     let (began, timeout) = (Instant::now(), call.time_left().unwrap_or(Duration::MAX));
     with_policy(endpoint, HedgePolicy::earn);
-    sleep(with_policy(endpoint, |policy| policy.delay()).min(timeout / 2)).await;
-    let pinger = endpoint.fail_fast().with_timeout(PING_TIMEOUT.min(timeout / 4));
-    while !with_policy(endpoint, HedgePolicy::try_spend) && pinger.ping(peer, "").await.is_ok() {
-        sleep(began.elapsed().min(MAX_RECHECK)).await;
+    let delay = with_policy(endpoint, |policy| policy.delay()).min(timeout / 2);
+    sleep(delay.min(WATCH_AFTER)).await;
+    let watcher = Watcher::of(endpoint, peer);
+    // How much longer the peer would have to be silent.
+    let short_of = |silence: Duration| silence.checked_sub(watcher.silence()).filter(|left| !left.is_zero());
+    while let Some(until_late) = delay.checked_sub(began.elapsed()) {
+        let Some(left) = short_of((timeout / 8).clamp(EARLY_SILENCE.start, EARLY_SILENCE.end)) else {
+            return;
+        };
+        sleep(left.min(until_late)).await;
+    }
+    while !with_policy(endpoint, HedgePolicy::try_spend)
+        && let Some(left) = short_of(LATE_SILENCE.min(timeout / 4))
+    {
+        sleep(if watcher.silence().is_zero() {
+            began.elapsed().min(timeout / 8).min(MAX_RECHECK)
+        } else {
+            left
+        })
+        .await;
     }
 }
 

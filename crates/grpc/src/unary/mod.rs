@@ -6,6 +6,7 @@ mod client;
 mod hedge;
 mod legs;
 mod server;
+mod watcher;
 
 use lanebreak::Method;
 
