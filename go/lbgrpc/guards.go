@@ -20,6 +20,10 @@ const lacksKey = "lbgrpc: a call by HTTP/2 has no key, and the server's AllowWit
 
 // admitWithoutKey is the tap handle of the HTTP/2 listener, so it comes before all of the user's code.
 func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
+	// From grpc-go 1.86 on, ServeHTTP asks it too. The bridge has admitted its own calls already.
+	if runOf(ctx) != nil {
+		return ctx, nil
+	}
 	if !s.allowsWithoutKey(call.FullMethodName) {
 		return nil, status.Error(codes.PermissionDenied, lacksKey)
 	}
