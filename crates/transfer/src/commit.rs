@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use lanebreak::MAX_TIMEOUT;
 
-use crate::{Draft, Version, lock, try_lock};
+use crate::error::Displaced;
+use crate::{Draft, TransferError, Version, lock, try_lock};
 
 /// A pusher asks again whenever a call has run out of time. One that has not for so long has gone.
 const GONE_AFTER: Duration = Duration::from_secs(5);
@@ -103,6 +104,15 @@ impl Decision {
         }
         *verdict = Verdict::Published(step()?);
         Ok(())
+    }
+
+    /// What an error of its commit means for the object.
+    pub fn explain(&self, error: io::Error) -> TransferError {
+        match self.published() {
+            _ if Displaced::is(&error) => TransferError::Displaced { reason: error.to_string() },
+            Some(_) => TransferError::Unsynced { reason: error.to_string() },
+            None => error.into(),
+        }
     }
 
     /// After an error, [`published`](Self::published) says whether the object is in place all the same.

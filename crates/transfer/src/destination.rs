@@ -9,7 +9,7 @@ use memmap2::MmapMut;
 
 use crate::descriptors::busy_if_short;
 use crate::divided::{Divided, Window};
-use crate::error::{AttemptError, Displaced, at_path};
+use crate::error::{AttemptError, at_path};
 use crate::file_draft::FileDraft;
 use crate::link::{Link, Pending};
 use crate::message::hash;
@@ -170,13 +170,12 @@ impl Destination for File {
 
     fn finish(&mut self, _: u64, link: &mut Link<'_>) -> Result<(), AttemptError> {
         let (decision, draft) = (link.controls.decision(), self.draft.take().expect(HAS_DRAFT).0);
-        link.at_commit(&decision, || decision.commit(draft))?.map_err(|error| match decision.published() {
-            Some(_) if Displaced::is(&error) => {
-                TransferError::Displaced { reason: at_path(&self.path, &error).to_string() }.into()
-            }
-            Some(_) => TransferError::Unsynced { reason: at_path(&self.path, &error).to_string() }.into(),
-            None if link.controls.is_cancelled() => TransferError::Cancelled.into(),
-            None => AttemptError::of_draft(error),
+        let here = |reason| format!("{}: {reason}", self.path.display());
+        link.at_commit(&decision, || decision.commit(draft))?.map_err(|error| match decision.explain(error) {
+            TransferError::Displaced { reason } => TransferError::Displaced { reason: here(reason) }.into(),
+            TransferError::Unsynced { reason } => TransferError::Unsynced { reason: here(reason) }.into(),
+            _ if link.controls.is_cancelled() => TransferError::Cancelled.into(),
+            error => AttemptError::of_draft(error),
         })
     }
 }

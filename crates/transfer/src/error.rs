@@ -111,6 +111,22 @@ pub(crate) enum ServerError {
 }
 
 impl ServerError {
+    /// For a push's draft that has failed, and is closed. The push begins again after a failure that may pass.
+    pub fn of_draft(error: impl Into<TransferError>) -> Self {
+        use io::ErrorKind::{Interrupted, StaleNetworkFileHandle, WouldBlock};
+        match error.into() {
+            TransferError::Unsynced { reason } => Self::Unsynced(reason),
+            TransferError::Displaced { reason } => Self::Displaced(reason),
+            TransferError::Local(error)
+                if is_shortage(&error)
+                    || matches!(error.kind(), StaleNetworkFileHandle | WouldBlock | Interrupted) =>
+            {
+                Self::Stale
+            }
+            error => Self::Other(error.to_string()),
+        }
+    }
+
     fn code(&self) -> u16 {
         match self {
             Self::NotFound => 404,
@@ -164,13 +180,13 @@ pub(crate) enum AttemptError {
 
 impl AttemptError {
     /// For an error of a pull's draft, which may only have to be opened anew.
-    pub fn of_draft(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StaleNetworkFileHandle {
-            Self::Stale
-        } else if is_shortage(&error) {
-            Self::Short(error)
-        } else {
-            error.into()
+    pub fn of_draft(error: impl Into<TransferError>) -> Self {
+        match error.into() {
+            TransferError::Local(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => {
+                Self::Stale
+            }
+            TransferError::Local(error) if is_shortage(&error) => Self::Short(error),
+            error => error.into(),
         }
     }
 }

@@ -22,28 +22,21 @@ use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload
 use crate::TransferError;
 use crate::commit::Decision;
 use crate::divided::Window;
+use crate::drains::Drains;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
-use crate::message::{
-    Header, IN_FULL, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb, encode,
-};
-use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
+use crate::headway::{Caller, Headway};
+use crate::message::{Header, IN_FULL, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
+use crate::ping::{PING_AFTER, Watch};
 use crate::route::{Location, Route, check_required_name};
-use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
+use crate::waiting::{MAX_WAIT, STALLED_AFTER};
 use crate::watchdog::{Duty, Watchdog};
 
-/// A long message that does not get through is refused shortly before its deadline. So a refusal that has taken this
-/// long is a timeout, and no proof of load.
-const LATE_REFUSAL: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
 /// A peer that has just restarted may be bound a moment before it is given its store. Under a policy it then forbids
 /// a transfer's calls, since only their handlers know which rights they need.
 const STORE_GRACE: Duration = Duration::from_millis(500);
-/// A peer that is shutting down may be restarting. It has as long to come back as one that went without a word.
-const RESTART_GRACE: Duration = PING_TIMEOUT;
 /// How long to wait when the peer gives no hint.
 const PAUSE: Duration = Duration::from_millis(50);
-/// A peer that is shutting down says so after each [`PAUSE`]. In a gap of several it may have restarted, unnoticed.
-const LONGEST_GAP_IN_A_DRAIN: Duration = PAUSE.saturating_mul(5);
 /// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
 /// [`STALLED_AFTER`] too.
 const MAX_ATTEMPTS: usize = 16;
@@ -88,22 +81,12 @@ pub(crate) struct Link<'a> {
     /// Only a transfer to or from a disk has one.
     pub watchdog: Option<Arc<Watchdog>>,
     pub watch: Watch,
-    /// Since when every call has been lost. It moves on by the time that is spent on refusals.
-    lost_since: Option<Instant>,
-    /// The peer's port that a call has found blocked since the last answer.
-    blocked_port: Option<u16>,
-    /// When the last call ended.
-    finished_at: Instant,
-    /// Since the last answer, if a call has failed.
-    waiting: Option<Waiting>,
+    headway: Headway,
     /// When an attempt last got further than any before it.
     furthest_at: Instant,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
-    /// From when to when the peer has kept saying that it is shutting down.
-    draining: Option<Range<Instant>>,
-    /// How many it may have been through since its last answer. On a long path, each refusal counts as one.
-    drains: usize,
+    drains: Drains,
 }
 
 impl<'a> Link<'a> {
@@ -140,14 +123,10 @@ impl<'a> Link<'a> {
             controls,
             waker,
             watchdog: None,
-            lost_since: None,
-            blocked_port: None,
-            finished_at: Instant::now(),
-            waiting: None,
+            headway: Headway::default(),
             furthest_at: Instant::now(),
             storeless_since: None,
-            draining: None,
-            drains: 0,
+            drains: Drains::default(),
         })
     }
 
@@ -245,7 +224,7 @@ impl<'a> Link<'a> {
                 Reply::Answer(answer) => return Ok(answer),
                 Reply::Later(pause) => {
                     // Both the request and its answer are short, so a refusal shows that the path is no obstacle.
-                    self.lost_since = None;
+                    self.headway.lost_since = None;
                     self.pause(pause)?
                 }
                 Reply::Lost => {}
@@ -264,46 +243,19 @@ impl<'a> Link<'a> {
             polls += 1;
             call.as_mut().poll(context)
         })?;
-        let was_refused_late = result.as_ref().is_err_and(is_shed) && began.elapsed() > LATE_REFUSAL;
-        let may_have_run = !matches!(result, Err(CallError { failure: Failure::NotExecuted(_), .. }));
-        let reply = self.judge(result, polls > 1);
-        let now = Instant::now();
-        let spent = now - std::mem::replace(&mut self.finished_at, now);
-        let inquire = |has_recovered| {
-            let inquiry = Inquiry { has_recovered, name: NameHash::of(self.name) };
-            self.endpoint.urgent().call(self.peer, OUTLOOK_METHOD, encode(&inquiry)).detached()
-        };
-        match reply {
-            Ok(Reply::Answer(_)) | Err(_) => {
-                if self.lost_since.take().is_some() && reply.is_ok() {
-                    drop(inquire(true));
-                }
-                (self.waiting, self.blocked_port) = (None, None);
-                return reply;
-            }
-            Ok(Reply::Later(_)) if !was_refused_late => {
-                self.lost_since = self.lost_since.map(|since| since + spent)
-            }
-            Ok(Reply::Later(_) | Reply::Lost) => _ = self.lost_since.get_or_insert(now),
+        let (failure, took) = (result.as_ref().err().map(|error| error.failure.clone()), began.elapsed());
+        let (reply, mut headway) = (self.judge(result, polls > 1), std::mem::take(&mut self.headway));
+        let reply = reply?;
+        match failure {
+            Some(failure) => headway.on_failure(self.caller(), &failure, took)?,
+            None => headway.on_gain(self.caller()),
         }
-        let waiting = self.waiting.get_or_insert_with(|| Waiting::new(now, self.is_push));
-        waiting.on_failure(may_have_run);
-        waiting.is_refused =
-            matches!(reply, Ok(Reply::Later(_))) && !was_refused_late && self.blocked_port.is_none();
-        if self.lost_since.is_some() {
-            waiting.on_loss(now);
-        }
-        match waiting.advise(now, || (inquire(false), self.endpoint.bulk_counters(self.peer))) {
-            Advice::Untried => {}
-            Advice::Crowded => self.lost_since = self.lost_since.map(|_| now),
-            Advice::GoOn if self.lost_since.is_none_or(|since| now <= since + STALLED_AFTER) => {}
-            Advice::GoOn | Advice::GiveUp => {
-                return Err(
-                    TransferError::Stalled { peer: self.peer, blocked_port: self.blocked_port }.into()
-                );
-            }
-        }
-        reply
+        self.headway = headway;
+        Ok(reply)
+    }
+
+    pub fn caller(&self) -> Caller<'_> {
+        Caller { endpoint: &self.endpoint, peer: self.peer, name: self.name, is_push: self.is_push }
     }
 
     pub fn pause(&mut self, length: Duration) -> Result<(), AttemptError> {
@@ -380,7 +332,7 @@ impl<'a> Link<'a> {
 
     /// Before another try at something on this host that is `busy`.
     pub fn pause_for_local(&mut self, busy: &io::Error) -> Result<(), AttemptError> {
-        if self.finished_at.elapsed() > MAX_WAIT {
+        if self.headway.finished_at.elapsed() > MAX_WAIT {
             let reason =
                 format!("{busy}; check for another transfer to that path, and the limit on open files");
             return Err(io::Error::new(io::ErrorKind::TimedOut, reason).into());
@@ -431,10 +383,8 @@ impl<'a> Link<'a> {
                 Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
                     return Ok(Reply::Later(*retry_after));
                 }
-                Failure::Executed(Fault::ResponseRefused) => return Ok(Reply::Later(PAUSE)),
-                Failure::NotExecuted(Refusal::Blocked { port })
-                | Failure::Executed(Fault::ResponseBlocked { port }) => {
-                    self.blocked_port = Some(*port);
+                Failure::NotExecuted(Refusal::Blocked { .. })
+                | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. }) => {
                     return Ok(Reply::Later(PAUSE));
                 }
                 Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
@@ -453,7 +403,7 @@ impl<'a> Link<'a> {
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a memory store or a folder (`serve_memory`, `serve_folder`)".into()));
                 }
-                Failure::NotExecuted(Refusal::Draining) if self.waits_for_drain() => {
+                Failure::NotExecuted(Refusal::Draining) if self.drains.may_wait() => {
                     return Ok(Reply::Later(PAUSE));
                 }
                 _ => return Err(TransferError::Call(error).into()),
@@ -463,17 +413,8 @@ impl<'a> Link<'a> {
         if has_just_come {
             self.watch.on_answer();
         }
-        (self.storeless_since, self.draining, self.drains) = (None, None, 0);
+        (self.storeless_since, self.drains) = (None, Drains::default());
         Ok(reply)
-    }
-
-    /// Learns that the peer is shutting down, and says whether it may still be back in time.
-    fn waits_for_drain(&mut self) -> bool {
-        let now = Instant::now();
-        let same = self.draining.take().filter(|said| now - said.end < LONGEST_GAP_IN_A_DRAIN);
-        self.drains += usize::from(same.is_none());
-        let began = self.draining.insert(same.map_or(now, |said| said.start)..now).start;
-        now - began < RESTART_GRACE && self.drains <= MAX_ATTEMPTS
     }
 
     fn on_server_error(&self, error: ServerError) -> Result<Reply, AttemptError> {
@@ -493,15 +434,6 @@ impl<'a> Link<'a> {
     pub fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
-}
-
-/// Whether a lane refused the call's request or its response.
-fn is_shed(error: &CallError) -> bool {
-    matches!(
-        error.failure,
-        Failure::NotExecuted(Refusal::Overloaded { .. } | Refusal::Blocked { .. })
-            | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. })
-    )
 }
 
 #[cfg(test)]

@@ -3,7 +3,8 @@ use std::net::UdpSocket;
 use lanebreak::{Handler, Key};
 
 use super::*;
-use crate::ping::PING_AFTER;
+use crate::drains::{LONGEST_GAP_IN_A_DRAIN, MAX_DRAINS, RESTART_GRACE};
+use crate::ping::PING_TIMEOUT;
 
 fn endpoint(key: &Key) -> Endpoint {
     Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap()
@@ -54,7 +55,7 @@ fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
     server.handle(METHOD, Handler::blocking(hang));
     let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
 
-    link.lost_since = Some(Instant::now() - STALLED_AFTER);
+    link.headway.lost_since = Some(Instant::now() - STALLED_AFTER);
     assert!(matches!(link.find(), Err(AttemptError::Failed(TransferError::Stalled { .. }))));
 }
 
@@ -84,7 +85,7 @@ fn a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again() {
     let mut link = Link::new(&client, &client.address().to_string(), "object", &controls).unwrap();
 
     let began = Instant::now() - RESTART_GRACE;
-    link.draining = Some(began..began + PAUSE);
+    link.drains.latest = Some(began..began + PAUSE);
     let refusal = CallError::new(None, Failure::NotExecuted(Refusal::Draining));
     assert!(matches!(link.judge(Err(refusal), true), Ok(Reply::Later(_))));
 }
@@ -118,7 +119,7 @@ fn a_draft_that_is_held_on_this_host_is_not_waited_for_for_ever() {
         (endpoint(&Key::generate()), Controls::default(), io::ErrorKind::WouldBlock.into());
     let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
     assert!(link.pause_for_local(&busy).is_ok());
-    link.finished_at -= MAX_WAIT;
+    link.headway.finished_at -= MAX_WAIT;
     assert!(matches!(link.pause_for_local(&busy), Err(AttemptError::Failed(TransferError::Local(_)))));
 }
 
@@ -131,10 +132,10 @@ fn a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are()
     for _ in 0..2 {
         let waits = (0..100).take_while(|_| {
             let last = Instant::now() - LONGEST_GAP_IN_A_DRAIN;
-            link.draining = Some(last..last);
+            link.drains.latest = Some(last..last);
             link.judge(Err(refusal()), true).is_ok()
         });
-        assert_eq!(waits.count(), MAX_ATTEMPTS);
+        assert_eq!(waits.count(), MAX_DRAINS);
         assert!(link.finish(ready_answer()).is_ok());
     }
 }

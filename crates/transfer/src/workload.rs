@@ -69,6 +69,23 @@ impl Workload {
         Work { workload: self, number, has_succeeded: false }
     }
 
+    /// Runs a request, and counts it.
+    pub fn run<T, E>(
+        &self,
+        peer: SocketAddr,
+        verb: Verb,
+        name: &str,
+        request: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut work = self.begin(peer, verb, name, Instant::now());
+        request().inspect(|_| work.has_succeeded = true)
+    }
+
+    /// Work on a whole folder, which outlasts any request, has got further.
+    pub fn note_step(&self) {
+        lock(&self.0).counts.served += 1;
+    }
+
     pub fn note_recovery(&self) {
         lock(&self.0).counts.recoveries += 1;
     }

@@ -22,6 +22,7 @@ use crate::message::Ticket;
 use crate::root::Root;
 use crate::scaffold::Scaffold;
 use crate::source::SETTLING_TIME;
+use crate::workload::Workload;
 
 const MAX_FOLDERS: usize = 16;
 /// A folder that nobody has asked about for so long makes way for another, and its survey stops.
@@ -31,6 +32,7 @@ const HOLD: Duration = Duration::from_millis(500);
 
 pub struct Catalog {
     root: Arc<Root>,
+    workload: Arc<Workload>,
     leases: Arc<Keeper>,
     shelf: Mutex<Shelf>,
     surveyed: Condvar,
@@ -71,9 +73,10 @@ impl Listed {
 }
 
 impl Catalog {
-    pub fn new(root: Arc<Root>) -> Self {
+    pub fn new(root: Arc<Root>, workload: Arc<Workload>) -> Self {
         Self {
             root,
+            workload,
             leases: Arc::default(),
             shelf: Mutex::default(),
             surveyed: Condvar::new(),
@@ -147,7 +150,11 @@ impl Catalog {
         let is_idle = |listed: &Listed| listed.path == path && listed.used_at.elapsed() > IDLE_AFTER;
         let is_abandoned =
             || lock(&self.shelf).folders.iter().any(is_idle) && *was_abandoned.get_or_init(|| true);
-        let result = self.survey(&path, earlier, &is_abandoned);
+        let stop = || {
+            self.workload.note_step();
+            is_abandoned()
+        };
+        let result = self.survey(&path, earlier, &stop);
         let mut shelf = lock(&self.shelf);
         // To the next survey the remains could look like a version. So those who wait for that are told too.
         let is_shrinking = matches!(result, Ok(None));

@@ -73,7 +73,7 @@ impl Acquaintances {
 pub struct Claim {
     pub host: SocketAddr,
     pub part: Part,
-    began: Instant,
+    pub began: Instant,
     late_at: Instant,
 }
 
@@ -147,8 +147,8 @@ impl Crowd {
         self.room(SPARE_PIECES, now) > 0
     }
 
-    pub fn waits_for_the_disk(&self) -> bool {
-        !self.unwritten.is_empty()
+    pub fn waits_for_the_source(&self) -> bool {
+        self.coming.iter().any(|claim| claim.host == self.source)
     }
 
     pub fn is_coming(&self, piece: usize, now: Instant) -> bool {

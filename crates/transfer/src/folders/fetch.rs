@@ -15,24 +15,23 @@ use futures_channel::oneshot;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
-use lanebreak::{CallError, Failure, Fault, MAX_TIMEOUT, Refusal, block_for};
+use lanebreak::{CallError, Failure, Fault, Refusal, block_for};
 
 use super::crowd::{Acquaintances, Claim, Crowd};
 use super::draft::Draft;
-use super::headway::Headway;
 use super::manifest::Part;
-use super::members::{JOIN_EVERY, join_interval};
+use super::members::join_interval;
 use super::parallel::hashing_threads;
 use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
+use crate::drains::Drains;
 use crate::error::AttemptError;
+use crate::headway::Headway;
 use crate::link::Link;
 use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
 use crate::{TransferError, lock};
 
 /// A cancellation is noticed within this long.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
-/// A source that is shutting down has as long to come back as a silent one, from the first call that it can have refused.
-const DRAINED_AFTER: Duration = PING_TIMEOUT.saturating_add(JOIN_EVERY);
 
 /// A piece to check and write, and where to say whether it was right.
 type Unchecked = (Part, Bytes, oneshot::Sender<io::Result<bool>>);
@@ -54,7 +53,7 @@ pub struct Fetch<'a> {
     headway: Headway,
     watch: Watch,
     served_at: Instant,
-    has_gained: bool,
+    drains: Drains,
     pub source_is_wrong: bool,
     /// Whether the source has last said that its folder may no longer be this version.
     pub is_outdated: Option<bool>,
@@ -63,7 +62,7 @@ pub struct Fetch<'a> {
 
 impl<'a> Fetch<'a> {
     pub fn new(link: &'a Link<'a>, draft: &'a Draft, acquaintances: Acquaintances) -> Self {
-        let (events, headway, has_gained, source_is_wrong, failed_write) = Default::default();
+        let (events, headway, drains, source_is_wrong, failed_write) = Default::default();
         let (crowd, watch, served_at) =
             (Crowd::new(link.peer).knowing(acquaintances), link.watch.clone(), Instant::now());
         Self {
@@ -74,7 +73,7 @@ impl<'a> Fetch<'a> {
             headway,
             watch,
             served_at,
-            has_gained,
+            drains,
             source_is_wrong,
             is_outdated: None,
             failed_write,
@@ -136,17 +135,15 @@ impl<'a> Fetch<'a> {
             let (mut events, rest) = (self.events.by_ref().chain(stream::pending()), self.crowd.rest(now));
             match block_for(pin!(events.next()), rest.min(CHECK_EVERY)).flatten() {
                 Some(Event::Joined(answer)) => {
-                    // A time in which this host was paused does not count.
-                    self.on_joined(answer, joined_at.elapsed().min(MAX_TIMEOUT))?;
+                    self.on_joined(answer)?;
                     // Hosts that start together meet soon.
                     let interval = join_interval(self.crowd.others);
                     pause = (2 * pause).clamp(interval / 8, interval);
                     (joined_at, is_joining) = (Instant::now(), false);
                 }
-                Some(Event::Offered(host, answer)) => self.on_offer(host, answer),
+                Some(Event::Offered(host, answer)) => self.on_offer(host, answer)?,
                 Some(Event::Sliced(claim, start)) => {
-                    self.has_gained = true;
-                    self.on_served();
+                    self.on_gain();
                     let claim = self.crowd.on_slice(claim, Instant::now());
                     self.fetch(claim, start);
                 }
@@ -159,7 +156,7 @@ impl<'a> Fetch<'a> {
                 }
                 Some(Event::Arrived(claim, Err(error))) => {
                     self.crowd.on_loss(claim, &error.failure, Instant::now());
-                    self.on_failure(claim.host, &error);
+                    self.on_failure(claim.host, &error, claim.began.elapsed())?;
                 }
                 Some(Event::Checked(claim, verdict)) => self.on_verdict(claim, verdict)?,
                 None => {}
@@ -167,7 +164,7 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    fn on_joined(&mut self, answer: Result<Bytes, CallError>, took: Duration) -> Result<(), AttemptError> {
+    fn on_joined(&mut self, answer: Result<Bytes, CallError>) -> Result<(), AttemptError> {
         match answer {
             Ok(answer) => {
                 self.watch.on_answer();
@@ -189,19 +186,26 @@ impl<'a> Fetch<'a> {
                     return Err(AttemptError::Stale);
                 }
                 Failure::NotExecuted(Refusal::Closed) => return Err(TransferError::Call(error).into()),
-                Failure::NotExecuted(Refusal::Draining) if self.served_at.elapsed() > DRAINED_AFTER => {
+                Failure::NotExecuted(Refusal::Draining) if !self.drains.may_wait() => {
                     return Err(TransferError::Call(error).into());
                 }
                 _ => {}
             },
         }
-        self.headway.has_met_load |= !self.crowd.asks_the_source || self.crowd.waits_for_the_disk();
-        Ok(self.headway.check(self.link.peer, std::mem::take(&mut self.has_gained), took)?)
+        if !self.crowd.waits_for_the_source() {
+            self.headway.on_wait(self.link.caller())?;
+        }
+        Ok(())
+    }
+
+    fn on_gain(&mut self) {
+        self.headway.on_gain(self.link.caller());
+        self.on_served();
     }
 
     /// The source has answered, or anybody has given a piece. While pieces come, the source is not needed.
     fn on_served(&mut self) {
-        self.served_at = Instant::now();
+        (self.served_at, self.drains) = (Instant::now(), Drains::default());
         self.watch.begin_again();
         self.link.controls.outage.on_served();
     }
@@ -232,20 +236,19 @@ impl<'a> Fetch<'a> {
         self.crowd.asked.push(host);
     }
 
-    fn on_offer(&mut self, host: SocketAddr, answer: Result<Bytes, CallError>) {
+    fn on_offer(&mut self, host: SocketAddr, answer: Result<Bytes, CallError>) -> Result<(), TransferError> {
         self.crowd.asked.extract_if(.., |asked| *asked == host).next();
-        let answer = answer.inspect_err(|error| self.on_failure(host, error)).unwrap_or_default();
-        let Ok((Some(piece), _)) = wire::decode::<Option<usize>>(&answer) else {
-            // The source has every piece, so if it offers none it is busy with others.
-            self.headway.has_met_load |=
-                host == self.link.peer && self.crowd.others > 0 && !answer.is_empty();
-            return;
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(error) => return self.on_failure(host, &error, Duration::ZERO),
         };
+        let Ok((Some(piece), _)) = wire::decode::<Option<usize>>(&answer) else { return Ok(()) };
         let missing = self.draft.holder.missing_of(Part { piece, blocks: u64::MAX });
-        let Some(claim) = missing.and_then(|part| self.crowd.claim(part, host, Instant::now())) else {
-            return self.ask(host, self.wanted(), Some(piece));
-        };
-        self.fetch(claim, Bytes::new());
+        match missing.and_then(|part| self.crowd.claim(part, host, Instant::now())) {
+            Some(claim) => self.fetch(claim, Bytes::new()),
+            None => self.ask(host, self.wanted(), Some(piece)),
+        }
+        Ok(())
     }
 
     /// Asks for the slice that follows `start`.
@@ -269,8 +272,7 @@ impl<'a> Fetch<'a> {
         self.crowd.release(claim);
         match verdict {
             Ok(true) => {
-                self.has_gained = true;
-                self.on_served();
+                self.on_gain();
                 self.crowd.on_right_piece(claim.host, Instant::now());
             }
             Ok(false) => {
@@ -283,11 +285,17 @@ impl<'a> Fetch<'a> {
         if self.source_is_wrong || self.failed_write.is_some() { Err(AttemptError::Stale) } else { Ok(()) }
     }
 
-    fn on_failure(&mut self, host: SocketAddr, error: &CallError) {
+    fn on_failure(
+        &mut self,
+        host: SocketAddr,
+        error: &CallError,
+        took: Duration,
+    ) -> Result<(), TransferError> {
         self.crowd.on_failure(host, Instant::now());
         if host == self.link.peer {
-            self.headway.on_failure(&error.failure);
+            self.headway.on_failure(self.link.caller(), &error.failure, took)?;
         }
+        Ok(())
     }
 
     fn methods_of(&self, host: SocketAddr) -> PieceMethods {

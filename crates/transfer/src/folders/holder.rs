@@ -23,8 +23,10 @@ use super::wire::{self, PieceMethods, Wanted};
 use crate::buffers::Buffers;
 use crate::error::ServerError;
 use crate::lock;
+use crate::message::Verb;
 use crate::quota::Quota;
 use crate::service::{PULL, answering};
+use crate::workload::Workload;
 
 /// While several hosts ask, so many pieces are sent at once on a slow link. That is as many as a puller takes, so that no puller
 /// can run ahead and leave another's link idle. More would only make each piece later, and with it every copy of it.
@@ -288,6 +290,7 @@ impl Drop for Leaving {
 /// Serves the pieces of whichever holder `find` gives.
 pub fn handlers(
     methods: PieceMethods,
+    workload: Arc<Workload>,
     find: impl Fn(ManifestId) -> Option<Arc<Holder>> + Clone + Send + Sync + 'static,
 ) -> [(&'static str, Handler); 2] {
     let find = move |id| find(id).filter(|holder| !holder.is_spoilt.load(SeqCst)).ok_or(ServerError::Stale);
@@ -303,7 +306,8 @@ pub fn handlers(
         let ((id, part), rest) = wire::decode(request.body())?;
         let slice = if rest.is_empty() { 0..usize::MAX } else { wire::decode(rest)?.0 };
         let _permit = reads.take(request.peer()).ok_or(ServerError::Busy)?;
-        find(id)?.fetch(request.peer(), part, slice, &buffers)
+        workload
+            .run(request.peer(), Verb::Read, "", || find(id)?.fetch(request.peer(), part, slice, &buffers))
     };
     [
         (methods.choose, for_pullers(Handler::deferred(choose))),

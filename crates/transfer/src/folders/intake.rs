@@ -20,12 +20,13 @@ use super::slices::Slices;
 use super::wire::{self, Push, Stage};
 use crate::commit::Decision;
 use crate::error::ServerError;
-use crate::message::Ticket;
+use crate::message::{Ticket, Verb};
 use crate::place::Place;
 use crate::quota::{Permit, Quota};
 use crate::service::PULL;
 use crate::sweeper::{FORGET_AFTER, Swept};
-use crate::{Folder, TransferError, lock};
+use crate::workload::Workload;
+use crate::{Folder, lock};
 
 /// Of one peer, and of all. Each has two descriptors.
 const MAX_PUSHES: (usize, usize) = (16, 64);
@@ -36,6 +37,7 @@ const PARTS_AT_ONCE: usize = 512;
 
 pub struct Intake {
     pub folder: Folder,
+    pub workload: Arc<Workload>,
     pushes: Arc<Mutex<Pushes>>,
     quota: Quota,
     /// Set once no withdrawal could reach a push any more.
@@ -65,6 +67,8 @@ impl Swept for Pushes {
 }
 
 struct Pushed {
+    name: String,
+    workload: Arc<Workload>,
     place: Place,
     manifest_bytes: usize,
     heard_at: Mutex<Instant>,
@@ -86,8 +90,14 @@ enum State {
 }
 
 impl Intake {
-    pub fn new(folder: Folder, retired: Arc<AtomicBool>) -> Self {
-        Self { folder, pushes: Arc::default(), quota: Quota::new(MAX_PUSHES.0, MAX_PUSHES.1), retired }
+    pub fn new(folder: Folder, retired: Arc<AtomicBool>, workload: Arc<Workload>) -> Self {
+        Self {
+            folder,
+            workload,
+            pushes: Arc::default(),
+            quota: Quota::new(MAX_PUSHES.0, MAX_PUSHES.1),
+            retired,
+        }
     }
 
     pub fn decision(&self, ticket: Ticket) -> Option<Arc<Decision>> {
@@ -101,14 +111,17 @@ impl Intake {
         }
         let pushed = lock(&self.pushes).by_ticket.get(&ticket).cloned().ok_or(ServerError::Stale)?;
         *lock(&pushed.heard_at) = Instant::now();
+        let put = |part, offset| {
+            self.workload.run(request.peer(), Verb::Write, &pushed.name, || pushed.put(part, offset, data))
+        };
         let mut hold = HOLD;
         match push {
             // Which blocks need not be sent tells of the folders beside it, so only a reader may learn that.
             Push::Manifest { offset, .. } => {
                 pushed.add_to_manifest(offset, data, request.access().allows(PULL))
             }
-            Push::Put(part) => return pushed.put(part, 0, data).map(|()| Bytes::new()),
-            Push::Slice { part, offset } => return pushed.put(part, offset, data).map(|()| Bytes::new()),
+            Push::Put(part) => return put(part, 0).map(|()| Bytes::new()),
+            Push::Slice { part, offset } => return put(part, offset).map(|()| Bytes::new()),
             // A server that has begun to drain would take no further request.
             Push::Commit if pushed.begins_to_commit() => hold = MAX_TIMEOUT,
             Push::Commit | Push::Status => {}
@@ -147,6 +160,8 @@ impl Intake {
                 admit(pushes)
             });
             let pushed = Pushed {
+                name: name.into(),
+                workload: self.workload.clone(),
                 place,
                 manifest_bytes,
                 heard_at: Instant::now().into(),
@@ -197,7 +212,7 @@ impl Pushed {
         if !draft.holder.manifest.is_part(part, data) {
             return Err(ServerError::Other("a piece does not have its hash".into()));
         }
-        let written = draft.write(part, data).map_err(of_the_disk);
+        let written = draft.write(part, data).map_err(ServerError::of_draft);
         written.inspect_err(|error| {
             // A late piece must not end a push whose commit may have begun.
             if let state @ State::Open(_) = &mut *lock(&self.state) {
@@ -212,12 +227,7 @@ impl Pushed {
         let State::Synced(draft) = &*state else { return false };
         let (draft, decision) = (draft.clone(), self.decision.clone());
         self.work(&mut state, move |_| {
-            Ok(State::Ended(draft.commit(&decision).map_err(|error| match error {
-                TransferError::Unsynced { reason } => ServerError::Unsynced(reason),
-                TransferError::Displaced { reason } => ServerError::Displaced(reason),
-                TransferError::Local(error) => of_the_disk(error),
-                other => ServerError::Other(other.to_string()),
-            })))
+            Ok(State::Ended(draft.commit(&decision).map_err(ServerError::of_draft)))
         });
         true
     }
@@ -253,25 +263,20 @@ impl Pushed {
         state: &mut MutexGuard<'_, State>,
         work: impl FnOnce(Stop<'_>) -> io::Result<State> + Send + 'static,
     ) {
-        let (pushed, failed) = (self.clone(), |error| State::Ended(Err(of_the_disk(error))));
+        let (pushed, failed) =
+            (self.clone(), |error: io::Error| State::Ended(Err(ServerError::of_draft(error))));
         let run = move || {
-            *lock(&pushed.state) = work(&|| pushed.is_abandoned(Instant::now())).unwrap_or_else(failed);
+            let stop = || {
+                pushed.workload.note_step();
+                pushed.is_abandoned(Instant::now())
+            };
+            *lock(&pushed.state) = work(&stop).unwrap_or_else(failed);
             pushed.worked.notify_all();
         };
         **state = std::thread::Builder::new()
             .name("lb-intake".into())
             .spawn(run)
             .map_or_else(failed, |_| State::Working);
-    }
-}
-
-/// A push begins again after a failure that may pass.
-fn of_the_disk(error: io::Error) -> ServerError {
-    let (text, was_abandoned) = (error.to_string(), error.kind() == io::ErrorKind::Interrupted);
-    if was_abandoned || matches!(error.into(), ServerError::Stale | ServerError::Busy) {
-        ServerError::Stale
-    } else {
-        ServerError::Other(text)
     }
 }
 

@@ -6,7 +6,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::file_draft::tests::{Synced, hold_next_sync};
-use crate::{BuilderExt, EndpointExt, Transfer};
+use crate::{BuilderExt, EndpointExt, Transfer, TransferError};
 
 /// A push of a folder to `copy`, whose server is held up.
 struct Held {

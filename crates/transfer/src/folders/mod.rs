@@ -8,7 +8,6 @@ mod catalog;
 mod crowd;
 mod draft;
 mod fetch;
-mod headway;
 mod hidden;
 mod holder;
 mod hub;

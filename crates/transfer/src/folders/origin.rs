@@ -14,6 +14,7 @@ use super::remains::{are_remains, longest_pause};
 use super::wire::{self, Details, List, Listing};
 use crate::TransferError;
 use crate::error::AttemptError;
+use crate::headway::Headway;
 use crate::link::Link;
 use crate::source::SETTLING_TIME;
 
@@ -131,7 +132,7 @@ impl Origin {
 
     /// Gives any listing but a pending one.
     fn list(&mut self, link: &mut Link<'_>) -> Result<(Listing, Details), AttemptError> {
-        let mut survey = None;
+        let (mut survey, mut headway) = (None, Headway::default());
         loop {
             let name = self.resolved.as_deref().unwrap_or(link.name.trim_end_matches('/'));
             let request = wire::encode(&List { name, survey, doubted: self.doubted.take() });
@@ -145,6 +146,7 @@ impl Origin {
                 if let Listing::Ready { name, .. } = &listing { name.clone() } else { details.name.clone() };
             let Listing::Pending(number) = listing else { return Ok((listing, details)) };
             survey = Some(number);
+            headway.on_wait(link.caller())?;
             self.glimpsed
                 .take_if(|(folder, bytes, _)| *folder != self.resolved || *bytes <= details.total_bytes);
             self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes, ground_of(&details)));

@@ -115,7 +115,7 @@ impl Pull {
     ) -> Result<(), AttemptError> {
         work(&self.draft.as_ref().expect(HAS_DRAFT).0).map_err(|error| {
             self.draft = None;
-            if let TransferError::Local(error) = error { AttemptError::of_draft(error) } else { error.into() }
+            AttemptError::of_draft(error)
         })
     }
 }

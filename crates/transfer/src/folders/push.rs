@@ -9,10 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cap_std::fs::Dir;
-use lanebreak::{CallError, MAX_TIMEOUT, Payload};
+use lanebreak::Payload;
 use rustix::fs::{CWD, Mode, OFlags, openat};
 
-use super::headway::Headway;
 use super::hub::tree_to_push;
 use super::manifest::{Manifest, Part};
 use super::parallel::{self, Stop};
@@ -23,6 +22,7 @@ use super::wire::{self, MANIFEST_PART_BYTES, PUSH, Push, Stage};
 use crate::buffers::Buffers;
 use crate::descriptors::patiently;
 use crate::error::AttemptError;
+use crate::headway::Headway;
 use crate::link::Link;
 use crate::message::Ticket;
 use crate::place::working_directory;
@@ -129,7 +129,7 @@ fn attempt(
     let ask = |link: &mut Link<'_>, push: Push<'_>, data: &[u8]| {
         wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
     };
-    let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::default());
+    let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::<Headway>::default());
     let window = Mutex::new(Window::new(PIECES_AT_ONCE));
     let mut note = |done_bytes| {
         let resumed_bytes = *first_held.get_or_insert(done_bytes);
@@ -150,7 +150,10 @@ fn attempt(
                     stage?
                 }
             }
-            Stage::Working => ask(link, Push::Status, &[])?,
+            Stage::Working => {
+                lock(&headway).on_wait(link.caller())?;
+                ask(link, Push::Status, &[])?
+            }
             Stage::Wants { parts, held_bytes } => {
                 note(held_bytes);
                 link.at_disk(|link| put(link, (ticket, tree, manifest), &parts, (&headway, &window)))??;
@@ -178,7 +181,7 @@ fn put(
     (headway, window): (&Mutex<Headway>, &Mutex<Window>),
 ) -> Result<(), TransferError> {
     let (endpoint, peer, controls, watch) = (&link.endpoint, link.peer, link.controls, &link.watch);
-    let (began, done_before, buffers) = (Instant::now(), controls.progress().done_bytes, Buffers::default());
+    let (caller, stalled, buffers) = (link.caller(), Mutex::new(None), Buffers::default());
     let (pieces, stop) = (lock(window).pieces(), link.stop_at_disk());
     let send = |part, data: &Bytes| {
         // The window may have shrunk while other pieces are still on their way.
@@ -188,36 +191,34 @@ fn put(
             let push = if slice.len() == data.len() { Push::Put(part) } else { Push::Slice { part, offset } };
             let request = Payload::from_iter([wire::encode(&(ticket, push)), slice]);
             let sent = endpoint.call(peer, PUSH, request).wait();
-            sent.inspect_err(|error| lock(window).on_failure(&error.failure, began, Instant::now()))?;
+            if let Err(error) = sent {
+                lock(window).on_failure(&error.failure, began, Instant::now());
+                return Err((error.failure, began.elapsed()));
+            }
             watch.on_answer();
             lock(window).on_slice(began, Instant::now());
-            Ok::<_, CallError>(())
+            Ok(())
         })
     };
     let sent =
         parallel::for_each(parts.len(), pieces, &|| stop() || lock(window).pieces() != pieces, |number| {
             let part = parts[number];
             let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
-            let Err(error) = send(part, &data) else {
+            let Err((failure, took)) = send(part, &data) else {
                 controls.progress().done_bytes += data.len() as u64;
+                lock(headway).on_gain(caller);
                 return Ok(());
             };
             if !manifest.is_part(part, &data) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
+            let verdict = lock(headway).on_failure(caller, &failure, took);
+            verdict.unwrap_or_else(|error| *lock(&stalled) = Some(error));
             std::thread::sleep(PAUSE);
-            if lock(headway).on_failure(&error.failure) {
-                Ok(())
-            } else {
-                Err(io::ErrorKind::Interrupted.into())
-            }
+            Err(io::ErrorKind::Interrupted.into())
         });
     match sent.as_ref().map_err(io::Error::kind) {
-        Ok(()) | Err(io::ErrorKind::Interrupted) => {
-            let has_gained = controls.progress().done_bytes > done_before;
-            // A time in which this host was paused does not count.
-            lock(headway).check(peer, has_gained, began.elapsed().min(4 * MAX_TIMEOUT))
-        }
+        Ok(()) | Err(io::ErrorKind::Interrupted) => lock(&stalled).take().map_or(Ok(()), Err),
         Err(io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
             Err(TransferError::Changed)
         }

@@ -25,9 +25,10 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         return methods.map(|method| (method, for_pullers(refuse.clone()))).into();
     };
     let (catalog, requests) = (
-        Arc::new(Catalog::new(intake.folder.root.clone())),
+        Arc::new(Catalog::new(intake.folder.root.clone(), intake.workload.clone())),
         Arc::new(Quota::new(MAX_REQUESTS.0, MAX_REQUESTS.1)),
     );
+    let workload = intake.workload.clone();
     let (listed, listings) = (catalog.clone(), requests.clone());
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
@@ -56,6 +57,6 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         (wire::PUSH, Handler::blocking(answering(push)).permit_caller_if(|access, _| access.allows(PUSH))),
     ];
     own.into_iter()
-        .chain(holder::handlers(OF_THE_SOURCE, move |id| Some(catalog.find(id)?.holder.clone())))
+        .chain(holder::handlers(OF_THE_SOURCE, workload, move |id| Some(catalog.find(id)?.holder.clone())))
         .collect()
 }

@@ -37,7 +37,7 @@ impl Sharing {
         let shared = endpoint.extension::<Shared>();
         lock(&shared).push(holder.clone());
         let find = move |id| lock(&shared).iter().rfind(|holder| holder.manifest.id == id).cloned();
-        for (method, handler) in holder::handlers(OF_A_PULLER, find) {
+        for (method, handler) in holder::handlers(OF_A_PULLER, Arc::default(), find) {
             endpoint.handle(method, handler);
         }
         Self { endpoint: endpoint.clone(), holder: holder.clone() }

@@ -9,6 +9,7 @@ mod limits;
 mod logs;
 mod outages;
 mod paths;
+mod patience;
 mod peers;
 mod versions;
 mod volumes;
