@@ -36,7 +36,7 @@ use crate::watchdog::{Duty, Watchdog};
 /// a transfer's calls, since only their handlers know which rights they need.
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// How long to wait when the peer gives no hint.
-const PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
 /// [`STALLED_AFTER`] too.
 const MAX_ATTEMPTS: usize = 16;

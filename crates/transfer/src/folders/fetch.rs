@@ -26,7 +26,7 @@ use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
 use crate::drains::Drains;
 use crate::error::AttemptError;
 use crate::headway::Headway;
-use crate::link::Link;
+use crate::link::{Link, PAUSE};
 use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
 use crate::{TransferError, lock};
 
@@ -138,7 +138,11 @@ impl<'a> Fetch<'a> {
                     self.on_joined(answer)?;
                     // Hosts that start together meet soon.
                     let interval = join_interval(self.crowd.others);
-                    pause = (2 * pause).clamp(interval / 8, interval);
+                    pause = if self.drains.latest.is_some() {
+                        PAUSE
+                    } else {
+                        (2 * pause).clamp(interval / 8, interval)
+                    };
                     (joined_at, is_joining) = (Instant::now(), false);
                 }
                 Some(Event::Offered(host, answer)) => self.on_offer(host, answer)?,

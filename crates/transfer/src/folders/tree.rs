@@ -15,7 +15,8 @@ use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
 use crate::lease::Keeper;
-use crate::locality::mount_of;
+use crate::locality::{has_only_local_locks, mount_of};
+use crate::name_cache::{refresh_name, refresh_path};
 use crate::page_cache::fresh_metadata;
 use crate::recovery::may_have_taken_its_object;
 use crate::root::Root;
@@ -100,8 +101,10 @@ impl Tree {
                 }
                 items => if_found(items).map_err(naming(&folder))?,
             };
+            let may_be_shared = self.open_as(&folder, libc::O_PATH).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
-                let name = item?
+                let item = item?;
+                let name = item
                     .file_name()
                     .into_string()
                     .map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it")))?;
@@ -122,6 +125,10 @@ impl Tree {
                         "the name {:?} is reserved for drafts; rename it",
                         folder + &name
                     )));
+                }
+                if may_be_shared {
+                    patiently(|| self.refresh(&folder, &name, item.file_type()?.is_symlink()))
+                        .map_err(naming(&folder))?;
                 }
                 let Some((entry, facts)) = self.look_at(folder.clone() + &name)? else { continue };
                 let written_at = facts.modified().ok().filter(|_| facts.is_file());
@@ -149,6 +156,15 @@ impl Tree {
         let (entries, written_at) = found.into_iter().unzip();
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
         Ok(Walk { entries, written_at, at_rest_at, mounts: hash_of(mounts) })
+    }
+
+    /// Another host may have made or replaced an entry since this one last looked it up.
+    fn refresh(&self, folder: &str, name: &str, is_a_link: bool) -> io::Result<()> {
+        let folder = self.way_to(folder)?;
+        if is_a_link {
+            return refresh_path(&folder.join(name), |path| self.root.open_dir(path));
+        }
+        if_found(self.root.open_dir(folder))?.map_or(Ok(()), |folder| refresh_name(&folder, name))
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.

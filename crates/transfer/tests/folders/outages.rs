@@ -190,3 +190,19 @@ fn a_pull_finishes_with_its_live_server_though_the_name_has_moved_on() {
         assert!(client.has("copy", &contents(&pair.hosts[0].path("folder"))));
     });
 }
+
+/// Otherwise it would miss a short life between two drains, and take them for one.
+#[test]
+fn a_pull_asks_a_draining_source_as_often_as_a_files_pull_does() {
+    let (client, server) = (Host::client(), Host::slow_server());
+    // In so large a crowd a host joins every five seconds, and does not ask the source for pieces.
+    let crowd = postcard::to_vec(&(Vec::<()>::new(), 1_000_usize, usize::MAX / 2)).unwrap();
+    let (joined, joins) = std::sync::mpsc::channel();
+    let introduce = move |_| Ok(joined.send(()).map(|()| crowd.clone()).unwrap_or_default().into());
+    server.endpoint.handle("lanebreak.folder.join", lanebreak::Handler::inline(introduce));
+    let mut pull = client.pull(&server, "model", "copy");
+    joins.recv().unwrap();
+    server.endpoint.drain().wait();
+    let result = lanebreak::block_for(std::pin::Pin::new(&mut pull), Duration::from_secs(20));
+    assert!(result.expect("it is still waiting").unwrap_err().to_string().contains("shutting down"));
+}

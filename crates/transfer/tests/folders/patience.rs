@@ -17,7 +17,8 @@ fn a_folders_copy_waits_out_load_and_ends_when_nothing_gets_through() {
     }
     let prepare =
         || nft("add table ip faults; add chain ip faults input { type filter hook input priority 0; }");
-    let cases: [(&str, fn()); 4] = [
+    let cases: [(&str, fn()); 5] = [
+        ("flood", it_waits_its_turn_behind_calls_that_are_smaller_than_any_slice),
         ("busy", it_waits_for_a_source_that_says_that_it_is_busy),
         ("blocked", it_names_a_bulk_port_that_is_blocked),
         ("broken", it_ends_if_its_own_path_to_a_crowded_server_is_broken),
@@ -83,4 +84,19 @@ fn it_waits_its_turn_in_a_crowd() {
     for (pushes, _client) in crowd(&server) {
         pushes.into_iter().for_each(|push| result_within(push, 3 * ENDS_WITHIN).unwrap());
     }
+}
+
+/// They are offered at seven times the rate of the server's link.
+fn it_waits_its_turn_behind_calls_that_are_smaller_than_any_slice() {
+    let sink = Handler::inline(|_| Ok(lanebreak::Bytes::new()));
+    let (client, server) = (Host::client(), Host::server(builder().handle("sink", sink).link_gbps(0.002)));
+    let rivals = [(); 2].map(|()| Host::client().endpoint.with_timeout(lanebreak::MAX_TIMEOUT));
+    write(client.path("model/weights"), 100_000);
+    let (push, began) = (client.push(&server, "model", "copy"), Instant::now());
+    while began.elapsed() < LONG {
+        let call = |nth: usize| rivals[nth % 2].call(server.endpoint.address(), "sink", vec![0; 9_000]);
+        (0..20).for_each(|nth| drop(call(nth).detached()));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    result_within(push, ENDS_WITHIN).unwrap();
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 
-use crate::remote_file::{RemoteFile, SMB_ACL};
+use crate::remote_file::{RemoteFile, Request, SMB_ACL};
 use crate::turns::{contents, with_an_old_file};
 use crate::*;
 
@@ -92,5 +92,34 @@ fn on_smb_a_replacement_gets_the_old_files_acl() {
         let Some(share) = RemoteFile::mount(File::open(&there).unwrap()) else { return };
         written(&Folder::open(share.path()).unwrap(), "a", b"new").commit().unwrap();
         assert_eq!((rustix::fs::getxattr(&path, SMB_ACL, &mut acl), &acl), (Ok(7), b"private"));
+    });
+}
+
+#[test]
+fn a_folders_copy_has_the_files_that_another_host_has_just_added_or_replaced() {
+    in_own_network(|| {
+        let (there, here) = (with_an_old_file(), TempDir::new().unwrap());
+        let Some(mounted) = RemoteFile::mount(File::open(&there).unwrap()) else { return };
+        assert!(contents(&mounted.path()) == "old" && !mounted.path().join("b").exists());
+        ["a", "b"].into_iter().for_each(|name| written(&folder(&there), name, b"new").commit().unwrap());
+        let (server, copy) = (serve(Folder::open(mounted.path()).unwrap()), here.path().join("copy"));
+        bind(builder()).pull_folder(server.address(), "", &copy).wait().unwrap();
+        assert_eq!(
+            ["a", "b"].map(|name| fs::read_to_string(copy.join(name)).unwrap_or_default()),
+            ["new"; 2]
+        );
+    });
+}
+
+/// As the client of SMB does for a moment, after another host has replaced the file.
+#[test]
+fn a_pull_tries_again_if_its_file_cannot_be_opened_as_invalid() {
+    in_own_network(|| {
+        let (there, mut errors) = (with_an_old_file(), [libc::EINVAL; 6].into_iter());
+        let refusal =
+            move |request: Request<'_>| matches!(request, Request::Open).then(|| errors.next()).flatten();
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), refusal) else { return };
+        let server = serve(Folder::open(mounted.path()).unwrap());
+        assert_eq!(bind(builder()).pull(server.address(), "a").wait().unwrap(), "old");
     });
 }
