@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cap_std::fs::Dir;
-use lanebreak::Payload;
+use lanebreak::{Failure, Fault, Payload};
 use rustix::fs::{CWD, Mode, OFlags, openat};
 
 use super::hub::tree_to_push;
@@ -33,6 +33,9 @@ use crate::{Progress, TransferError, lock};
 const PIECES_AT_ONCE: usize = 8;
 /// After a piece has failed, or the server had no room for it.
 const PAUSE: Duration = Duration::from_millis(50);
+
+/// A part that is going in slices, and how much of it the server has.
+type Begun = Option<(Part, usize)>;
 
 pub(crate) struct FolderPush {
     path: PathBuf,
@@ -130,7 +133,7 @@ fn attempt(
         wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
     };
     let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::<Headway>::default());
-    let window = Mutex::new(Window::new(PIECES_AT_ONCE));
+    let (window, begun) = (Mutex::new(Window::new(PIECES_AT_ONCE)), Mutex::default());
     let mut note = |done_bytes| {
         let resumed_bytes = *first_held.get_or_insert(done_bytes);
         *controls.progress() = Progress { total_bytes: Some(total_bytes), done_bytes, resumed_bytes };
@@ -156,7 +159,9 @@ fn attempt(
             }
             Stage::Wants { parts, held_bytes } => {
                 note(held_bytes);
-                link.at_disk(|link| put(link, (ticket, tree, manifest), &parts, (&headway, &window)))??;
+                link.at_disk(|link| {
+                    put(link, (ticket, tree, manifest), &parts, (&headway, &window, &begun))
+                })??;
                 ask(link, Push::Status, &[])?
             }
             Stage::Synced => {
@@ -178,7 +183,7 @@ fn put(
     link: &Link<'_>,
     (ticket, tree, manifest): (u64, &Tree, &Manifest),
     parts: &[Part],
-    (headway, window): (&Mutex<Headway>, &Mutex<Window>),
+    (headway, window, begun): (&Mutex<Headway>, &Mutex<Window>, &Mutex<Begun>),
 ) -> Result<(), TransferError> {
     let (endpoint, peer, controls, watch) = (&link.endpoint, link.peer, link.controls, &link.watch);
     let (caller, stalled, buffers) = (link.caller(), Mutex::new(None), Buffers::default());
@@ -186,15 +191,20 @@ fn put(
     let send = |part, data: &Bytes| {
         // The window may have shrunk while other pieces are still on their way.
         let slice_bytes = if pieces == 1 { lock(window).slice_bytes() } else { data.len().max(1) };
-        (0..data.len()).step_by(slice_bytes).try_for_each(|offset| {
+        let start = lock(begun).take_if(|(it, _)| *it == part).map_or(0, |(_, bytes)| bytes);
+        (start..data.len()).step_by(slice_bytes).try_for_each(|offset| {
             let (slice, began) = (data.slice(offset..data.len().min(offset + slice_bytes)), Instant::now());
             let push = if slice.len() == data.len() { Push::Put(part) } else { Push::Slice { part, offset } };
             let request = Payload::from_iter([wire::encode(&(ticket, push)), slice]);
             let sent = endpoint.call(peer, PUSH, request).wait();
             if let Err(error) = sent {
                 lock(window).on_failure(&error.failure, began, Instant::now());
+                if offset > 0 && !matches!(error.failure, Failure::Executed(Fault::Handler(_))) {
+                    *lock(begun) = Some((part, offset));
+                }
                 return Err((error.failure, began.elapsed()));
             }
+            lock(headway).on_gain(caller);
             watch.on_answer();
             lock(window).on_slice(began, Instant::now());
             Ok(())
@@ -206,7 +216,6 @@ fn put(
             let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
             let Err((failure, took)) = send(part, &data) else {
                 controls.progress().done_bytes += data.len() as u64;
-                lock(headway).on_gain(caller);
                 return Ok(());
             };
             if !manifest.is_part(part, &data) {

@@ -10,7 +10,7 @@ use crate::error::ServerError;
 pub struct Slices(Option<(Part, Vec<u8>)>);
 
 impl Slices {
-    /// Gives the part once it has all of its `part_bytes`.
+    /// Gives the part once it has all of its `part_bytes`. A slice may come twice.
     pub fn add<'a>(
         &mut self,
         part: Part,
@@ -21,8 +21,8 @@ impl Slices {
         let data = if offset == 0 {
             Cow::Borrowed(slice)
         } else {
-            let start = self.0.take_if(|(begun, start)| *begun == part && start.len() == offset);
-            Cow::Owned([&start.ok_or(ServerError::Stale)?.1, slice].concat())
+            let start = self.0.take_if(|(begun, start)| *begun == part && start.len() >= offset);
+            Cow::Owned([&start.ok_or(ServerError::Stale)?.1[..offset], slice].concat())
         };
         if data.len() >= part_bytes {
             return Ok(Some(data));
