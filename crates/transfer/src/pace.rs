@@ -20,7 +20,7 @@ use std::time::Duration;
 use crate::message::MAX_PIECE_BYTES;
 
 /// The smallest usual piece is still a long message, so that no number of transfers can crowd the short calls' queue.
-const MIN_PIECE_BYTES: u64 = 16 << 10;
+pub(crate) const MIN_PIECE_BYTES: u64 = 16 << 10;
 /// A starved transfer's piece is a long message of several packets too, so it gets through only where others could.
 const STARVED_PIECE_BYTES: u64 = 12 << 10;
 /// A transfer is starved after a window of the smallest pieces has failed, and as many again one by one. That takes some ten
@@ -43,8 +43,27 @@ pub(crate) struct Pace {
     failures: usize,
     /// Pieces in a row that were neither quick nor slow, since the last step back up.
     steady: usize,
-    /// The time that the smallest pieces have lately spent in vain.
-    backoff: Duration,
+    backoff: Backoff,
+}
+
+/// The time that the smallest pieces, or a folder's smallest slices, have lately spent in vain.
+#[derive(Default)]
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    /// A refusal that comes at once has cost the link nothing.
+    pub fn on_failure(&mut self, bytes: u64, took: Duration) {
+        if bytes <= MIN_PIECE_BYTES && took > SLOW {
+            self.0 = MAX_BACKOFF.min(self.0 + took);
+        }
+    }
+
+    /// How long to rest, unless it has worn off.
+    pub fn on_success(&mut self, took: Duration) -> Option<Duration> {
+        let backoff = self.0;
+        self.0 = backoff * 3 / 4;
+        (backoff >= MIN_BACKOFF).then_some(if took > SLOW { backoff } else { Duration::ZERO })
+    }
 }
 
 impl Pace {
@@ -54,7 +73,7 @@ impl Pace {
             pieces_at_once: PIECES_AT_ONCE,
             failures: 0,
             steady: 0,
-            backoff: Duration::ZERO,
+            backoff: Backoff::default(),
         }
     }
 
@@ -65,10 +84,8 @@ impl Pace {
     /// Goes by the size of the piece itself, so that several from one window do not compound. Returns how long to rest.
     pub fn moved(&mut self, bytes: u64, took: Duration) -> Duration {
         self.failures = 0;
-        let backoff = self.backoff;
-        self.backoff = backoff * 3 / 4;
-        if backoff >= MIN_BACKOFF {
-            return if took > SLOW { backoff } else { Duration::ZERO };
+        if let Some(rest) = self.backoff.on_success(took) {
+            return rest;
         }
         let steady = std::mem::take(&mut self.steady) + 1;
         if took < QUICK {
@@ -96,9 +113,7 @@ impl Pace {
 
     /// Learns how long a piece that [failed](Self::failed) had taken. A refusal that comes at once has cost the link nothing.
     pub fn back_off(&mut self, bytes: u64, took: Duration) {
-        if bytes <= MIN_PIECE_BYTES && took > SLOW {
-            self.backoff = MAX_BACKOFF.min(self.backoff + took);
-        }
+        self.backoff.on_failure(bytes, took);
     }
 
     fn limit(&mut self, bytes: u64) {

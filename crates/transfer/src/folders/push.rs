@@ -25,6 +25,7 @@ use crate::error::AttemptError;
 use crate::headway::Headway;
 use crate::link::Link;
 use crate::message::Ticket;
+use crate::pace::Backoff;
 use crate::place::working_directory;
 use crate::volumes::Volumes;
 use crate::withdrawal::LastCommit;
@@ -34,8 +35,14 @@ const PIECES_AT_ONCE: usize = 8;
 /// After a piece has failed, or the server had no room for it.
 const PAUSE: Duration = Duration::from_millis(50);
 
-/// A part that is going in slices, and how much of it the server has.
-type Begun = Option<(Part, usize)>;
+/// What one attempt has learned of its link.
+struct Flow {
+    headway: Headway,
+    window: Window,
+    backoff: Backoff,
+    /// A part that is going in slices, and how much of it the server has.
+    begun: Option<(Part, usize)>,
+}
 
 pub(crate) struct FolderPush {
     path: PathBuf,
@@ -132,8 +139,9 @@ fn attempt(
     let ask = |link: &mut Link<'_>, push: Push<'_>, data: &[u8]| {
         wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
     };
-    let (mut stage, mut first_held, headway) = (Stage::Manifest(0), None, Mutex::<Headway>::default());
-    let (window, begun) = (Mutex::new(Window::new(PIECES_AT_ONCE)), Mutex::default());
+    let (mut stage, mut first_held, (headway, backoff, begun)) =
+        (Stage::Manifest(0), None, Default::default());
+    let flow = Mutex::new(Flow { headway, window: Window::new(PIECES_AT_ONCE), backoff, begun });
     let mut note = |done_bytes| {
         let resumed_bytes = *first_held.get_or_insert(done_bytes);
         *controls.progress() = Progress { total_bytes: Some(total_bytes), done_bytes, resumed_bytes };
@@ -154,14 +162,12 @@ fn attempt(
                 }
             }
             Stage::Working => {
-                lock(&headway).on_wait(link.caller())?;
+                lock(&flow).headway.on_wait(link.caller())?;
                 ask(link, Push::Status, &[])?
             }
             Stage::Wants { parts, held_bytes } => {
                 note(held_bytes);
-                link.at_disk(|link| {
-                    put(link, (ticket, tree, manifest), &parts, (&headway, &window, &begun))
-                })??;
+                link.at_disk(|link| put(link, (ticket, tree, manifest), &parts, &flow))??;
                 ask(link, Push::Status, &[])?
             }
             Stage::Synced => {
@@ -183,35 +189,48 @@ fn put(
     link: &Link<'_>,
     (ticket, tree, manifest): (u64, &Tree, &Manifest),
     parts: &[Part],
-    (headway, window, begun): (&Mutex<Headway>, &Mutex<Window>, &Mutex<Begun>),
+    flow: &Mutex<Flow>,
 ) -> Result<(), TransferError> {
     let (endpoint, peer, controls, watch) = (&link.endpoint, link.peer, link.controls, &link.watch);
     let (caller, stalled, buffers) = (link.caller(), Mutex::new(None), Buffers::default());
-    let (pieces, stop) = (lock(window).pieces(), link.stop_at_disk());
+    let (pieces, stop) = (lock(flow).window.pieces(), link.stop_at_disk());
     let send = |part, data: &Bytes| {
         // The window may have shrunk while other pieces are still on their way.
-        let slice_bytes = if pieces == 1 { lock(window).slice_bytes() } else { data.len().max(1) };
-        let start = lock(begun).take_if(|(it, _)| *it == part).map_or(0, |(_, bytes)| bytes);
+        let slice_bytes = if pieces == 1 { lock(flow).window.slice_bytes() } else { data.len().max(1) };
+        let start = lock(flow).begun.take_if(|(it, _)| *it == part).map_or(0, |(_, bytes)| bytes);
         (start..data.len()).step_by(slice_bytes).try_for_each(|offset| {
             let (slice, began) = (data.slice(offset..data.len().min(offset + slice_bytes)), Instant::now());
             let push = if slice.len() == data.len() { Push::Put(part) } else { Push::Slice { part, offset } };
             let request = Payload::from_iter([wire::encode(&(ticket, push)), slice]);
             let sent = endpoint.call(peer, PUSH, request).wait();
+            let (mut flow, took) = (lock(flow), began.elapsed());
             if let Err(error) = sent {
-                lock(window).on_failure(&error.failure, began, Instant::now());
+                flow.window.on_failure(&error.failure, began, began + took);
+                flow.backoff.on_failure(slice_bytes as u64, took);
                 if offset > 0 && !matches!(error.failure, Failure::Executed(Fault::Handler(_))) {
-                    *lock(begun) = Some((part, offset));
+                    flow.begun = Some((part, offset));
                 }
-                return Err((error.failure, began.elapsed()));
+                return Err((error.failure, took));
             }
-            lock(headway).on_gain(caller);
+            flow.headway.on_gain(caller);
             watch.on_answer();
-            lock(window).on_slice(began, Instant::now());
+            match flow.backoff.on_success(took) {
+                None => flow.window.on_slice(began, began + took),
+                Some(rest) => {
+                    drop(flow);
+                    while began.elapsed() < took + rest && !stop() {
+                        std::thread::sleep(PAUSE);
+                    }
+                }
+            }
             Ok(())
         })
     };
-    let sent =
-        parallel::for_each(parts.len(), pieces, &|| stop() || lock(window).pieces() != pieces, |number| {
+    let sent = parallel::for_each(
+        parts.len(),
+        pieces,
+        &|| stop() || lock(flow).window.pieces() != pieces,
+        |number| {
             let part = parts[number];
             let data = buffers.filled(manifest.bytes_of(part), |into| tree.read(manifest, part, into))?;
             let Err((failure, took)) = send(part, &data) else {
@@ -221,11 +240,12 @@ fn put(
             if !manifest.is_part(part, &data) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            let verdict = lock(headway).on_failure(caller, &failure, took);
+            let verdict = lock(flow).headway.on_failure(caller, &failure, took);
             verdict.unwrap_or_else(|error| *lock(&stalled) = Some(error));
             std::thread::sleep(PAUSE);
             Err(io::ErrorKind::Interrupted.into())
-        });
+        },
+    );
     match sent.as_ref().map_err(io::Error::kind) {
         Ok(()) | Err(io::ErrorKind::Interrupted) => lock(&stalled).take().map_or(Ok(()), Err),
         Err(io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use lanebreak::{Failure, Fault, MAX_TIMEOUT, Refusal};
 
 use super::manifest::BLOCK_BYTES;
+use crate::pace::MIN_PIECE_BYTES;
 
 /// Twice as much would still arrive in good time.
 const QUICK: Duration = MAX_TIMEOUT.checked_div(5).unwrap();
 const SLOW: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
-const MIN_SLICE_BYTES: usize = 32 << 10;
+const MIN_SLICE_BYTES: usize = MIN_PIECE_BYTES as usize;
 const SHRINKS_BY: usize = 4;
 /// On a long path no call is quick, however small. So this many that succeed also win back a step.
 const STEADY_CALLS: usize = 8;
