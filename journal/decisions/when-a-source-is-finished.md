@@ -52,15 +52,15 @@ These sources were at rest. Under QEMU, a push and then a pull of a file that ha
 
 ## Logs and smaller folders
 
-These rules refused [a folder with a live log](../bugs/fixed/bug-a-folder-with-a-live-log-cannot-be-copied.md), and [one that had really shrunk](../bugs/fixed/bug-a-pull-fails-if-its-folder-shrinks.md). Both had worked. Again only the chosen designs were built.
+These rules refused [a folder with a live log](../bugs/fixed/bug-a-folder-with-a-live-log-cannot-be-copied.md), and [one that had really shrunk](../bugs/fixed/bug-a-pull-fails-if-its-folder-shrinks.md). Both had worked.
 
 | For a log | Verdict |
 |---|---|
 | Copy between two lines, as 44806875 did | With a last look, only a copy that is shorter than the gap succeeds |
 | Ignore whatever is appended | A shard that is saved by `>>` arrives in part, and one last line of an index is missed |
 | Ignore one file that keeps changing | A shard that is rewritten in place by parts arrives as a mix |
-| Go by names such as `*.log` | last-5's is called `log`, and a trainer's `metrics.jsonl` |
-| **Chosen:** closed text that gains few lines, and still does after five seconds | It costs that wait. Whatever comes to rest is treated as before |
+| Closed text that gains few lines, and still does after five seconds | Built first, since names seemed too crude. A review then had it confirm 30% of a table, and fail on a line every 7 s |
+| **Chosen:** closed text that is named like a log | Only the name says what its writer means. It needs no wait, and less code |
 
 For a smaller folder, the quiet time that lost above has won after all. The argument against it was that a late mount or a slow `rm` outlasts any time. But a mount shows by itself, and the time to free a file follows its size. That leaves a stopped `rm`,
 whose remains a pull that begins a second later takes anyway. Failing every deliberate removal for its sake broke a promise.

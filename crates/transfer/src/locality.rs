@@ -43,7 +43,9 @@ pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
 }
 
 /// Tells a mount from those beside it, and where the kernel can, from every earlier one.
-pub(crate) fn mount_of(file: impl AsFd) -> Option<(u64, Option<u64>)> {
+pub(crate) type Mount = Option<(u64, Option<u64>)>;
+
+pub(crate) fn mount_of(file: impl AsFd) -> Mount {
     let unique_id = StatxFlags::MNT_ID | StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
     let id = statx(&file, "", AtFlags::EMPTY_PATH, unique_id).map(|facts| facts.stx_mnt_id);
     Some((fstat(file).ok()?.st_dev, id.ok()))

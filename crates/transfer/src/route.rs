@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak::{CallError, Choice, Doubt, Endpoint, Failure, Peer, Refusal, ToPeer, block_for};
 
+use crate::error::AttemptError;
 use crate::handle::Controls;
 use crate::ping::{PING_AFTER, PING_TIMEOUT, is_silence};
 use crate::{TransferError, lock};
@@ -128,12 +129,12 @@ pub(crate) fn check_required_name(
     peer: SocketAddr,
     endpoint: &Endpoint,
     controls: &Controls,
-) -> Result<(), TransferError> {
+) -> Result<(), AttemptError> {
     let Some((name, wait)) = controls.required_name.get() else { return Ok(()) };
-    let began = Instant::now();
+    let (began, mut result) = (Instant::now(), Ok(()));
     while !endpoint.resolve(name).is_ok_and(|addresses| addresses.contains(&peer)) {
         if controls.is_cancelled() {
-            return Err(TransferError::Cancelled);
+            return Err(TransferError::Cancelled.into());
         } else if began.elapsed() >= PING_TIMEOUT.max(*wait) {
             let reason = format!(
                 "{name} no longer leads to {peer}, so another server may be answering there; start the copy again"
@@ -141,8 +142,10 @@ pub(crate) fn check_required_name(
             return Err(std::io::Error::other(reason).into());
         }
         std::thread::sleep(PAUSE);
+        // The answer that it has is from before the name had the address.
+        result = Err(AttemptError::Stale);
     }
-    Ok(())
+    result
 }
 
 /// A server's name may be gone for as long as the server is.

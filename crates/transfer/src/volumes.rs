@@ -3,15 +3,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{Mode, OFlags, fstat, openat};
 
 use crate::descriptors::succeeds;
 use crate::error::AttemptError;
 use crate::fence::Claim;
 use crate::link::Link;
-use crate::locality::mount_of;
+use crate::locality::{Mount, mount_of};
 use crate::message::{Header, IN_FULL, Ticket, Verb, decode};
 use crate::root::Root;
 
@@ -37,14 +37,22 @@ impl Volumes {
     }
 }
 
-/// From the folder above `root`, which may itself be a mount point, to the last folder of `name` that exists.
-pub(crate) fn count_mounts(root: &Root, name: &str) -> io::Result<usize> {
+/// From `/` to the last folder above `name` that exists.
+pub(crate) fn mounts_above(root: &Root, name: &Path) -> io::Result<BTreeSet<Mount>> {
     let (root, mut mounts) = (root.folder()?, BTreeSet::new());
-    let above = openat(root, "..", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).map_err(io::Error::from);
-    let within =
-        Path::new(name).ancestors().skip(1).map(|path| Ok(root.open_dir(Path::new(".").join(path))?.into()));
-    for folder in within.chain([above]) {
-        succeeds(folder.map(|folder| mounts.insert(mount_of(folder))))?;
+    for path in name.ancestors().skip(1) {
+        succeeds(root.open_dir(Path::new(".").join(path)).map(|folder| mounts.insert(mount_of(folder))))?;
     }
-    Ok(mounts.len())
+    let (mut path, mut last) = (PathBuf::from("."), None);
+    loop {
+        let folder = match openat(root, &path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+            Ok(folder) => folder,
+            Err(error) => return succeeds::<()>(Err(error.into())).map(|_| mounts),
+        };
+        mounts.insert(mount_of(&folder));
+        if last.replace((mount_of(&folder), fstat(&folder)?.st_ino)) == last {
+            return Ok(mounts);
+        }
+        path.push("..");
+    }
 }

@@ -1,27 +1,36 @@
 //! What shows of a file's writers beside a [lease](crate::lease).
 
 use std::fs::{File, Metadata};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-
-use bytes::Bytes;
+use std::path::Path;
 
 use crate::descriptors::is_shortage;
 
 const LAST_LINES_BYTES: u64 = 4_096;
 
-/// The end of the file's first `length` bytes, if that is text and ends with a whole line.
-pub(crate) fn last_lines(file: &File, length: u64) -> Option<Bytes> {
-    let start = length.saturating_sub(LAST_LINES_BYTES);
-    let mut end = vec![0; (length - start) as usize];
-    file.read_exact_at(&mut end, start).ok()?;
-    // It may begin within a character.
-    let is_utf8 = (0..end.len().min(4)).any(|skipped| str::from_utf8(&end[skipped..]).is_ok());
-    (is_utf8 && end.ends_with(b"\n") && !end.contains(&0)).then(|| end.into())
+/// As `train.log`, `log.txt`, `slurm-7.out`, `metrics.jsonl` and `logs/rank-0` are.
+pub(crate) fn is_named_like_a_log(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    let mut words = name.split(|letter: char| !letter.is_alphabetic());
+    words.any(|word| ["log", "stdout", "stderr", "metrics"].contains(&word))
+        || path.extension().is_some_and(|end| end == "out" || end == "err")
+        || path.parent().is_some_and(|folder| folder.ends_with("logs"))
 }
 
-/// Whether a file whose lease misses maps is finished all the same. A map cannot add a line, and what it has yet to fill is zeros.
-pub(crate) fn is_unmapped_text(file: &File, facts: &Metadata) -> bool {
-    last_lines(file, facts.len()).is_some() && !may_be_mapped(facts.ino())
+/// Whether the file's first `length` bytes end with text, and with a whole line.
+pub(crate) fn ends_with_a_line(file: &File, length: u64) -> bool {
+    let start = length.saturating_sub(LAST_LINES_BYTES);
+    let mut end = vec![0; (length - start) as usize];
+    file.read_exact_at(&mut end, start).is_ok() && end.ends_with(b"\n") && !end.contains(&0)
+}
+
+/// Whether a file whose lease misses maps is whole all the same. A map cannot add a line, and what it has yet to fill is zeros.
+pub(crate) fn is_an_unmapped_log(file: &File, facts: &Metadata) -> bool {
+    let path = std::fs::read_link(format!("/proc/thread-self/fd/{}", file.as_raw_fd()));
+    path.is_ok_and(|path| is_named_like_a_log(&path))
+        && ends_with_a_line(file, facts.len())
+        && !may_be_mapped(facts.ino())
 }
 
 /// Among the processes that this one may look into. On an overlay, kernels differ in the device that they give for a map.

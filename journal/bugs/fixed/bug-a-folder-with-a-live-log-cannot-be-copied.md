@@ -12,19 +12,29 @@ Two fixes. A copy begins only once [its folder has rested for a second](bug-a-fo
 
 ## Fix
 
-`folders/logs.rs` watches a file that has grown. It is a log if it is text, is closed between its lines, keeps the lines that it had, gains at most 256 KiB, and still grows after five seconds. The copy has it as it stood at the survey.
-A file that comes to rest makes a new version, as before. So the exception applies only where there is no new version to take. [The decision](../../decisions/when-a-source-is-finished.md#logs-and-smaller-folders) has the other designs.
+A survey takes a file for a log if it is named like one, is text, is closed between its lines, and was written to in the last ten minutes (`folders/logs.rs`). The copy has it as it stood then, and later lines are no change.
+A version stays on offer for those who pull it while its folder only gains lines.
 
-An overlay's lease misses only maps. So there, text that ends with a whole line, and that no visible process has mapped, need not settle.
+An overlay's lease misses only maps. So there, a log that no visible process has mapped need not settle.
 
 [Other folders that never rest](../open/bug-a-folder-that-never-rests-cannot-be-copied.md) still fail.
 
+## The first attempt
+
+It went by behaviour alone: text that still gained a few lines after five seconds. An independent review broke that in five ways.
+
+| Find | Fault | Mend |
+|---|---|---|
+| trees-1 | A table that was saved by `>>` for 25 s was confirmed with 30% of its rows | The name counts |
+| trees-2 | On an overlay, text that an unseen process rewrote through a map arrived as a mix | The same |
+| trees-7 | A line every 7 s was too rare for a log, and too frequent to settle | No watching is needed any more |
+| trees-6 | A folder with a log that also lost a file never gave the same manifest twice | Lines do not count there either |
+| trees-10 | Each puller's look replaced the others' version, and up to 5 of 12 failed | Earlier versions stay on offer |
+
 ## Test
 
-In `crates/transfer/tests/folders/logs.rs`. `a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile` and `on_an_overlay_text_has_to_settle_only_if_it_is_mapped` failed without the fix. The other two pin what is no log.
-last-5's script holds, with and without an overlay. So do those of field-1, field-2, copies-10 and copies-11.
+`crates/transfer/tests/folders/logs.rs`. `a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile` and the test of an overlay failed without any fix.
 
 ## Cost
 
-The first copy of such a folder took 7 to 8 s, and a server's later ones 1.4 s. A pull's source hashes the folder twice.
-A table that is saved as slowly as a log, by opening it for each few lines, is copied with the lines that it has. So it is when it is copied alone.
+A pull's source hashes the folder twice. Data that is saved by appending lines, under a log's name, is copied with the lines that it has. So it is when it is copied alone.

@@ -28,4 +28,4 @@ If the server died while it hashed, the pull knew only the folder's size, and to
 `a_pull_whose_server_died_while_hashing_misses_no_volume_however_small` failed without that.
 
 An independent review showed that too (admin-2), and a mount point with a stub of one of the volume's names. The rules about subfolders and half of the bytes are now gone: any file that is lost, and not renamed, is enough.
-That became bearable once [a pull took a folder that has really shrunk](bug-a-pull-fails-if-its-folder-shrinks.md). The test is `a_pull_takes_no_bare_mount_point_though_that_has_a_name_of_the_volumes`.
+That became bearable once [a pull took a folder that has really shrunk](bug-a-pull-fails-if-its-folder-shrinks.md). The test is `a_pull_takes_no_bare_mount_point_though_that_has_the_volumes_names`.

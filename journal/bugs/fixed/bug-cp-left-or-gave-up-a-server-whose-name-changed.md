@@ -21,3 +21,7 @@ A push's server was paused for 4 s. If its name had gained a second server meanw
 ## Cost
 
 A stranger at the address is reported only after `--wait`.
+
+## Review
+
+After that wait, `cp` believed the answer that a stranger had given before it (trees-5). It now asks again. The test is `a_copy_that_has_waited_for_its_name_does_not_believe_what_a_stranger_said_meanwhile`.

@@ -10,7 +10,10 @@ A handle outlasts a rename, and the clone's kernel sends what it has cached with
 
 ## Attempts
 
-A commit now reads its draft back, so a clone's write before the commit is found, and nothing is confirmed. For a later write [no fix is possible](../../decisions/what-no-transfer-can-see.md).
+A commit now reads its draft back, so a clone's write before the commit is found, and nothing is confirmed. For a later write [no fix is possible](../../decisions/what-no-transfer-can-see.md):
+
+Clone the machine while a write is on its way, and pause the clone. The original gets the same answers as if there were none, so it confirms. The clone's kernel then sends its write, before any code of ours runs there, and the file server takes it.
+Only another file would have another handle, and filling that takes writes again.
 
 ## Test
 

@@ -15,6 +15,10 @@ It is [mended on local file systems](../fixed/bug-a-deleted-object-came-back-aft
 Elsewhere two histories leave the same names and files: the client removed the target and died, or it died and a user removed the target. No reader can tell them apart.
 Putting nothing back would lose a confirmed object in the first, as `a_pull_finds_a_file_that_a_stopped_commit_has_moved_out_of_its_way` shows. That is the worse fault.
 
+No record helps. The client's removal and its rename are one system call, so the commit can write nothing between them, and any record from before is in both histories.
+Nor does moving the old file away first, as on SMB. The name would be missing in every commit, and a late rename could still remove a later push's file.
+The test here and that one do the very same to the folder, and demand opposite results.
+
 ## Test
 
 `an_object_that_is_deleted_while_a_commit_on_a_network_file_system_has_stopped_stays_deleted`, in `crates/transfer/tests/transfers/shared_folders.rs`.

@@ -2,7 +2,7 @@
 
 Kind: Restarts, failover and the rest
 
-Users see: A folder's copy fails as `Changed` if a file in it is rewritten all the time, or if it has a live log that is another user's or on a network file system.
+Users see: A folder's copy fails as `Changed` if a file in it that is not named like a log changes all the time, or if it has a live log that is another user's or on a network file system.
 
 Found as: what is left of [last-5](../fixed/bug-a-folder-with-a-live-log-cannot-be-copied.md)
 

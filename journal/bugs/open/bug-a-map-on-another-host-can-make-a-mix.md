@@ -17,7 +17,8 @@ Such a write moves no time that the sender can see, and breaks no lease. Both re
 ## What was tried
 
 Leases, a sync, and a second reading past the cache catch every change that is not undone in step with the readings. Waiting for the file to settle does not help, since its times do not move.
-[No sender can tell this file from one at rest](../../decisions/what-no-transfer-can-see.md).
+[No sender can tell this file from one at rest](../../decisions/what-no-transfer-can-see.md): a file that holds `XY`, and one that is `XX` whenever its start is read and `YY` whenever its end is, answer every request alike.
+So a sender either delivers both, or refuses every long file on that file system.
 
 ## Test
 

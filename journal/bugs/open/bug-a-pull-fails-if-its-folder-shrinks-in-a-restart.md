@@ -2,7 +2,7 @@
 
 Kind: Restarts, failover and the rest
 
-Users see: A pull fails as `Changed` if its folder loses files while its server is down, or is left with no bytes at all. Pulling again gives the new version.
+Users see: A pull fails as `Changed` if its folder loses files and bytes while its server is down, or on a server of 44806875, or is left with no bytes at all. Pulling again gives the new version.
 
 Found as: what is left of [a pull that failed whenever its folder shrank](../fixed/bug-a-pull-fails-if-its-folder-shrinks.md)
 

@@ -13,7 +13,9 @@ Found as: an independent review, what is left of drafts-5, C9 and journal-1
 A removal at any time before the commit's last look, which follows the rename, [now fails the copy](../fixed/bug-a-folder-was-confirmed-while-its-draft-was-removed.md).
 
 The rest has no fix. A folder appears whole only by a rename, and Linux has no folder without a name, as `O_TMPFILE` is for files. So the folder has some other name first, and a program may open it by that.
-No lease shows such a reader, and nothing takes its descriptor away. Moving the files into yet another folder only moves the moment.
+No lease shows such a reader, and nothing takes its descriptor away.
+
+Moving the files into a new folder just before the rename was tried with the bare system calls. A descriptor from before the move then did no harm, and one from after it still emptied the copy. So that only moves the moment, and it would break the sharing of a draft by twins.
 
 ## Test
 

@@ -20,6 +20,20 @@ So an idle writer's file looks just like a finished one.
 [Such a file must now be left alone for five seconds](../fixed/bug-a-half-written-file-of-another-user-was-confirmed.md). Any such time can be outlasted, and refusing all these files would refuse the usual case.
 The wait is shorter by as much as a file server's clock is behind, and does not see writes that another host still has in its cache. A pull whose object has been replaced twice does not wait for the third.
 
+## Why no fix is possible
+
+One user wrote 2 MiB and kept the file open. Another asked the kernel about it, and again once the writer had closed it:
+
+| Question | Open | Closed |
+|---|---|---|
+| `F_SETLEASE` | Permission denied | The same |
+| `F_GETLEASE` | None | The same |
+| `flock` and `lockf` | Granted | The same |
+| A new `inotify` watch | No event | The same |
+| Length, blocks and both times | | The same, to the nanosecond |
+
+So a sender that starts after the last write does the same in both cases, and it must deliver the closed file. A server that had watched the folder since before the write could know, but a `cp` cannot, and no host can know of another's.
+
 ## Test
 
 An expected failure in `crates/transfer/tests/folders/writers.rs`: `a_file_whose_writer_pauses_for_long_is_not_delivered_in_part`. It needs root.

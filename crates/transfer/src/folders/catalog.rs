@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use super::logs::only_adds_lines;
 use super::manifest::{ManifestId, total_bytes};
 use super::offered::Offered;
 use super::parallel::Stop;
 use super::survey::{Survey, SurveyError, TRIES};
-use super::tree::{Tree, Walk};
+use super::tree::{Mounts, Tree, Walk};
 use super::wire::{Details, List, Listing};
 use crate::error::ServerError;
 use crate::folder::checked;
@@ -25,6 +26,8 @@ use crate::source::SETTLING_TIME;
 use crate::workload::Workload;
 
 const MAX_FOLDERS: usize = 16;
+/// Of one folder: how many, and the bytes of their manifests as they travel.
+const MAX_OUTGROWN: (usize, usize) = (32, 16 << 20);
 /// A folder that nobody has asked about for so long makes way for another, and its survey stops.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// How long a request waits for a survey before it is told to ask again.
@@ -54,7 +57,9 @@ struct Listed {
     /// A puller is told at once, so that it knows its folder again if this server dies before the survey ends.
     bytes_to_hash: u64,
     /// As in [`Walk`], at the last one.
-    mounts: Option<u64>,
+    mounts: Option<Mounts>,
+    /// Earlier versions that are still being pulled, and lack only later lines of its logs. The newest comes first.
+    outgrown: Vec<Arc<Offered>>,
     /// The number and the result of its last survey.
     last: Option<(u64, Surveyed)>,
 }
@@ -67,8 +72,24 @@ impl Listed {
         self.last.as_ref()?.1.as_ref().ok()?.as_ref().filter(|offered| !offered.holder.is_spoilt.load(SeqCst))
     }
 
-    fn offers(&self, id: ManifestId) -> bool {
-        self.offered().is_some_and(|offered| offered.holder.manifest.id == id)
+    fn offer_of(&self, id: ManifestId) -> Option<&Arc<Offered>> {
+        let mut all = self.offered().into_iter().chain(&self.outgrown);
+        all.find(|it| it.holder.manifest.id == id && !it.holder.is_spoilt.load(SeqCst))
+    }
+
+    fn keep_outgrown(&mut self, next: &Surveyed) {
+        let Ok(Some(next)) = next else { return self.outgrown.clear() };
+        let (Survey { manifest, logs, .. }, mut bytes) = (&*next.survey(), 0);
+        self.outgrown.splice(..0, self.offered().cloned());
+        self.outgrown.truncate(MAX_OUTGROWN.0);
+        self.outgrown.retain(|it| {
+            let earlier = &it.holder.manifest;
+            bytes += earlier.encoded.len();
+            earlier.id != manifest.id
+                && bytes <= MAX_OUTGROWN.1
+                && it.was_wanted_within(IDLE_AFTER)
+                && only_adds_lines(manifest, logs, earlier)
+        });
     }
 }
 
@@ -86,9 +107,9 @@ impl Catalog {
 
     pub fn find(&self, id: ManifestId) -> Option<Arc<Offered>> {
         let mut shelf = lock(&self.shelf);
-        let listed = shelf.folders.iter_mut().find(|listed| listed.offers(id))?;
+        let listed = shelf.folders.iter_mut().find(|listed| listed.offer_of(id).is_some())?;
         listed.used_at = Instant::now();
-        listed.offered().cloned()
+        listed.offer_of(id).cloned()
     }
 
     pub fn list(self: &Arc<Self>, request: &List<'_>) -> Result<(Listing, Details), ServerError> {
@@ -103,10 +124,8 @@ impl Catalog {
         let mut shelf = lock(&self.shelf);
         let next = shelf.surveys_begun + 1;
         let wanted = request.survey.map_or(next, |survey| survey.min(next));
-        for listed in
-            shelf.folders.iter().filter(|listed| request.doubted.is_some_and(|id| listed.offers(id)))
-        {
-            listed.offered().inspect(|offered| offered.holder.is_spoilt.store(true, SeqCst));
+        for doubted in shelf.folders.iter().filter_map(|listed| listed.offer_of(request.doubted?)) {
+            doubted.holder.is_spoilt.store(true, SeqCst);
         }
         let name = path.to_str().filter(|name| checked(name).is_ok()).map(String::from);
         let mut details = Details { server: *self.run, name: name.clone(), ..Details::default() };
@@ -161,6 +180,7 @@ impl Catalog {
         shelf.surveys_begun += u64::from(is_shrinking);
         let number = if is_shrinking { shelf.surveys_begun } else { number };
         if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
+            listed.keep_outgrown(&result);
             listed.last = was_abandoned.get().is_none().then_some((number, result));
             (listed.is_being_surveyed, listed.bytes_to_hash) = (false, 0);
         }
@@ -185,8 +205,7 @@ impl Catalog {
                 });
                 self.surveyed.notify_all();
             };
-            let last = earlier.as_ref().map(|it| it.survey());
-            let mut survey = match tree.survey(last.as_deref(), tell_size, stop) {
+            let mut survey = match tree.survey(tell_size, stop) {
                 Ok(survey) => survey,
                 Err(SurveyError::Changed) => continue,
                 Err(SurveyError::Shrinking) => return Ok(None),
@@ -225,6 +244,7 @@ impl Shelf {
             is_being_surveyed: false,
             bytes_to_hash: 0,
             mounts: None,
+            outgrown: Vec::new(),
             last: None,
         });
         Ok(self.folders.last_mut().expect("one has just been added"))

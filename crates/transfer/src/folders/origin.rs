@@ -2,8 +2,8 @@
 //!
 //! A pull keeps to the folder where its name first led, though a link be switched. If that folder changes, the pull takes the new
 //! version once that has been left alone for a while. One that has [only lost files](are_remains) may be being removed, or not
-//! mounted. The pull then goes wherever its name leads now. If that is the same folder, it takes it only on the same [`Ground`],
-//! and after it has lasted for longer than [a removal would pause](longest_pause).
+//! mounted. The pull then goes wherever its name leads now. If that is the same folder, it takes it once it has lasted for
+//! longer than [a removal would pause](longest_pause). It takes no version on fewer mounts, and no smaller one on another [`Ground`].
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,6 +11,7 @@ use std::time::Instant;
 use super::logs::{Logs, only_adds_lines};
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
 use super::remains::{are_remains, longest_pause};
+use super::tree::Mounts;
 use super::wire::{self, Details, List, Listing};
 use crate::TransferError;
 use crate::error::AttemptError;
@@ -21,7 +22,7 @@ use crate::source::SETTLING_TIME;
 /// As in a [`Listing`].
 type Name = Option<String>;
 /// A run of the server, and the mounts that a folder is on. While these stay the same, a file that has gone was removed.
-type Ground = Option<(u64, u64)>;
+type Ground = Option<(u64, Mounts)>;
 
 #[derive(Default)]
 pub struct Origin {
@@ -35,7 +36,7 @@ pub struct Origin {
     /// The last folder that was seen to lose files.
     going: Option<Name>,
     /// What was left of that, a long pause ago.
-    lasting: Option<ManifestId>,
+    lasting: Option<Chosen>,
     /// The source has said since the last look that its folder may no longer be the chosen version.
     pub is_outdated: bool,
     /// A version of which the source itself has sent a wrong block.
@@ -86,14 +87,17 @@ impl Origin {
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
         let mut now = Chosen { folder, manifest, settles_at, ground, logs: details.logs };
         let (has_shrunk, earlier_bytes, earlier_ground) = self.compare(&now);
-        if self.going.as_ref() == Some(&now.folder) {
+        if ground.zip(earlier_ground).is_some_and(|((_, now), (_, earlier))| now.count < earlier.count) {
+            return Err(TransferError::Changed.into());
+        } else if self.going.as_ref() == Some(&now.folder) {
             let bytes = now.manifest.total_bytes();
-            if ground.is_none() || ground != earlier_ground || bytes == 0 {
+            let is_smaller = bytes < earlier_bytes || earlier_bytes == 0;
+            if is_smaller && (ground.is_none() || ground != earlier_ground) || bytes == 0 {
                 self.going = None;
                 return Err(TransferError::Changed.into());
-            } else if lasting != Some(id) {
+            } else if !lasting.is_some_and(|it| now.only_adds_lines_to(&it)) {
                 link.let_settle(Instant::now() + longest_pause(earlier_bytes.saturating_sub(bytes)))?;
-                self.lasting = Some(id);
+                self.lasting = Some(now);
                 return Err(self.leave());
             }
         } else if has_shrunk {

@@ -114,7 +114,7 @@ impl FolderPush {
     fn surveyed(&mut self, stop: Stop<'_>) -> Result<(&Tree, &Survey), SurveyError> {
         let tree = self.tree.take().map_or_else(|| self.open().map_err(SurveyError::Unreadable), Ok)?;
         let tree = self.tree.insert(tree);
-        let survey = self.survey.take().map_or_else(|| tree.survey(None, |_| (), stop), Ok)?;
+        let survey = self.survey.take().map_or_else(|| tree.survey(|_| (), stop), Ok)?;
         Ok((tree, self.survey.insert(survey)))
     }
 

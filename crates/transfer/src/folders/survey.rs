@@ -16,7 +16,7 @@ use super::logs::{self, Logs};
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::parallel::{self, Stop};
 use super::remains::are_remains;
-use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
+use super::tree::{AT_REST_AFTER, Mounts, Tree, Walk, naming};
 use crate::descriptors::has_many_to_spare;
 use crate::message::{Ticket, hash_by_reading};
 use crate::source::hash_of;
@@ -35,7 +35,7 @@ pub struct Survey {
     versions: Vec<Ticket>,
     /// These two are as in [`Walk`].
     written_at: Vec<Option<SystemTime>>,
-    pub mounts: u64,
+    pub mounts: Mounts,
     pub logs: Logs,
 }
 
@@ -59,31 +59,16 @@ impl From<io::Error> for SurveyError {
 
 impl Tree {
     /// It `tell`s what it has found before it hashes. A file whose times move, as when a backup links to it, is hashed again.
-    pub fn survey(
-        &self,
-        earlier: Option<&Survey>,
-        tell: impl Fn(&Walk),
-        stop: Stop<'_>,
-    ) -> Result<Survey, SurveyError> {
-        let logs = earlier.and_then(|it| logs::find(self, &it.manifest.entries, &it.logs, stop));
-        let (mut logs, mut entries) =
-            (logs.unwrap_or_default(), earlier.map(|it| it.manifest.entries.clone()));
-        loop {
-            let mut walk = self.dated_walk()?;
-            tell(&walk);
-            for (&log, named) in logs.iter().zip(entries.iter().cycle()) {
-                let entry = walk.entries.get_mut(log).filter(|entry| entry.path == named[log].path);
-                let entry = entry.ok_or(SurveyError::Changed)?;
-                entry.bytes = Some(logs::closed_length(self, &entry.path).ok_or(SurveyError::Changed)?);
+    pub fn survey(&self, tell: impl Fn(&Walk), stop: Stop<'_>) -> Result<Survey, SurveyError> {
+        let (mut walk, mut logs) = (self.dated_walk()?, Logs::new());
+        tell(&walk);
+        for (place, entry) in walk.entries.iter_mut().enumerate().take_while(|_| !stop()) {
+            if let Some(bytes) = logs::length_if_live(self, entry)? {
+                entry.bytes = Some(bytes);
+                logs.insert(place);
             }
-            match self.survey_as(&walk, &logs, stop) {
-                Err(SurveyError::Changed) => {}
-                result => return result,
-            }
-            let more = logs::find(self, &walk.entries, &logs, stop).filter(|found| !found.is_subset(&logs));
-            logs.extend(more.ok_or(SurveyError::Changed)?);
-            entries = Some(walk.entries);
         }
+        self.survey_as(&walk, &logs, stop)
     }
 
     fn survey_as(&self, walk: &Walk, logs: &Logs, stop: Stop<'_>) -> Result<Survey, SurveyError> {
@@ -145,7 +130,7 @@ impl Tree {
     pub fn confirm(&self, survey: &Survey, stop: Stop<'_>) -> Result<(), SurveyError> {
         let is_same = self.holds(survey, stop)
             || logs::grown(&survey.manifest.entries, &self.walk()?).is_some() && {
-                let now = self.survey(Some(survey), |_| (), stop)?;
+                let now = self.survey(|_| (), stop)?;
                 logs::only_adds_lines(&now.manifest, &now.logs, &survey.manifest)
             };
         if is_same { Ok(()) } else { Err(SurveyError::Changed) }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use serde::{Deserialize, Serialize};
 
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
@@ -23,6 +24,7 @@ use crate::root::Root;
 use crate::scaffold::{MARK, Scaffold};
 use crate::source::hash_of;
 use crate::store::if_found;
+use crate::volumes::mounts_above;
 
 /// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
 pub const AT_REST_AFTER: Duration = Duration::from_secs(1);
@@ -43,8 +45,16 @@ pub struct Walk {
     /// For each entry that is a file.
     pub written_at: Vec<Option<SystemTime>>,
     pub at_rest_at: Instant,
-    /// Stands for the set of mounts that its folders are on.
-    pub mounts: u64,
+    pub mounts: Mounts,
+}
+
+/// Those that a tree's folders are on.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Mounts {
+    /// It means nothing to another run of the server.
+    hash: u64,
+    /// If it is served, with those on the way to it.
+    pub count: usize,
 }
 
 impl Tree {
@@ -155,7 +165,11 @@ impl Tree {
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, written_at) = found.into_iter().unzip();
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
-        Ok(Walk { entries, written_at, at_rest_at, mounts: hash_of(mounts) })
+        if let Some(root) = &self.served {
+            mounts.extend(patiently(|| mounts_above(root, &self.path))?);
+        }
+        let mounts = Mounts { count: mounts.len(), hash: hash_of(mounts) };
+        Ok(Walk { entries, written_at, at_rest_at, mounts })
     }
 
     /// Another host may have made or replaced an entry since this one last looked it up.

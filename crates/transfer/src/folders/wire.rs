@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::logs::Logs;
 use super::manifest::{ManifestId, Part};
+use super::tree::Mounts;
 use crate::error::AttemptError;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
@@ -72,8 +73,7 @@ pub struct Details {
     pub settles_in: Option<Duration>,
     /// Of the folder that is being hashed, or zero.
     pub total_bytes: u64,
-    /// Stands for the mounts that the folder is on, in this run of the server.
-    pub mounts: Option<u64>,
+    pub mounts: Option<Mounts>,
     /// Of the version that is ready.
     pub logs: Logs,
 }

@@ -56,7 +56,7 @@ fn a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile() {
 #[test]
 fn a_file_that_is_saved_by_appending_is_not_taken_for_a_log() {
     let (client, server) = (Host::client(), Host::server(builder()));
-    for (name, chunk) in [("shard", b"\0\xff\n".to_vec()), ("table", b"1,2\n".repeat(10_000))] {
+    for (name, chunk) in [("shard", b"\0\xff\n".to_vec()), ("table", b"1,2\n".to_vec())] {
         fs::create_dir(client.path(name)).unwrap();
         let path = client.path(name).join("growing");
         let result =
@@ -80,7 +80,7 @@ fn lines_that_are_added_once_make_a_new_version() {
 
 #[test]
 #[allow(unsafe_code)]
-fn on_an_overlay_text_has_to_settle_only_if_it_is_mapped() {
+fn on_an_overlay_a_log_has_to_settle_only_if_it_is_mapped() {
     in_own_network(|| {
         let (host, other) =
             (Host { root: TempDir::new_in("/var/tmp").unwrap(), ..Host::client() }, Host::server(builder()));
@@ -99,6 +99,40 @@ fn on_an_overlay_text_has_to_settle_only_if_it_is_mapped() {
         };
         finish(host.endpoint.push(other.endpoint.address(), "log", Source::file(&log).unwrap())).unwrap();
         assert!(map.is_ok() && began.elapsed() > Duration::from_millis(4_500));
+
+        let began = Instant::now();
+        append(&host.path("model/table"), b"line\n");
+        let table = Source::file(host.path("model/table")).unwrap();
+        finish(host.endpoint.push(other.endpoint.address(), "table", table)).unwrap();
+        assert!(began.elapsed() > Duration::from_millis(4_500));
         sh(host.root.path(), "umount -l model");
     });
+}
+
+#[test]
+fn one_line_in_a_log_fails_no_push_and_leaves_a_running_pull_its_version() {
+    let (host, other, late) = (Host::slow_server(), Host::server(builder()), Host::client());
+    write(host.path("model/more"), 48 * MIB);
+    append(&host.path("model/log"), b"first\n");
+    let (push, pull) = (host.push(&other, "model", "pushed/copy"), other.pull(&host, "model", "pulled"));
+    has_begun(&push);
+    has_begun(&pull);
+    append(&host.path("model/log"), b"next\n");
+    finish(late.pull(&host, "model", "copy")).and(finish(push)).unwrap();
+    assert_eq!(finish(pull).unwrap().resumed_bytes, 0, "it began again");
+    assert!(late.has("copy", &contents(&host.path("model"))));
+    assert!(has_the_model_and_whole_lines(other.path("pulled"), &host));
+}
+
+#[test]
+fn a_folder_with_a_live_log_may_lose_a_file_during_a_pull() {
+    let (client, server) = (Host::client(), Host::slow_server());
+    let pull_and_prune = || {
+        let pull = client.pull(&server, "model", "copy");
+        has_begun(&pull);
+        fs::remove_file(server.path("model/shard-3")).unwrap();
+        pull
+    };
+    amid(|| append(&server.path("model/log"), b"line\n"), pull_and_prune).0.unwrap();
+    assert!(has_the_model_and_whole_lines(client.path("copy"), &server));
 }

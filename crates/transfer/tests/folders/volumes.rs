@@ -7,7 +7,7 @@ use super::*;
 /// Its server restarts in the middle of `copy`, without the volume that was at `model/rank1`.
 fn without_its_volume<T: Send + 'static>(copy: impl FnOnce(&Host, &Host) -> Transfer<T>) -> TransferError {
     let (client, mut server) = (Host::slow_server(), Host::slow_server());
-    for name in ["volume/shard", "volume/config", "model/rank1/config"] {
+    for name in ["volume/shard", "volume/config", "model/rank1/config", "model/rank1/shard"] {
         write(server.path(name), 1_000);
     }
     assert!(sh(server.root.path(), "mount --bind volume model/rank1"));
@@ -22,7 +22,7 @@ fn without_its_volume<T: Send + 'static>(copy: impl FnOnce(&Host, &Host) -> Tran
 }
 
 #[test]
-fn a_pull_takes_no_bare_mount_point_though_that_has_a_name_of_the_volumes() {
+fn a_pull_takes_no_bare_mount_point_though_that_has_the_volumes_names() {
     in_own_network(|| {
         let error = without_its_volume(|client, server| client.pull(server, "model", "copy"));
         assert!(matches!(error, TransferError::Changed), "{error}");
@@ -42,4 +42,37 @@ fn no_push_goes_on_under_a_bare_mount_point() {
             assert!(error.to_string().contains("no longer mounted"), "{error}");
         }
     });
+}
+
+#[test]
+fn no_push_goes_on_in_a_served_folder_that_was_within_a_volume() {
+    in_own_network(|| {
+        let (client, server) = (Host::slow_server(), Host::client());
+        assert!(sh(server.root.path(), "mkdir -p volume/a/b disk/a/b && mount --bind volume disk"));
+        let serve = || server.endpoint.serve(Folder::open(server.path("disk/a/b")).unwrap());
+        serve();
+        let mut push = client.push(&server, "model", "copy");
+        has_begun(&push);
+        push.cancel();
+        push.wait().unwrap_err();
+        assert!(sh(server.root.path(), "umount -l disk"));
+        serve();
+        push.resume();
+        assert!(push.wait().unwrap_err().to_string().contains("no longer mounted"));
+    });
+}
+
+#[test]
+fn a_larger_folder_with_other_names_is_taken_after_a_restart() {
+    let (client, mut server) = (Host::client(), Host::slow_server());
+    let mut pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    server.endpoint.close();
+    pull.wait().unwrap_err();
+    fs::remove_file(server.path("model/shard-3")).unwrap();
+    write(server.path("model/shard-4"), 7 * MIB);
+    server.restart();
+    pull.resume();
+    finish(pull).unwrap();
+    assert!(client.has("copy", &contents(&server.path("model"))));
 }

@@ -188,3 +188,42 @@ fn a_role_that_may_only_push_rides_out_a_restart_between_its_commit_and_the_answ
         || result.unwrap(),
     );
 }
+
+#[test]
+fn a_file_keeps_the_version_that_the_last_release_gave_it() {
+    use std::os::unix::fs::MetadataExt;
+
+    let there = crate::turns::with_an_old_file();
+    let file = fs::File::open(there.path().join("a")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let hash = blake3::hash([file.metadata().unwrap().ino(), 3, 0, 0].map(u64::to_le_bytes).as_flattened());
+    let version = folder(&there).version("a").unwrap().unwrap();
+    assert_eq!(folder(&there).version("a").unwrap(), Some(version));
+    lanebreak_test_support::expect_failure("bug-an-upgrade-supersedes-a-running-push", "has changed", || {
+        assert!(hash.as_bytes().starts_with(&version.0.to_le_bytes()), "it has changed");
+    });
+}
+
+#[test]
+fn a_push_that_is_resumed_keeps_to_its_server_though_its_name_has_another() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let ([own, other], gate, client) = ([store(), store()], Gate::shut(), bind(builder()));
+        let server = builder().serve(gate.before(own.clone())).bind(first).unwrap();
+        let _other = builder().serve(other.clone()).bind(second).unwrap();
+        let mut push = client.push("two.test:7400", "a", "new");
+        crash(server, &gate);
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        let _server = builder().serve(own.clone()).bind(first).unwrap();
+        push.resume();
+        push.wait().unwrap();
+        assert_eq!(own.get("a").xor(other.get("a")).unwrap(), "new");
+        lanebreak_test_support::expect_failure(
+            "bug-a-resumed-push-moves-to-another-server-of-its-name",
+            "has moved",
+            || {
+                assert!(other.get("a").is_none(), "it has moved");
+            },
+        );
+    });
+}

@@ -356,3 +356,33 @@ fn a_copy_keeps_to_its_server_though_its_name_gains_another() {
 fn a_copy_waits_for_its_server_to_be_back_in_its_name() {
     push_through_a_pause([&[0, 1], &[1], &[0, 1]]);
 }
+
+#[test]
+fn a_copy_that_has_waited_for_its_name_does_not_believe_what_a_stranger_said_meanwhile() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, _]) = crate::hosts::name_with_two_addresses() else { return };
+        let (site, hosts) = (Site::new(), fs::read("/etc/hosts").unwrap());
+        let (server, _) = site.serve(&first.to_string(), "");
+        site.write_random("file", LENGTH / 2);
+        let mut copy = site.start(&format!("cp file two.test:7400/ {SLOW}"));
+        wait_for_draft(&site, "served");
+        // This is the test's own file, which was mounted above.
+        fs::write("/etc/hosts", "127.0.0.8 two.test\n127.0.0.9 two.test\n").unwrap();
+        drop(server);
+        let (asked, is_asked) = std::sync::mpsc::channel();
+        // It knows no ticket, and refuses to begin anew.
+        let refuse = lanebreak::Handler::inline(move |request: lanebreak::Request| {
+            let begins = request.body()[0] == 3 && asked.send(()).is_ok();
+            Err(lanebreak::Status::new(if begins { 500 } else { 412 }, "a stranger").into())
+        });
+        let stranger = site.builder().handle("lanebreak.transfer", refuse).bind(first).unwrap();
+        is_asked.recv_timeout(Duration::from_secs(20)).unwrap();
+        std::thread::sleep(Duration::from_secs(4));
+        lanebreak_transfer::EndpointExt::serve(
+            &stranger,
+            lanebreak_transfer::Folder::open(site.path("served")).unwrap(),
+        );
+        fs::write("/etc/hosts", hosts).unwrap();
+        assert_eq!(copy.wait().code(), Some(0));
+    });
+}
