@@ -34,4 +34,15 @@ The tests there that need a call to leave unchecked now use a session that has j
 
 ## Cost
 
-Among 19,200 peers, [a call takes 3.6 packets and not 2.1](../../decisions/sessions-that-last.md#measured), and one after a silence takes a second round trip.
+A call after a silence takes a second round trip. One server had 19,200 callers, in `lanebreak bench --only fleet`. These are the ranges of three runs in turn, on 32 idle cores. 06034f89 has all the other fixes until then too.
+
+| | 5,625 calls a second: 44806875 | 06034f89 | 56,250: 44806875 | 06034f89 |
+|---|---|---|---|---|
+| Packets a call | 2.12 | 3.60 to 3.61 | 2.02 to 2.03 | 2.22 to 2.23 |
+| Median call, us | 105 to 117 | 192 to 204 | 117 to 144 | 187 to 204 |
+| The server's processor time a call, us | 57 to 61 | 89 to 94 | 23 to 26 | 32 to 35 |
+| Paused for 1 s: back in, ms | 88 to 115 | 313 to 315 | 631 to 659 | 988 to 1,131 |
+| Killed for 1 s: back in, ms | 208 to 240 | 371 to 389 | 675 to 742 | 1,577 to 1,718 |
+| Killed for 1 s: failed calls | 0 | 0 | 0 to 11 | **8,626 to 9,680** |
+
+In the last case TCP fails 9,872 to 10,690.

@@ -4,7 +4,7 @@ Found as: an independent review, again-4
 
 Kind: Restarts, failover and the rest
 
-Users see: If a key file is written again in place, and its writer rests for over 100 ms between two lines, the keys still to come can be shut out until they are written. Their calls under way end `SessionLost`. Renaming a new file over the old one avoids it.
+Users see: If a key file is written again in place, and its writer rests for over 100 ms between two lines, the keys still to come can be shut out until they are written. Their calls under way end `SessionLost`. A failed write that stops at the end of a line, or within four digits of it, does the same. Renaming a new file over the old one avoids it.
 
 ## How it showed
 
