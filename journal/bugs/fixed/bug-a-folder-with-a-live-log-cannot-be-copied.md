@@ -33,7 +33,7 @@ It went by behaviour alone: text that still gained a few lines after five second
 
 ## Test
 
-`crates/transfer/tests/folders/logs.rs`. `a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile` and the test of an overlay failed without any fix.
+`crates/transfer/tests/folders/logs.rs`. `a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile` and the test of an overlay failed without any fix. Those of an overlay, of appending and of one line failed with the first attempt.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Mounts are counted from `/`, for pushes and pulls alike. A pull takes no new ver
 
 ## Test
 
-In `crates/transfer/tests/folders/volumes.rs`: `no_push_goes_on_in_a_served_folder_that_was_within_a_volume`, `a_pull_takes_no_bare_mount_point_though_that_has_the_volumes_names` and `a_larger_folder_with_other_names_is_taken_after_a_restart`.
+In `crates/transfer/tests/folders/volumes.rs`: `no_push_goes_on_in_a_served_folder_that_was_within_a_volume`, `a_pull_takes_no_bare_mount_point_though_that_has_the_volumes_names` and `a_larger_folder_with_other_names_is_taken_after_a_restart`. Each failed without the fix.
 
 ## Cost
 

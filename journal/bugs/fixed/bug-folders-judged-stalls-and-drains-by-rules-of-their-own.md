@@ -16,7 +16,7 @@ Folders had a second `Headway`, which never asked the server what it was waiting
 
 `headway.rs`, `drains.rs` and `Backoff` now serve both kinds, and a server counts folders' requests in its workload. A push goes on from the slice that it has lost, and slices shrink to 16 KiB, as files' pieces do.
 
-Sharing the rules was not enough: 45 of the 120 still failed, and the pull too, since it asked only every 200 ms and so missed a short life between two drains. With lost slices sent again none failed, but only one had finished after 150 s. That is why they back off.
+Sharing the rules was not enough: 45 of the 120 still failed, and the pull too, since it asked only every 200 ms and so missed a short life between two drains. With lost slices sent again none failed, but only one had finished after 150 s. With the backoff all finished in 86 s.
 
 ## Test
 

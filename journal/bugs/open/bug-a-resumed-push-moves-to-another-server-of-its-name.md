@@ -12,7 +12,8 @@ As with calls, [each silence moves a transfer on](../fixed/bug-a-transfer-never-
 
 ## What was tried
 
-Nothing yet. `cp` keeps to its server.
+A transfer kept to the address that had answered for as long as its name had that, as `cp` does. That mends this case. But a server with two addresses could then no longer be reached once one was cut,
+and `a_push_that_was_resumed_at_another_address_of_its_server_withdraws_its_commit_there` failed. It was undone.
 
 ## Test
 
