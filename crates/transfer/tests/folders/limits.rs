@@ -83,7 +83,7 @@ fn an_endpoint_whose_memory_holds_no_whole_piece_takes_and_gives_folders() {
 fn a_push_goes_on_from_the_slice_that_was_lost() {
     use lanebreak::{Handler, Request, Responder};
 
-    // Its memory takes only a quarter of a piece, and every third of those is lost.
+    // Its memory takes only a quarter of a piece, and the third of those is lost.
     let (client, server, front) =
         (Host::client(), Host::server(builder()), Host::server(builder().memory_bytes(1_000_000)));
     let (behind, relay, slices) =
@@ -93,15 +93,17 @@ fn a_push_goes_on_from_the_slice_that_was_lost() {
         let (count, lost) = &mut *slices.lock().unwrap();
         let is_a_slice = request.body().len() > 10_000;
         *count += usize::from(is_a_slice);
-        if is_a_slice && *count % 3 == 0 {
+        if is_a_slice && *count == 3 {
             lost.push(responder)
         } else {
             drop(pass.send((request, responder)))
         }
     };
     front.endpoint.handle("lanebreak.folder.push", Handler::deferred(lose_some));
+    let (note, lengths) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         for (request, responder) in passed {
+            let _ = note.send(request.body().len());
             let answer = relay.endpoint.call(behind, "lanebreak.folder.push", request.into_body()).wait();
             responder.respond(answer.map_err(|_| lanebreak::Status::new(412, "stale").into()));
         }
@@ -109,4 +111,5 @@ fn a_push_goes_on_from_the_slice_that_was_lost() {
     write(client.path("model/weights"), MIB);
     succeeds_within_a_minute(client.push(&front, "model", "copy"));
     assert!(server.has("copy", &contents(&client.path("model"))));
+    assert!(lengths.try_iter().sum::<usize>() < MIB * 3 / 2, "the first two were sent again");
 }
