@@ -53,3 +53,5 @@ A cut spoils only the end. A text whose last line is a key's, even with a slip, 
 
 A fourth (doors-4) put the fetcher's error first, or ended it with a digest, and later roles were shut out again. A text is now whole only if every bad line is a role and nearly a key. The test is `an_error_anywhere_in_a_cut_file_removes_no_key`.
 A cut that takes only a key's last four digits, and adds a newline, has the very bytes of a slip.
+
+A fifth (loads-3) showed that other slips, such as `web: KEY`, then kept two removed keys again. A text that still ends with its old last key is now whole too.

@@ -1,10 +1,10 @@
 # A hedged call runs twice on a server with two addresses, if one is silent
 
-Found as: an independent review, doors-3
+Found as: an independent review, doors-3 and loads-2
 
 Kind: Wrong answers
 
-Users see: If a call's peer and backup are two addresses of one server, and one address falls silent, the call can run there twice.
+Users see: If a call's peer and backup are two addresses of one server, and one address falls silent or the server is paused, the call can run there twice.
 
 ## Cause
 

@@ -273,6 +273,7 @@ fn a_whole_file_with_a_slip_loses_every_key_that_has_left_it() {
     let slip = format!("new {}\n", &hex(9)[1..]);
     for (text, kept) in [
         (slip.clone() + &lines(&[3, 4]), &[3, 4][..]),
+        (format!("web: {} // new\na note\n{}", hex(9), lines(&[3, 4])), &[3, 4]),
         (lines(&[1, 2]) + &slip, &[1, 2]),
         (lines(&[4, 3]) + &slip + &lines(&[1]), &[1, 3, 4]),
         (slip.clone() + lines(&[1, 2, 3]).trim_end(), &[1, 2, 3]),

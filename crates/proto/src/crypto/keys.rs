@@ -169,6 +169,10 @@ impl Keys {
         let (mut left, mut listed): (Vec<_>, Vec<_>) =
             self.by_id.values().partition(|it| it.position == NOT_IN_THE_FILE);
         listed.sort_by_key(|it| it.position);
+        // A text that still ends with its last key has not been cut.
+        let last_line = lines_without_comments(text).filter(|line| !line.trim().is_empty()).last();
+        let has_its_end = listed.last().and_then(|it| finder_in(last_line.into_iter())(&it.key)).is_some();
+        let damage = damage.filter(|&damage| damage == Damage::Unfinished || !has_its_end);
         let (mut missing, mut before) = (Vec::new(), None);
         for credential in listed {
             let Some(place) = place_of(&credential.key) else {
