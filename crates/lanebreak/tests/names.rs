@@ -8,16 +8,12 @@
 //! | `two.test` | 127.0.0.2 and 127.0.0.1 |
 //! | `twice.test` | 127.0.0.2, the same again, and 127.0.0.1 |
 //! | `once-hangs*.test`, `once-fails*.test`, `once-denied*.test` | 127.0.0.1 the first time. Then it hangs, fails at once, or has no such name |
-//! | `IP.at` | That address |
 //! | any other `*.test` | 127.0.0.1 |
 
 #![allow(unsafe_code, reason = "it stands in for three functions of the C library")]
 
-#[path = "common/address.rs"]
-mod address;
-
 use std::cell::Cell;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -82,8 +78,6 @@ unsafe extern "C" fn getaddrinfo(
             libc::EAI_AGAIN
         } else if is_again("once-denied") {
             libc::EAI_NONAME
-        } else if let Some(ip) = name.strip_suffix(".at") {
-            real(CString::new(ip).unwrap().as_ptr(), service, hints, found)
         } else if name == "twice.test" {
             real(c"127.0.0.2".as_ptr(), service, hints, found);
             real(c"127.0.0.2".as_ptr(), service, hints, &raw mut (**found).ai_next);
@@ -264,18 +258,14 @@ fn calls_that_a_quorum_cancels_move_on_from_a_dead_address() {
     });
 }
 
-fn hang_every_lookup(client: &Endpoint) {
-    const MAX_LOOKUPS: usize = 4_096;
-    let hang = |nth| client.with_timeout(ms(1_900)).send(format!("hang-{nth}.test:7400"), "note", "");
-    (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
-    eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
-}
-
 #[test]
 fn a_good_name_does_not_wait_while_every_lookup_hangs() {
+    const MAX_LOOKUPS: usize = 4_096;
     lanebreak_test_support::in_own_process(|| {
         let (server, client) = (bind(builder()), bind(builder()).with_timeout(ms(500)));
-        hang_every_lookup(&client);
+        let hang = |nth| client.with_timeout(ms(1_900)).send(format!("hang-{nth}.test:7400"), "note", "");
+        (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
+        eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
         lanebreak_test_support::expect_failure(
             "bug-a-new-name-waits-while-4096-lookups-hang",
             "took too long",
@@ -283,21 +273,5 @@ fn a_good_name_does_not_wait_while_every_lookup_hangs() {
                 client.ping(name("good.test", &server), "").wait().unwrap();
             },
         );
-    });
-}
-
-#[test]
-fn a_known_name_is_confirmed_after_a_restart_while_every_other_lookup_hangs() {
-    in_own_process(|| {
-        let (address, client) = (address::own_address(), bind(builder()));
-        let (server, name) =
-            (builder().bind(address).unwrap(), format!("{}.at:{}", address.ip(), address.port()));
-        client.ping(&name, "").wait().unwrap();
-        hang_every_lookup(&client);
-        server.close();
-        // Its goodbye has then been read.
-        client.ping(client.address(), "").wait().unwrap();
-        let _successor = builder().bind(address).unwrap();
-        client.ping(&name, "").wait().unwrap();
     });
 }
