@@ -202,9 +202,10 @@ fn a_file_that_hangs_holds_up_no_call() {
     fs::rename(pipe, server.path()).unwrap();
     // This returns once the endpoint is reading, and it then waits for bytes.
     let _writer = fs::File::options().write(true).open(server.path()).unwrap();
+    let client = bind(builder().keys(Key::from([KEPT; 32])));
     thread::sleep(Duration::from_millis(1_100));
     thread::scope(|scope| {
-        let is_accepted = scope.spawn(|| server.accepts(KEPT));
+        let is_accepted = scope.spawn(|| client.ping(server.endpoint.address(), "").wait().is_ok());
         let steps = (0..).take_while(|_| !is_accepted.is_finished());
         let steps = steps.inspect(|_| thread::sleep(Duration::from_millis(5))).count();
         assert!(is_accepted.join().unwrap() && steps < 70, "a ping took {steps} steps of 5 ms");
