@@ -93,11 +93,7 @@ fn a_push_goes_on_from_the_slice_that_was_lost() {
         let (count, lost) = &mut *slices.lock().unwrap();
         let is_a_slice = request.body().len() > 10_000;
         *count += usize::from(is_a_slice);
-        if is_a_slice && *count == 3 {
-            lost.push(responder)
-        } else {
-            drop(pass.send((request, responder)))
-        }
+        if is_a_slice && *count == 3 { lost.push(responder) } else { drop(pass.send((request, responder))) }
     };
     front.endpoint.handle("lanebreak.folder.push", Handler::deferred(lose_some));
     let (note, lengths) = std::sync::mpsc::channel();
