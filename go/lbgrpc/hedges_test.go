@@ -39,22 +39,6 @@ func TestAHedgedCallSucceedsThoughItsOtherHandlerFailsFirst(t *testing.T) {
 	}
 }
 
-func TestWithNoDeadlineAPeersErrorDoesNotWaitForEverForItsBackup(t *testing.T) {
-	stuck, failing, began := freeAddress(t), freeAddress(t), make(chan struct{})
-	serve(t, lbgrpc.NewServer(), stuck, func(ctx context.Context) error {
-		close(began)
-		<-ctx.Done()
-		return nil
-	})
-	serve(t, lbgrpc.NewServer(), failing, func(context.Context) error {
-		<-began
-		return status.Error(codes.NotFound, "")
-	})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer time.AfterFunc(20*time.Second, cancel).Stop()
-	expect(ctx, t, over(t, lanebreak.At(failing).Or(stuck)), codes.NotFound, "")
-}
-
 func TestASlowMethodsBackupIsCalledAtOnceIfItsPeerIsDead(t *testing.T) {
 	const slow = 4 * time.Second
 	var length atomic.Int64

@@ -1,6 +1,6 @@
 # Go's gRPC calls were hedged by older rules than plain calls
 
-Found as: an independent review, apps-1, apps-3, and relays-7 to relays-9
+Found as: an independent review, apps-1, apps-3, relays-7 and relays-9
 
 ## How it showed
 
@@ -17,12 +17,11 @@ A whole gRPC call is hedged in `crates/grpc`, which lacked two fixes of the expr
 
 Once both legs have begun, an error waits for the other. One task pings a peer for all its calls. A call that is not yet late goes to its backup once the peer has been silent for an eighth of its time, but 0.2 to 0.9 s.
 
-A review of the first version found three faults, which are mended too:
+A review of the first version found two faults, which are mended too:
 
 | Find | What happened | Now |
 |---|---|---|
 | relays-7 | Each call pinged for itself, and most of 8,000 slow calls timed out | The pings are shared |
-| relays-8 | With no deadline, the peer's error waited for ever for a stuck backup | It waits for as long as it took, and 1.9 s more |
 | relays-9 | A pause of 0.5 s sent all 400 running calls to the backup | A call that has the time sits that out |
 
 ## Test
@@ -34,4 +33,4 @@ A review of the first version found three faults, which are mended too:
 
 ## Cost
 
-A peer that has slow hedged calls gets 40 pings a second. A call whose one handler has failed lasts as long as the other.
+A peer that has slow hedged calls gets 40 pings a second. A call whose one handler has failed [lasts as long as the other](../open/bug-a-handlers-error-waits-for-a-dead-backup.md).

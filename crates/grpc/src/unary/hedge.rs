@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use lanebreak::layers::HedgePolicy;
 use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::legs::HedgeId;
@@ -39,10 +39,6 @@ pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer)
         Either::Right(((), first)) => match select(first, second).await {
             Either::Left((Some(answer), _)) | Either::Right((Some(answer), _)) if is_success(&answer) => {
                 (Some(answer), None)
-            }
-            // The backup may be stuck, and the call would have ended without one.
-            Either::Left((Some(error), second)) if is_handlers(&error) && call.deadline.is_none() => {
-                (Some(error), timeout(began.elapsed() + MAX_TIMEOUT, second).await.ok().flatten())
             }
             Either::Left((answer, second)) => (answer, second.await),
             Either::Right((answer, first)) => (first.await, answer),
