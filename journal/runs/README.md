@@ -6,6 +6,7 @@
 - [An independent record of 44806875, judged against each promise](a-record-of-44806875-under-faults.md)
 - [The first searches and fixes](the-first-searches-and-fixes.md), with the tests that changed
 - [What the first fixes cost calls](what-the-first-fixes-cost-calls.md)
+- [20,000 closes in each language](twenty-thousand-closes.md)
 
 ## The third version
 

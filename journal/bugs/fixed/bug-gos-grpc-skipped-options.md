@@ -20,6 +20,7 @@ The review's scene sends 20 MB of metadata and wants `INTERNAL`. That is refused
 By its code, grpc-go's `authz` interceptor refuses a call whose context has no connection, and a call by Lanebreak had none. It now has one, with its addresses (`TestTheAuthorizationInterceptorFindsAConnection`). `authz` itself was not run.
 
 The first fix missed the token of `WithCredentialsBundle`, and a client's `WithMaxHeaderListSize` (rpcs-6). It also left room in a full map of headers for one more, where the library adds two (`TestMoreKeysThanTheLibraryCanHoldAreRefused`).
+The reproduction clients-14 sends 20 MB of metadata, which now meets Lanebreak's own limit of 1 MiB first, as `RESOURCE_EXHAUSTED`. A copy that sends 20 KB holds.
 
 ## Test
 

@@ -16,7 +16,8 @@ The h2 library enforces RFC 9113. And the proxies' limit of 1 MiB counts binary 
 
 ## What was tried
 
-Nothing yet. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
+The odd methods [are mended](../fixed/bug-the-proxies-cut-a-method-at-its-hash.md). For the rest nothing was built. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
+Changing a name's last byte on the socket would keep HPACK's tables in step. But the only such spellings of `upgrade` are valid names, which would fail instead. And RFC 9113 forbids a proxy to pass these headers on.
 
 ## Test
 
