@@ -14,7 +14,7 @@ The server granted to the stale ports for 100 ms before it relayed a grant, howe
 
 It waits for a quarter of the message's time at most. If the handshake has shown that the caller's ports are translated, it relays as soon as two probes have gone unanswered, on all paths at once (rule V5).
 
-[A rebinding amid a lone push](../open/bug-a-rebinding-amid-a-lone-push-waits-for-a-poll.md) is still open, so one or two of the ten still fail.
+[A rebinding amid a lone push](bug-a-rebinding-amid-a-lone-push-waits-for-a-poll.md) is still open, so one or two of the ten still fail.
 
 ## What else was considered
 

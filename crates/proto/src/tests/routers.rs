@@ -6,8 +6,6 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lanebreak_test_support::expect_excess;
-
 use super::network::*;
 use crate::wire::kind;
 use crate::*;
@@ -193,7 +191,7 @@ fn a_lone_push_with_a_short_timeout_succeeds_though_its_router_forgets_its_flows
         (0..6).flat_map(play).filter(Result::is_err).count()
     };
     assert_eq!(failures(true), 0, "CONTROL: they fail though another call opens the express lane's flow");
-    expect_excess("bug-a-rebinding-amid-a-lone-push-waits-for-a-poll", "pushes fail", failures(false), 0..=6);
+    assert_eq!(failures(false), 0);
 }
 
 /// Rule V3.

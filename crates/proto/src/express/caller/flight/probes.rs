@@ -22,6 +22,8 @@ const WATCHFUL_CALLS: usize = 32;
 const RARE_POLL_WITHIN: Duration = Duration::from_millis(480);
 /// A request may have arrived, and both the word of that and its answer be lost. Then only a poll gets the answer.
 const RARE_REQUEST_POLL_WITHIN: Duration = Duration::from_millis(200);
+/// Only a poll reopens a flow that a router has forgotten amid a push. So that waits at most one part in so many of its time.
+const REOPEN_PARTS: u32 = 4;
 /// An unfinished request is withdrawn when one part in this many of its time is left.
 const LAST_CHANCE_PARTS: u32 = 128;
 
@@ -45,7 +47,14 @@ impl Flight {
         let times = self.poll_backoff(session);
         let (grid, within) =
             (Grid::new(times * POLL_WITHIN / 2, self.session.0), times * self.poll_within(session));
-        timeout_at.max(grid.at_or_before(self.active_at + within))
+        let poll_at = grid.at_or_before(self.active_at + within);
+        let is_among_few = self.sending && session.calls().len() <= WATCHFUL_CALLS;
+        let reopen_at = if is_among_few {
+            self.active_at + (self.deadline - self.issued) / REOPEN_PARTS
+        } else {
+            Time::NEVER
+        };
+        timeout_at.max(poll_at.min(reopen_at))
     }
 
     /// A server that is behind has every call parked, and their polls would keep it behind. So those become up to four times rarer.
