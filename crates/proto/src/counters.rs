@@ -71,6 +71,8 @@ counters! {
     steps_shed,
     /// Calls for long responses that waited unsent, because this host lacked the cores for more.
     pulls_held,
+    /// Calls with long requests that waited unsent, because their server was behind.
+    pushes_held,
     /// Calls that ended at once because their peer was suspect.
     fast_failures,
     /// Hellos sent to find out whether a suspect has returned.

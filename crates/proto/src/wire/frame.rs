@@ -36,6 +36,8 @@ const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
 const FAILED: u8 = 2;
 const INVITES: u8 = 4;
+/// The top bit of an echo's `held`.
+const CROWDED: u32 = 1 << 31;
 
 /// Far beyond any real session's life, and far enough below `u64::MAX` that no sum overflows.
 const MAX_SEQ: u64 = 1 << 62;
@@ -194,6 +196,8 @@ pub(crate) struct Echo {
     pub waited: Duration,
     /// The time from reading that frame to sending this one.
     pub held: Duration,
+    /// The server has more long requests than cores for them (rule R8).
+    pub is_crowded: bool,
 }
 
 impl Echo {
@@ -444,11 +448,12 @@ impl From<Verdict> for RawVerdict {
 }
 
 impl From<Echo> for RawEcho {
-    fn from(Echo { stamp, waited, held }: Echo) -> Self {
+    fn from(Echo { stamp, waited, held, is_crowded }: Echo) -> Self {
         let us = waited.min(Echo::MAX_WAITED).as_micros() as u64;
         let waited =
             ((us.min(Echo::FINE_US) + us.saturating_sub(Echo::FINE_US) / Echo::COARSE_US) as u16).into();
-        Self { stamp, waited, held_us: to_micros(held) }
+        let held_us = to_micros(held).get().min(!CROWDED) | if is_crowded { CROWDED } else { 0 };
+        Self { stamp, waited, held_us: held_us.into() }
     }
 }
 
@@ -457,7 +462,8 @@ fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
     let RawEcho { stamp, waited, held_us } = take(body)?;
     let code = u64::from(waited.get());
     let us = code.min(Echo::FINE_US) + code.saturating_sub(Echo::FINE_US) * Echo::COARSE_US;
-    Ok(Echo { stamp, waited: Duration::from_micros(us), held: from_micros(held_us) })
+    let (held, is_crowded) = (from_micros((held_us.get() & !CROWDED).into()), held_us.get() & CROWDED != 0);
+    Ok(Echo { stamp, waited: Duration::from_micros(us), held, is_crowded })
 }
 
 /// Writes a gap and then `field`, and returns their length.

@@ -151,7 +151,7 @@ fn a_crowd_from_other_peers_holds_back_no_pull_of_a_slow_handler() {
     assert!(slowest_ms < 600, "a call of 400 ms took {slowest_ms}");
 }
 
-/// Rule R8 does not cover these.
+/// Rule R8.
 #[test]
 fn a_server_that_cannot_carry_the_pages_pushed_to_it_finishes_as_many_as_before() {
     let [usual, overloaded] = [2.5, 7.5].map(|gbps| {
@@ -162,7 +162,7 @@ fn a_server_that_cannot_carry_the_pages_pushed_to_it_finishes_as_many_as_before(
         let history = run(&workload, Options { hosts: Hosts::Plain, ..Options::default() });
         history.calls.len() - errors_and_stall_ms(&history).0
     });
-    expect_excess(PAGES_WAIT, "fewer calls finished", usual.saturating_sub(overloaded), 0..=30_000);
+    assert!(overloaded >= usual, "{overloaded} calls finished, for {usual} at a third of the load");
 }
 
 /// Rules B5, G6 and R3. Fairness grants and polls are work that only a backlog brings. This one lasts a second.

@@ -18,8 +18,8 @@ const ONLY_IN_FAILOVER: [&str; 2] = ["fast_failures", "hedges_sent"];
 const ONLY_WITH_MIDDLEBOXES: [&str; 4] = ["chunks_in_parts", "marks_given_up", "mtu_lowered", "mtu_raised"];
 /// This needs a longer message than any here, but for the seeds with stripes.
 const ONLY_WITH_STRIPES: &str = "chunks_striped";
-/// This needs thousands of messages. The floods in `pages` reach it.
-const ONLY_IN_FLOODS: &str = "pulls_held";
+/// These need thousands of messages. The floods in `pages` reach them.
+const ONLY_IN_FLOODS: [&str; 2] = ["pulls_held", "pushes_held"];
 
 #[test]
 fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
@@ -28,7 +28,7 @@ fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
     let unreached =
         tally.reached.iter().filter(|&(_, &seeds)| seeds == 0).map(|(counter, _)| counter.as_str());
     let unreached = unreached
-        .filter(|&counter| counter != ONLY_WITH_STRIPES && counter != ONLY_IN_FLOODS)
+        .filter(|&counter| counter != ONLY_WITH_STRIPES && !ONLY_IN_FLOODS.contains(&counter))
         .filter(|counter| !ONLY_IN_FAILOVER.contains(counter) && !ONLY_WITH_MIDDLEBOXES.contains(counter));
     assert_eq!(Vec::from_iter(unreached), OUT_OF_REACH);
 }

@@ -84,7 +84,7 @@ impl<T> Caller<T> {
         peers.chain(shared).max_by_key(|&(wait, _)| wait).map(|(_, gate)| gate)
     }
 
-    fn session_with(&self, peer: PeerKey) -> Option<&Session> {
+    pub(super) fn session_with(&self, peer: PeerKey) -> Option<&Session> {
         self.sessions.get(&self.peers.get(peer)?.session?).map(Box::as_ref)
     }
 
@@ -125,7 +125,7 @@ impl<T> Caller<T> {
         if call.is_urgent() {
             return self.send_call(now, handle, true, shared);
         }
-        if self.hold_pull(now, handle, shared) {
+        if self.hold_back(now, handle, shared) {
             return;
         }
         let call = &self.calls[handle];

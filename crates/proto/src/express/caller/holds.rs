@@ -65,9 +65,8 @@ impl<T> Caller<T> {
         if old == new {
             return;
         }
-        if std::mem::take(&mut self.calls[handle].is_pull) {
-            self.leave_pull_window(old, None);
-        }
+        let is_counted = std::mem::take(&mut self.calls[handle].is_counted);
+        self.leave_windows(old, is_counted, Default::default);
         let call = &mut self.calls[handle];
         call.peer = new;
         if let Stage::Unsent(unsent) = &mut call.stage {

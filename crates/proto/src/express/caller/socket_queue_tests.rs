@@ -10,7 +10,7 @@ fn at(ms: u64) -> Time {
 /// The server reads a try, and answers at once.
 fn read(queue: &mut SocketQueue, sent_ms: u64, read_ms: u64) {
     let waited = (at(read_ms) - at(sent_ms)).min(Echo::MAX_WAITED);
-    queue.on_echo(at(read_ms), Echo { stamp: Stamp::of(at(sent_ms)), waited, held: Duration::ZERO });
+    queue.on_echo(at(read_ms), Echo { stamp: Stamp::of(at(sent_ms)), waited, ..Echo::default() });
 }
 
 #[test]

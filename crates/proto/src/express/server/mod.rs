@@ -5,6 +5,7 @@
 
 mod addresses;
 mod calls;
+mod crowd;
 mod duplicates;
 mod goodbyes;
 mod handshake;
@@ -53,6 +54,7 @@ const STALE_TEST_AFTER: Duration = Duration::from_millis(50);
 /// What all the sessions of a server share.
 #[derive(Default)]
 struct Common {
+    crowd: crowd::Crowd,
     tally: Tally,
     draining: bool,
     has_closed: bool,

@@ -1,0 +1,255 @@
+//! Backpressure on **pushes**, whose requests are long, and on **pulls**, whose responses are expected to be (rule R8).
+//!
+//! A message that waits in the bulk lane costs both hosts plans, polls and fairness grants, and its call has already cost
+//! them half of all its work. A host that lacks the cores for its messages would spend them all on that, and move no bytes. So
+//! while their receiver has a standing crowd, further calls wait here, unsent. They leave in batches, which share packets.
+//!
+//! A peer has a window for each leg. Our own scheduler tells of a crowd of responses, and the peer's echoes of one of requests.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::admission::SHED;
+use super::flight::Flight;
+use super::peers::PeerKey;
+use super::{Call, CallHandle, Caller, Stage, Unsent};
+use crate::config::Config;
+use crate::express::{NewCall, Shared, Timing};
+use crate::flows::Flows;
+use crate::handoff::Leg;
+use crate::units::{Method, Time};
+use crate::wire::frame::Echo;
+
+/// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is.
+const STANDS_AFTER: Duration = Duration::from_millis(150);
+/// A peer may always have so many pulls out, so that a crowd from others does not starve it.
+const LEAST_PULLS: usize = 32;
+/// The same for pushes. The least windows of all its callers add up at a server.
+const LEAST_PUSHES: usize = 8;
+/// About how long a response waits in a crowd. Pulls that are with their handlers are no part of it, so a peer's least
+/// window is that much larger for each such time that its handler takes.
+const CROWD_WAIT: Duration = Duration::from_millis(40);
+/// Pulls leave once one part in so many of their window is free.
+const BATCH_PARTS: usize = 4;
+/// So many methods are remembered.
+const METHODS: usize = 16;
+/// The order in which a call passes the windows.
+const LEGS: [Leg; 2] = [Leg::Response, Leg::Request];
+
+#[derive(Default)]
+pub(super) struct Backpressure {
+    /// Of the peers that have such calls out or waiting.
+    windows: FxHashMap<WindowKey, Window>,
+    /// Methods that have had long responses, each with the deadline of its latest call that had a short one.
+    methods: [Option<(u32, Time)>; METHODS],
+}
+
+type WindowKey = (PeerKey, Leg);
+
+#[derive(Default)]
+struct Window {
+    out: usize,
+    /// `None` unless a crowd has stood since the queue was last empty.
+    limit: Option<usize>,
+    /// A call that ends while it is here is removed only when it gets to the front.
+    queue: VecDeque<CallHandle>,
+    /// What the latest echo of a push has said.
+    server_is_crowded: bool,
+    /// When the receiver was last seen without a crowd.
+    uncrowded_at: Time,
+    /// When the call that ended last had left.
+    left_at: Time,
+}
+
+/// The least limit of a window whose calls are `served` by their handlers in so long.
+fn least_window(leg: Leg, served: Duration) -> usize {
+    match leg {
+        Leg::Request => LEAST_PUSHES,
+        Leg::Response => LEAST_PULLS * (1 + served.div_duration_f32(CROWD_WAIT) as usize),
+    }
+}
+
+/// A method's number is a hash of its name, so the upper half is enough to know it by. Returns that and its place in the table.
+fn fingerprint(Method(number): Method) -> (u32, usize) {
+    let upper = (number >> u32::BITS) as u32;
+    (upper, upper as usize % METHODS)
+}
+
+impl Backpressure {
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty()
+    }
+
+    /// The pulls and then the pushes that wait for a peer, each oldest first.
+    pub fn queued(&self, peer: PeerKey) -> impl DoubleEndedIterator<Item = CallHandle> {
+        let windows = LEGS.into_iter().filter_map(move |leg| self.windows.get(&(peer, leg)));
+        windows.flat_map(|window| &window.queue).copied()
+    }
+
+    /// Takes a peer's echo for a push.
+    pub fn on_echo(&mut self, peer: PeerKey, echo: Echo) {
+        self.windows.entry((peer, Leg::Request)).and_modify(|it| it.server_is_crowded = echo.is_crowded);
+    }
+
+    /// It goes by a call's buffer, or else by its method. One short response counts for more than any number of long ones,
+    /// since short calls must not wait behind pages.
+    fn is_pull(&self, now: Time, call: &NewCall, config: &Config) -> bool {
+        let (method, place) = fingerprint(call.method);
+        let Some((_, mixed_until)) = self.methods[place].filter(|&(known, _)| known == method) else {
+            return false;
+        };
+        call.into.as_ref().map_or(now >= mixed_until, |buffer| buffer.capacity() > config.tuning.short_bytes)
+    }
+
+    /// Learns whether the response to a call with this `deadline` was long.
+    fn on_response(&mut self, method: Method, is_long: bool, deadline: Time) {
+        let (method, place) = fingerprint(method);
+        match &mut self.methods[place] {
+            Some((known, _)) if *known == method && is_long => {}
+            Some((known, mixed_until)) if *known == method => *mixed_until = deadline,
+            other if is_long => *other = Some((method, Time(0))),
+            _ => {}
+        }
+    }
+}
+
+impl<T> Caller<T> {
+    fn flows_with(&self, peer: PeerKey) -> Option<&Flows> {
+        Some(self.session_with(peer)?.channel.flows.get()?)
+    }
+
+    fn is_crowded(&self, key @ (peer, leg): WindowKey) -> bool {
+        match leg {
+            Leg::Request => self.backpressure.windows.get(&key).is_some_and(|it| it.server_is_crowded),
+            Leg::Response => self.flows_with(peer).is_some_and(Flows::is_crowded),
+        }
+    }
+
+    /// Queues a call if it is a pull or a push that has to wait, and returns whether it did.
+    pub(super) fn hold_back(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
+        LEGS.into_iter()
+            .any(|leg| self.needs_room(now, handle, leg, shared) && self.enter(now, handle, leg, shared))
+    }
+
+    /// Whether a call has yet to pass the window of a `leg`. One that has no session comes again after its handshake.
+    fn needs_room(&self, now: Time, handle: CallHandle, leg: Leg, shared: &Shared<T>) -> bool {
+        let call = &self.calls[handle];
+        let Stage::Unsent(Unsent { request: Some(request), .. }) = &call.stage else { return false };
+        let bytes = request.body.len();
+        match leg {
+            _ if call.is_counted[leg as usize] || call.slot.is_held() => false,
+            Leg::Request => {
+                self.session_with(call.peer).is_some_and(|it| it.channel.theirs.head_bytes(bytes) < bytes)
+            }
+            Leg::Response => self.backpressure.is_pull(now, request, &shared.config),
+        }
+    }
+
+    /// Counts a call against a window, or else queues it there and returns true.
+    fn enter(&mut self, now: Time, handle: CallHandle, leg: Leg, shared: &mut Shared<T>) -> bool {
+        let key @ (peer, _) = (self.calls[handle].peer, leg);
+        if leg == Leg::Response
+            && !self.backpressure.windows.contains_key(&key)
+            && let Some(flows) = self.flows_with(peer)
+        {
+            // The scheduler last spoke when this peer's previous pull ended, which may be long ago.
+            flows.set_crowded(false);
+        }
+        let is_crowded = self.is_crowded(key);
+        let new = || Window { uncrowded_at: now, left_at: now, ..Window::default() };
+        let window = self.backpressure.windows.entry(key).or_insert_with(new);
+        if !is_crowded {
+            window.uncrowded_at = now;
+            window.limit.take_if(|&mut limit| limit > 2 * window.out && window.queue.is_empty());
+        } else if now >= window.uncrowded_at + STANDS_AFTER {
+            window.limit.get_or_insert(window.out.max(least_window(leg, Duration::ZERO)));
+        }
+        let waits = !window.queue.is_empty() || window.limit.is_some_and(|limit| window.out >= limit);
+        if waits {
+            window.queue.push_back(handle);
+            *match leg {
+                Leg::Request => &mut shared.counters.pushes_held,
+                Leg::Response => &mut shared.counters.pulls_held,
+            } += 1;
+            self.set_timer(handle);
+        } else {
+            window.out += 1;
+            self.calls[handle].is_counted[leg as usize] = true;
+        }
+        waits
+    }
+
+    /// Takes a call that has ended.
+    pub(super) fn end_long_call(&mut self, call: &Call<T>, is_ok: bool) {
+        let flight = if let Stage::Sent(flight) = &call.stage { Some(flight) } else { None };
+        if let Some(flight) = flight.filter(|flight| is_ok || flight.has_long_response()) {
+            self.backpressure.on_response(flight.method, flight.has_long_response(), call.deadline);
+        }
+        self.leave_windows(call.peer, call.is_counted, || flight.map(Flight::timing).unwrap_or_default());
+    }
+
+    /// Takes a call whose server has all of its request. It is no part of a crowd while its handler runs.
+    pub(super) fn end_push(&mut self, handle: CallHandle) {
+        let Call { peer, is_counted, stage: Stage::Sent(flight), .. } = &mut self.calls[handle] else {
+            return;
+        };
+        let legs = [std::mem::take(&mut is_counted[Leg::Request as usize]), false];
+        let (peer, timing) = (*peer, flight.timing());
+        self.leave_windows(peer, legs, || timing);
+    }
+
+    /// No other call replaces this one while there is a crowd, and two do otherwise, as in slow start.
+    pub(super) fn leave_windows(
+        &mut self,
+        peer: PeerKey,
+        is_counted: [bool; 2],
+        timing: impl Fn() -> Timing,
+    ) {
+        for leg in LEGS.into_iter().filter(|&leg| is_counted[leg as usize]) {
+            let is_crowded = self.is_crowded((peer, leg));
+            let Some(window) = self.backpressure.windows.get_mut(&(peer, leg)) else { continue };
+            window.out -= 1;
+            let timing = timing();
+            let least = least_window(leg, timing.served);
+            window.limit =
+                window.limit.map(|limit| least.max(if is_crowded { limit - 1 } else { limit + 1 }));
+            window.left_at = timing.left_at.unwrap_or(window.left_at);
+            if !window.queue.is_empty() {
+                self.unblocked.push(peer);
+            } else if window.out == 0 {
+                self.backpressure.windows.remove(&(peer, leg));
+            }
+        }
+    }
+
+    /// Lets a batch of a peer's calls go on where there is room, and sheds those that would hardly end in time.
+    pub(super) fn release_held_back(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
+        LEGS.into_iter().for_each(|leg| self.release_batch(now, (peer, leg), shared));
+    }
+
+    fn release_batch(&mut self, now: Time, key @ (_, leg): WindowKey, shared: &mut Shared<T>) {
+        let has_room =
+            |window: &Window, parts| window.limit.is_none_or(|limit| window.out + limit / parts < limit);
+        let mut parts = BATCH_PARTS;
+        while let Some(window) =
+            self.backpressure.windows.get_mut(&key).filter(|window| has_room(window, parts))
+        {
+            parts = usize::MAX;
+            let Some(handle) = window.queue.pop_front() else {
+                if window.out == 0 {
+                    self.backpressure.windows.remove(&key);
+                }
+                return;
+            };
+            let Some(call) = self.calls.get_mut(handle) else { continue };
+            if call.deadline - now < (2 * (now - window.left_at)).min(call.timeout() / 3) {
+                self.end(handle, Err(SHED), shared);
+            } else {
+                (window.out, call.is_counted[leg as usize]) = (window.out + 1, true);
+                self.admit(now, now, handle, false, shared);
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Policy: whether a server has more long requests than cores for them, so that callers should hold theirs back (rule R8).
+//!
+//! A request that waits for the link is harmless. One that waits for a core takes the time, in polls, plans and fairness
+//! grants, that the others need. So a crowd is a long queue at a host that is behind.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// A queue is long if it has more requests than have left it within this time, by Little's law.
+const LONG_WAIT: Duration = Duration::from_millis(100);
+/// So few cost little, however long they wait.
+const FEW_REQUESTS: usize = 256;
+/// A host is behind if heads lie in its socket for this long on average, as in rule B5.
+const BEHIND_AFTER: Duration = Duration::from_micros(500);
+/// The average goes back about so many heads.
+const MEMORY_HEADS: u32 = 64;
+
+#[derive(Default)]
+pub(super) struct Crowd {
+    /// The requests that are in the bulk lane.
+    waiting: usize,
+    /// When the present period began, and the requests that became whole in the one before and in it.
+    period: Time,
+    received: [usize; 2],
+    socket_wait: Duration,
+    /// The scheduler has found the host behind since the queue was last nearly empty.
+    lacks_cores: bool,
+}
+
+impl Crowd {
+    /// A request enters the bulk lane. Its head has `waited` in the socket.
+    pub fn enter(&mut self, waited: Duration, scheduler_is_crowded: bool) {
+        self.waiting += 1;
+        self.socket_wait = (self.socket_wait * (MEMORY_HEADS - 1) + waited) / MEMORY_HEADS;
+        self.lacks_cores = (self.lacks_cores || scheduler_is_crowded) && self.waiting > FEW_REQUESTS;
+    }
+
+    /// A request leaves the bulk lane, whole or not.
+    pub fn leave(&mut self) {
+        self.waiting -= 1;
+    }
+
+    /// A request has become whole.
+    pub fn on_received(&mut self, now: Time) {
+        if now >= self.period + LONG_WAIT {
+            let last = if now < self.period + 2 * LONG_WAIT { self.received[1] } else { 0 };
+            (self.period, self.received) = (now, [last, 0]);
+        }
+        self.received[1] += 1;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
+            && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
+    }
+}
