@@ -498,14 +498,7 @@ fn bursts_of_long_requests_that_run_into_each_other_are_served() {
 fn thirty_bursts_of_long_requests_that_run_into_each_other_are_served() {
     let failed = |memory_bytes| failed_in_bursts(memory_bytes, 30, 4_000, 45 * MS, 300 * MS);
     assert_eq!(failed(1 << 30), 0, "CONTROL: they fail with much memory too");
-    lanebreak_test_support::expect_failure(
-        "bug-bursts-that-run-into-each-other-are-refused",
-        "calls failed",
-        || {
-            let failed = failed(128 << 20);
-            assert!(failed == 0, "{failed} calls failed");
-        },
-    );
+    assert_eq!(failed(128 << 20), 0);
 }
 
 /// Rule O7. A request that has been refused is recorded too, but that is no sign that a burst is over.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use derive_more::{AddAssign, SubAssign};
 
 use super::calls::ENTRY_BYTES;
-use super::session::Context;
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
 use crate::units::{Method, Seq, Time};
@@ -67,13 +66,8 @@ pub(super) struct Asked {
 }
 
 impl Asked {
-    pub fn echo<T>(self, cx: &Context<'_, T>) -> Echo {
-        Echo {
-            stamp: self.stamp,
-            waited: self.waited,
-            held: cx.now - self.read_at,
-            is_crowded: cx.common.crowd.is_crowded(),
-        }
+    pub fn echo(self, now: Time, is_crowded: bool) -> Echo {
+        Echo { stamp: self.stamp, waited: self.waited, held: now - self.read_at, is_crowded }
     }
 }
 

@@ -2,10 +2,6 @@
 
 Found as: an independent review
 
-Kind: Calls that fail though their load fits
-
-Users see: Bursts of thousands of long requests from one caller, with short timeouts, are refused in part if they fill its session and each begins before the last is over.
-
 ## How it showed
 
 In simulation, one caller makes 4,000 requests of 9 KB every 45 ms, with a timeout of 0.3 s. That is two thirds of the link. At a server with 128 MiB of `memory_bytes`, 1,749 calls of nine bursts fail, and with 1 GiB none.
@@ -31,10 +27,18 @@ Three rules for when that count begins again. These loads fail under each. Two m
 | 12 of 5,000 of 20 KB, every 100 ms, with a timeout of 0.5 s | 9,102 | 7,642 | 10,044 |
 
 Both pass the test, but only put the refusals off for a few bursts, so neither was kept. Letting the count move on even while requests are refused fails `a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another`.
-A cure would have the server keep a cheap place in line for each, or say when it has room. More `memory_bytes` avoids it.
+
+## Fix
+
+A session that is full [says that it is crowded](../../decisions/backpressure-on-pushes.md) (rule R8). Newer requests then wait at their caller, in order, and no longer take the room of those that were ignored.
+Backpressure for a lack of cores did not mend this by itself. Of the loads above, only the first two were run again.
 
 ## Test
 
-`thirty_bursts_of_long_requests_that_run_into_each_other_are_served` in `crates/proto/src/tests/long_messages.rs` is an expected failure. The test of nine bursts beside it passes.
-
     cargo test -p lanebreak-proto run_into_each_other
+
+The test of thirty bursts was an expected failure.
+
+## Cost
+
+Requests that wait at their caller leave by age, and not shortest first.
