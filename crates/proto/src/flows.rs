@@ -29,6 +29,9 @@ const REST_FOR: Duration = Duration::from_secs(1);
 /// Chunks count as arriving if one came within this time, in which a waiting message usually gets several.
 const CHUNKS_WITHIN: Duration = Duration::from_millis(200);
 
+/// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is (rule R8).
+pub(crate) const CROWD_STANDS_AFTER: Duration = Duration::from_millis(150);
+
 /// One session's flows in the bulk lane. They last from its first long message to its end.
 #[derive(Debug)]
 pub(crate) struct Flows {

@@ -17,7 +17,7 @@ A route that lowers the size counts as a finding.
 
 ## Test
 
-    cargo test -p lanebreak-proto --lib own_mtu_falls
+    cargo test -p lanebreak-proto --lib a_caller_whose_own_mtu_falls
 
 ## Cost
 

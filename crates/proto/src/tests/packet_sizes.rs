@@ -179,20 +179,3 @@ fn a_silent_peer_does_not_delay_the_finding_of_a_black_hole_on_the_way_to_anothe
     let wait = longest(true);
     assert!(wait < 500 * MS, "a call took {wait:?}");
 }
-
-/// Rules T2 and T3.
-#[test]
-fn long_calls_to_many_peers_go_on_when_the_callers_own_mtu_falls() {
-    thread_local!(static MTU: std::cell::Cell<usize> = const { std::cell::Cell::new(1_500) });
-    let config = Config { route_mtu: |_, _| Some(MTU.get()), ..Network::new(0).config };
-    let mut network = Network::with(21, config);
-    (1..=20).for_each(|server| network.echo(0, server, 100_000));
-    network.run(500 * MS);
-    MTU.set(1_450);
-    narrow(&mut network, 1_450, &[0]);
-    let began = network.now;
-    for call in Vec::from_iter((1..=20).map(|server| network.call(0, server, ECHO, payload(100_000)))) {
-        assert_eq!(network.finish(call).err(), None);
-    }
-    assert!(network.now - began < 500 * MS, "they took {:?}", network.now - began);
-}

@@ -11,19 +11,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::admission::SHED;
 use super::flight::Flight;
 use super::peers::PeerKey;
 use super::{Call, CallHandle, Caller, Stage, Unsent};
 use crate::config::Config;
-use crate::express::{NewCall, Shared, Timing};
-use crate::flows::Flows;
+use crate::express::{NewCall, SHED, Shared, Timing};
+use crate::flows::{CROWD_STANDS_AFTER, Flows};
 use crate::handoff::Leg;
 use crate::units::{Method, Time};
 use crate::wire::frame::Echo;
 
-/// A burst is no reason to wait, since the bulk lane keeps each of its messages moving. A crowd that stands this long is.
-const STANDS_AFTER: Duration = Duration::from_millis(150);
 /// A peer may always have so many pulls out, so that a crowd from others does not starve it.
 const LEAST_PULLS: usize = 32;
 /// The same for pushes. The least windows of all its callers add up at a server.
@@ -33,6 +30,8 @@ const LEAST_PUSHES: usize = 8;
 const CROWD_WAIT: Duration = Duration::from_millis(40);
 /// Pulls leave once one part in so many of their window is free.
 const BATCH_PARTS: usize = 4;
+/// A push earns its window so many places if it has waited for all of its time. So a server's callers wait about equally long.
+const SENIORITY: f32 = 0.75;
 /// So many methods are remembered.
 const METHODS: usize = 16;
 /// The order in which a call passes the windows.
@@ -55,12 +54,15 @@ struct Window {
     limit: Option<usize>,
     /// A call that ends while it is here is removed only when it gets to the front.
     queue: VecDeque<CallHandle>,
-    /// What the latest echo of a push has said.
+    /// What the latest echo of a push has said. A server tells only of a crowd that stands.
     server_is_crowded: bool,
     /// When the receiver was last seen without a crowd.
     uncrowded_at: Time,
     /// When the call that ended last had left.
     left_at: Time,
+    /// The part of its time that the latest push to leave had waited, and what such waits have earned towards keeping a place.
+    waited: f32,
+    earned: f32,
 }
 
 /// The least limit of a window whose calls are `served` by their handlers in so long.
@@ -163,7 +165,7 @@ impl<T> Caller<T> {
         if !is_crowded {
             window.uncrowded_at = now;
             window.limit.take_if(|&mut limit| limit > 2 * window.out && window.queue.is_empty());
-        } else if now >= window.uncrowded_at + STANDS_AFTER {
+        } else if window.server_is_crowded || now >= window.uncrowded_at + CROWD_STANDS_AFTER {
             window.limit.get_or_insert(window.out.max(least_window(leg, Duration::ZERO)));
         }
         let waits = !window.queue.is_empty() || window.limit.is_some_and(|limit| window.out >= limit);
@@ -175,7 +177,7 @@ impl<T> Caller<T> {
             } += 1;
             self.set_timer(handle);
         } else {
-            window.out += 1;
+            (window.out, window.waited) = (window.out + 1, 0.0);
             self.calls[handle].is_counted[leg as usize] = true;
         }
         waits
@@ -213,8 +215,12 @@ impl<T> Caller<T> {
             window.out -= 1;
             let timing = timing();
             let least = least_window(leg, timing.served);
-            window.limit =
-                window.limit.map(|limit| least.max(if is_crowded { limit - 1 } else { limit + 1 }));
+            window.earned += SENIORITY * window.waited;
+            let kept = window.earned as usize;
+            window.earned = window.earned.fract();
+            window.limit = window
+                .limit
+                .map(|limit| least.max(if is_crowded { limit + kept - 1 } else { limit + kept + 1 }));
             window.left_at = timing.left_at.unwrap_or(window.left_at);
             if !window.queue.is_empty() {
                 self.unblocked.push(peer);
@@ -248,6 +254,9 @@ impl<T> Caller<T> {
                 self.end(handle, Err(SHED), shared);
             } else {
                 (window.out, call.is_counted[leg as usize]) = (window.out + 1, true);
+                if leg == Leg::Request {
+                    window.waited = 1.0 - (call.deadline - now).div_duration_f32(call.timeout()).min(1.0);
+                }
                 self.admit(now, now, handle, false, shared);
             }
         }

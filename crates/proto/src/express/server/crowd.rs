@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::flows::CROWD_STANDS_AFTER;
 use crate::units::Time;
 
 /// A queue is long if it has more requests than have left it within this time, by Little's law.
@@ -15,6 +16,9 @@ const FEW_REQUESTS: usize = 256;
 const BEHIND_AFTER: Duration = Duration::from_micros(500);
 /// The average goes back about so many heads.
 const MEMORY_HEADS: u32 = 64;
+/// A crowd that returns within this time of one that has stood is no new burst. All callers then yield to it at once, or those
+/// that yielded first would bear all of an overload.
+const RETURNS_WITHIN: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Crowd {
@@ -26,14 +30,22 @@ pub(super) struct Crowd {
     socket_wait: Duration,
     /// The scheduler has found the host behind since the queue was last nearly empty.
     lacks_cores: bool,
+    /// When a request last came while there was no crowd, and when one last met a crowd that stood.
+    clear_at: Time,
+    stood_at: Option<Time>,
 }
 
 impl Crowd {
     /// A request enters the bulk lane. Its head has `waited` in the socket.
-    pub fn enter(&mut self, waited: Duration, scheduler_is_crowded: bool) {
+    pub fn enter(&mut self, now: Time, waited: Duration, scheduler_is_crowded: bool) {
         self.waiting += 1;
         self.socket_wait = (self.socket_wait * (MEMORY_HEADS - 1) + waited) / MEMORY_HEADS;
         self.lacks_cores = (self.lacks_cores || scheduler_is_crowded) && self.waiting > FEW_REQUESTS;
+        if self.stands(now) {
+            self.stood_at = Some(now);
+        } else if !self.is_crowded() {
+            self.clear_at = now;
+        }
     }
 
     /// A request leaves the bulk lane, whole or not.
@@ -50,7 +62,14 @@ impl Crowd {
         self.received[1] += 1;
     }
 
-    pub fn is_crowded(&self) -> bool {
+    /// Whether there is a crowd that is no mere burst.
+    pub fn stands(&self, now: Time) -> bool {
+        self.is_crowded()
+            && (now >= self.clear_at + CROWD_STANDS_AFTER
+                || self.stood_at.is_some_and(|at| now < at + RETURNS_WITHIN))
+    }
+
+    fn is_crowded(&self) -> bool {
         self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
             && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
     }
