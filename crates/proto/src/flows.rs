@@ -41,6 +41,7 @@ pub(crate) struct Flows {
     /// Set by the express lane.
     packet_bytes: AtomicU16,
     is_marked: AtomicBool,
+    holds_back: AtomicBool,
     /// When a chunk last arrived.
     chunk_at: AtomicU64,
     /// Set by the scheduler.
@@ -94,6 +95,7 @@ impl Flows {
             chunk_at: 0.into(),
             least_round_trip_ns: u64::MAX.into(),
             is_crowded: false.into(),
+            holds_back: false.into(),
             by_path: by_path.into(),
         }
     }
@@ -125,6 +127,15 @@ impl Flows {
 
     pub fn set_crowded(&self, is_crowded: bool) {
         self.is_crowded.store(is_crowded, Relaxed);
+    }
+
+    /// Whether this server was asking its callers to hold pushes back, when one of this session last began (rule R8).
+    pub fn holds_back(&self) -> bool {
+        self.holds_back.load(Relaxed)
+    }
+
+    pub fn set_holds_back(&self, holds_back: bool) {
+        self.holds_back.store(holds_back, Relaxed);
     }
 
     /// Takes a grant's round trip in the network, and returns the least that the session has had.
