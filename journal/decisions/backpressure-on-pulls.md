@@ -47,4 +47,4 @@ Offered 2.5 times what it can carry, a simulated caller finishes as many pages a
   In a trace the scheduler then held 840 to 1,160 messages, but for one swing to 2,100. Other values than these were not tried.
 - **At least how many?** At first 32 for each peer. An independent review showed that others' bursts then cost a peer with handlers of 400 ms 171 of its 1,400 calls. The least window now grows with the handler's time, and none fails.
 
-Pushes are not covered, since their caller cannot see that the receiver is behind.
+Pushes were not covered, since their caller could not see that the receiver was behind. [Now it is told](backpressure-on-pushes.md).
