@@ -2,7 +2,6 @@
 //!
 //! Congestion holds calls up too, at many peers at once, and tests would add to it. So tests that find nothing become rarer,
 //! and one that finds something frees the rest, since other paths are then likely to have the same fault.
-//! Silent peers are mostly dead, and their tests never end. So those have a limit of their own.
 
 use std::time::Duration;
 
@@ -17,22 +16,9 @@ pub(super) const MAX_EXPLAINED: Duration = MAX_GAP.saturating_mul(2);
 const MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-struct Limit {
+pub(super) struct Doubts {
     next_at: Time,
     gap: Duration,
-}
-
-/// Whom a test is for.
-#[derive(Clone, Copy)]
-pub(super) enum Tested {
-    Answering,
-    Silent,
-}
-
-#[derive(Default)]
-pub(super) struct Doubts {
-    /// By [`Tested`].
-    limits: [Limit; 2],
     free_until: Time,
     /// Some path has been shown to drop marked packets.
     pub has_lost_marks: bool,
@@ -44,15 +30,14 @@ pub(super) struct Doubts {
 
 impl Doubts {
     /// Whether a call or hello that has `waited` so long may start a test now. If so, the test is counted.
-    pub fn try_take(&mut self, now: Time, waited: Duration, tested: Tested) -> bool {
+    pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
         let is_explained = waited < MAX_EXPLAINED && self.is_congested(now);
-        let limit = &mut self.limits[tested as usize];
-        if now < self.free_until || now < limit.next_at || is_explained {
+        if now < self.free_until || now < self.next_at || is_explained {
             return now < self.free_until;
         }
-        limit.gap =
-            if now > limit.next_at + MEMORY { FIRST_GAP } else { (2 * limit.gap).clamp(FIRST_GAP, MAX_GAP) };
-        limit.next_at = now + limit.gap;
+        self.gap =
+            if now > self.next_at + MEMORY { FIRST_GAP } else { (2 * self.gap).clamp(FIRST_GAP, MAX_GAP) };
+        self.next_at = now + self.gap;
         true
     }
 

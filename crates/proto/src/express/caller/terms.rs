@@ -5,7 +5,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::addresses::MAX_PROMPT_PROBES;
-use super::doubts::{Doubts, MAX_EXPLAINED, Tested};
+use super::doubts::{Doubts, MAX_EXPLAINED};
 use super::prober::Probe;
 use super::session::Session;
 use super::{CallHandle, Caller, Stage};
@@ -77,8 +77,7 @@ impl Session {
             return;
         }
         let prober = self.prober.get_or_insert_default();
-        let tested = if now < self.heard_at + TRUST_FOR { Tested::Answering } else { Tested::Silent };
-        if is_stuck && prober.may_check(now) && doubts.try_take(now, age, tested) {
+        if is_stuck && prober.may_check(now) && doubts.try_take(now, age) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             if channel.packet_bytes() < before {
                 shared.counters.mtu_lowered += 1;
@@ -181,7 +180,7 @@ impl<T> Caller<T> {
             && let Some(session) = self.sessions.get_mut(&flight.session)
             && now >= session.heard_at + TRUST_FOR
             && session.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
-            && self.doubts.try_take(now, flight.age(now), Tested::Silent)
+            && self.doubts.try_take(now, flight.age(now))
         {
             session.prober.get_or_insert_default().knock(now);
             session.send_probes(shared);

@@ -1,0 +1,40 @@
+# Backpressure on pushes
+
+## The problem
+
+Twenty callers push requests of 100 KB at one server, and all share two cores (record-4). The more they offered, the less [it finished](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md).
+
+Threads' times showed where the cores went, at 4 Gbit/s for 5 s. The server's bulk threads got 0.4 s of the 10. The callers' bulk threads took 2.7 s and their express threads 2.0 s, though nine requests finished.
+In a profile at 8 Gbit/s the callers' bulk threads were planning (`Sender::handle_timeout`), and their express threads were setting polls. All of that is work for each waiting message, and most of it is the callers'.
+So a server that refused sooner would not have been enough: the requests must not start.
+
+## The design (rule R8)
+
+Pushes pass the same kind of window as [pulls](backpressure-on-pulls.md). What their caller lacked was the fact, so one bit of each echo carries it. No packet grows.
+
+- **A crowd is counted against what the server has just finished.** A thousand messages are half a second's work at this host, and less than a round trip's on a long, fast path.
+- **Only at a host that is behind.** Where the link is the limit, waiting in the bulk lane is harmless.
+- **A push leaves its window when its server has all of it**, so slow handlers need no allowance.
+
+Other values of the constants were not tried.
+
+## What each change mended
+
+The simulated load is that of `marks_do_not_keep_a_busy_receivers_link_idle`, which failed no call before.
+
+| Change, on top of the one above | What it did |
+|---|---|
+| The bit and the window. Each caller counts the 150 ms | Ended the collapse: 13,842 of 50,000 finished, for 22. But callers finished 363 to 1,492 each, and the simulated load failed 610 calls |
+| A full session is crowded too | Mended [bursts that run into each other](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md) |
+| The server counts the 150 ms, and a push that has waited earns its window room | The simulated load still failed 425. **The wrong guess** was that it failed by unfairness |
+| Time counts as short at the server while pushes are held back | It fails none. The controller hurries only for messages that run out of time, and those now waited where no plan saw them |
+| A full session that refuses requests is not crowded | Without this, 7,549 of 16,000 requests in a lasting overload expired, where under 1,600 may |
+
+## On real processes
+
+RESULTS
+
+## Cost
+
+A push that is held back gets no byte, and leaves by age rather than shortest first. In that simulated load the slowest call takes 1.4 s, most of it unsent, which is part of [an open bug](../bugs/open/bug-pages-wait-at-a-caller-that-is-behind.md).
+A step with such a push may be shed in part. The main job has 50 long messages, and so is never crowded. It was not timed again.
