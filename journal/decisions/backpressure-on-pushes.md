@@ -32,7 +32,21 @@ The simulated load is that of `marks_do_not_keep_a_busy_receivers_link_idle`, wh
 
 ## On real processes
 
-RESULTS
+Calls that finished, in one run each on a machine that others kept busy. The first three rows have only the first change. In the last three, which have the first four, the machine was much busier.
+
+| Gbit/s offered | Calls | Before | With backpressure | Unknown, before and with it |
+|---|---|---|---|---|
+| 1.5 | 9,360 | 5,197 | 9,323 | 57; 0 |
+| 3 | 18,740 | 464 | 11,676 | 649; 0 |
+| 8 | 50,000 | 22 | 13,842 | 1,221; 2 |
+| 2 | 12,500 | 145 | 1,926 | 2,186; 1,187 |
+| 4 | 25,000 | not run | 1,139 | 2,326 with it |
+| 8 | 50,000 | not run | 1,981 | 2,411 with it |
+
+In the last three, another caller's 1,000 short calls to that server all succeeded. On that busier machine, the first, third and fourth versions finished 2,372, 2,455 and 1,503 of 20,000, and left 346, 1,327 and 1,766 unknown.
+So it is the machine that differs most between the rows, but the later changes may cost something too.
+
+**A host that carries only a few hundred a second still collapses in part.** Probably what gets in during the first 150 ms is then more than it can finish in time.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found as: pages-4
 
 Kind: Calls that fail though their load fits
 
-Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten fail where TCP failed none. Cores that a hypervisor or other programs take away do the same.
+Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten failed when last measured, where TCP failed none. Cores that a hypervisor or other programs take away do the same.
 
 ## How it showed
 
@@ -30,13 +30,14 @@ With tuned hosts on 32 cores, over 1% of all chunks overflowed a socket, and 6 t
 [That is mended](../../decisions/short-queues-beside-short-calls.md#two-more-faults): a socket holds less than the credit that it was allowed.
 
 **The collapse on few cores is not.** Under `taskset` with four calm cores, `lanebreak figures starve-plain --quick --scale 1` failed 24,968 calls, and `tcp-dscp` none, at 9.3 Gbit/s. On the process rack TCP too fails 10,000 or more.
-In a trace the rate stayed at 2 Gbit/s while 17,000 messages gathered, and the express lane's threads took two thirds of the cores. Rule R8 holds pulls back at their caller, and nothing does so for pushes.
+In a trace the rate stayed at 2 Gbit/s while 17,000 messages gathered, and the express lane's threads took two thirds of the cores. Nothing held pushes back at their caller.
 
 ## What was tried
 
 | | What it did |
 |---|---|
 | The fixes for [the backlog of pages](../fixed/bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md) | Kept. The simulated run fails no call. [The whole scenario on 32 idle cores](#after-the-profile-of-the-backlog-of-pages) fails none on plain hosts, and some in about one tuned run of eight |
+| [Backpressure on pushes](../../decisions/backpressure-on-pushes.md) | Kept. Of record-4's 50,000 calls, 13,842 finished for 22, and nearly all others were not executed. On a busier machine only 1,981 did, and 2,411 ended unknown. TCP finishes all. `starve` on four cores was not measured again |
 | [Ignoring marks while the link has room](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room) | Undone, since [it fails loads that had passed](#review-of-that-attempt) |
 | [A narrower rule](#review-of-that-attempt), by which only the ceiling ignores them | Not kept, since it showed no gain on real cores |
 
