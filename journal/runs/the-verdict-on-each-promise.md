@@ -46,7 +46,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P19 | Metadata is unchanged | Held | Audit: `whole.request` |
 | P20 | A step's results | Held | Audit: `whole.response` |
 | P21 | No stall of 500 ms | **Broken**: [a lost call](../bugs/open/bug-lost-call-waits-for-its-retry.md), [a full port](../bugs/open/bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](../bugs/open/bug-burst-of-short-messages-waits.md), [a server that catches up](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md), [jitter at every port](../bugs/fixed/bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](../bugs/fixed/bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](../bugs/fixed/bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](../bugs/fixed/bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](../bugs/fixed/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](../bugs/fixed/bug-turns-fill-a-very-slow-bottleneck.md), [little memory](../bugs/open/bug-a-backlog-beyond-the-memory-stalls.md), [jitter beside a neighbour](../bugs/fixed/bug-jitter-beside-a-neighbour-sheds-calls.md) | Audit: `moves.stall`, `moves.short` |
-| P22 | What fits gets no errors | **Broken**: [steady pushes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](../bugs/open/bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](../bugs/open/bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](../bugs/open/bug-slow-senders-keep-a-fast-one-out.md), [long jitter](../bugs/fixed/bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](../bugs/fixed/bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](../bugs/fixed/bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](../bugs/fixed/bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](../bugs/fixed/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](../bugs/fixed/bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](../bugs/fixed/bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](../bugs/fixed/bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](../bugs/fixed/bug-turns-fill-a-very-slow-bottleneck.md), [a full port](../bugs/open/bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](../bugs/fixed/bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](../bugs/fixed/bug-a-neighbours-marks-starve-a-sender-with-jitter.md), [jitter beside a neighbour](../bugs/fixed/bug-jitter-beside-a-neighbour-sheds-calls.md), [an outage after congestion](../bugs/fixed/bug-an-outage-after-congestion-passes-for-an-overload.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless`. Black box: `no_needless_errors` |
+| P22 | What fits gets no errors | **Broken**: [steady pushes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](../bugs/open/bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](../bugs/open/bug-slow-senders-keep-a-fast-one-out.md), [long jitter](../bugs/fixed/bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](../bugs/fixed/bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](../bugs/fixed/bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](../bugs/fixed/bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](../bugs/fixed/bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](../bugs/fixed/bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](../bugs/fixed/bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](../bugs/fixed/bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](../bugs/fixed/bug-turns-fill-a-very-slow-bottleneck.md), [a full port](../bugs/open/bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a neighbour's queue](../bugs/fixed/bug-a-pressed-host-yields-to-a-neighbours-queue.md), [a neighbour's marks](../bugs/fixed/bug-a-neighbours-marks-starve-a-sender-with-jitter.md), [jitter beside a neighbour](../bugs/fixed/bug-jitter-beside-a-neighbour-sheds-calls.md), [an outage after congestion](../bugs/fixed/bug-an-outage-after-congestion-passes-for-an-overload.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless`. Black box: `no_needless_errors` |
 | P23 | An overload finishes what fits | **Broken**: [an unknown rate](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](../bugs/open/bug-a-crowd-of-transfers-wastes-a-slow-link.md), [an overload of larger calls](../bugs/fixed/bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Audit: `moves.overload` |
 | P24 | A known rate refuses the fewest at once | Held | Test: `what_cannot_fit_at_the_stated_rate_is_refused_at_once_and_no_more`. Black box: `excess_is_refused_at_once` |
 | P25 | Steps are shed whole, and others go on | **Broken**: [a deep port](../bugs/fixed/bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md), [a shallow port](../bugs/fixed/bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md), [a hidden overflow](../bugs/fixed/bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](../bugs/fixed/bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](../bugs/fixed/bug-an-overload-leaves-more-calls-unknown.md) | Test: `an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others` |

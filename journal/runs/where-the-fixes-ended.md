@@ -38,7 +38,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [Streams end when their thread cannot make all their calls in time](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) | A rise that other fixes had caused is mended. Further rules were built, and gained little or left more calls unknown |
-| [Bursts of long requests that run into each other are refused in part](../bugs/open/bug-bursts-that-run-into-each-other-are-refused.md) | Five rules were built. Two pass its test, and fail longer runs of bursts |
+| [Bursts of long requests that run into each other are refused in part](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md) | Five rules were built. Two pass its test, and fail longer runs of bursts |
 | [Long requests that have no time to wait get the same caller's short calls refused](../bugs/fixed/bug-hasty-long-requests-take-short-calls-room.md) | Two rules were built, and each harmed another load |
 | [Behind a bottleneck of 200 Mbit/s or less, a host that knows a faster link fills it with turns](../bugs/fixed/bug-turns-fill-a-very-slow-bottleneck.md) | Removing the floor cured the errors, and lengthened other stalls |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](../bugs/open/bug-a-new-name-waits-while-4096-lookups-hang.md) | Mended in part. Three ways to take a thread back were tried outside the library |

@@ -37,7 +37,7 @@ A second review found that this made a lasting overload worse. Refused requests 
 `a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another` fails without that. Six patterns of bursts, 100 to 450 ms apart, fail no call.
 
 A third found that the break cost bursts that come closer: with one every 90 ms, for half of the link, 3,374 of 84,000 calls failed where none had. In place of a break, the count now needs 50 ms in which no request has lacked the time to wait.
-`bursts_of_long_requests_with_hardly_a_break_between_them_are_served` has that load. Six lasting overloads end with the same counts as with the break. Bursts that [run into each other](../open/bug-bursts-that-run-into-each-other-are-refused.md) still fail.
+`bursts_of_long_requests_with_hardly_a_break_between_them_are_served` has that load. Six lasting overloads end with the same counts as with the break. Bursts that [run into each other](bug-bursts-that-run-into-each-other-are-refused.md) still fail.
 
 A fourth saw that test fail under the older rule, and ran twelve new loads under both. Eleven ended with the same counts, and the four that fit the link failed no call.
 Bursts every 90 ms that need 1.3 times the link had 14,300 of 51,200 calls refused, for 12,132, and one ended *unknown*, for none.

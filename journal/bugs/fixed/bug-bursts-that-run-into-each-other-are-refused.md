@@ -10,7 +10,7 @@ So do 6,000 every 60 ms with a timeout of 0.6 s, from the ninth burst on. It was
 ## Cause
 
 A long request that finds its session full is ignored, and comes again. If the next burst begins before all have, the session counts as full without a break, as in an overload.
-The time that a request must have left in order to wait then [grows past its timeout](../fixed/bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) (rule O7).
+The time that a request must have left in order to wait then [grows past its timeout](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) (rule O7).
 
 A trace shows that the requests do wait long. The session holds about 2,400, which the link carries in 17 ms. Those that were ignored come again all together, 40 ms later, since calls that left together retry together (R4).
 So the session is full and empty by turns, and the newest burst takes the room first. The oldest request waits longer with each burst.
