@@ -18,18 +18,19 @@ pub(crate) fn is_named_like_a_log(path: &Path) -> bool {
         || path.parent().is_some_and(|folder| folder.ends_with("logs"))
 }
 
-/// Whether the file's first `length` bytes end with text, and with a whole line.
-pub(crate) fn ends_with_a_line(file: &File, length: u64) -> bool {
+/// The end of the file's first `length` bytes, if that is text and ends with a whole line.
+pub(crate) fn last_lines(file: &File, length: u64) -> Option<Vec<u8>> {
     let start = length.saturating_sub(LAST_LINES_BYTES);
     let mut end = vec![0; (length - start) as usize];
-    file.read_exact_at(&mut end, start).is_ok() && end.ends_with(b"\n") && !end.contains(&0)
+    file.read_exact_at(&mut end, start).ok()?;
+    (end.ends_with(b"\n") && !end.contains(&0)).then_some(end)
 }
 
 /// Whether a file whose lease misses maps is whole all the same. A map cannot add a line, and what it has yet to fill is zeros.
 pub(crate) fn is_an_unmapped_log(file: &File, facts: &Metadata) -> bool {
     let path = std::fs::read_link(format!("/proc/thread-self/fd/{}", file.as_raw_fd()));
     path.is_ok_and(|path| is_named_like_a_log(&path))
-        && ends_with_a_line(file, facts.len())
+        && last_lines(file, facts.len()).is_some()
         && !may_be_mapped(facts.ino())
 }
 

@@ -31,6 +31,9 @@ It went by behaviour alone: text that still gained a few lines after five second
 | trees-6 | A folder with a log that also lost a file never gave the same manifest twice | Lines do not count there either |
 | trees-10 | Each puller's look replaced the others' version, and up to 5 of 12 failed | Earlier versions stay on offer |
 
+The second attempt had a fault too (trees-11). A `metrics.json` that was replaced during the survey arrived as the new bytes, cut to the old length. A survey now holds each log to its inode and its last 4 KiB.
+`a_file_with_a_logs_name_that_is_replaced_during_the_survey_is_not_cut_to_its_old_length` failed without that.
+
 ## Test
 
 `crates/transfer/tests/folders/logs.rs`. `a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile` and the test of an overlay failed without any fix. Those of an overlay, of appending and of one line failed with the first attempt.
@@ -38,3 +41,5 @@ It went by behaviour alone: text that still gained a few lines after five second
 ## Cost
 
 A pull's source hashes the folder twice. Data that is saved by appending lines, under a log's name, is copied with the lines that it has. So it is when it is copied alone.
+A short file with such a name that is replaced by a longer one after it has been sent passes for a log that has grown, so the copy has the old one, whole.
+On an overlay, such a file that an unseen process rewrites through a map can still arrive as a mix.

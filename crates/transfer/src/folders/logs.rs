@@ -4,30 +4,39 @@
 //! No bytes tell a log from a table that is being saved by appending. So a log must be [named like one](is_named_like_a_log). It
 //! is also text, is closed between its lines, and has lately been written to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use super::manifest::{BLOCK_BYTES, Entry, Manifest};
 use super::tree::{Tree, naming};
 use crate::Source;
 use crate::file_times::unwritten_for;
-use crate::writers::{ends_with_a_line, is_named_like_a_log};
+use crate::source::hash_of;
+use crate::writers::{is_named_like_a_log, last_lines};
 
 const LIVE_FOR: Duration = Duration::from_secs(600);
 
 /// Their places among the folder's entries.
 pub type Logs = BTreeSet<usize>;
+/// The [`mark`] of each.
+pub type Marks = BTreeMap<usize, u64>;
 
-/// If `entry` is a live log, a length that it had while nobody had it open to write.
-pub fn length_if_live(tree: &Tree, entry: &Entry) -> io::Result<Option<u64>> {
+/// If `entry` is a live log, a length that it had while nobody had it open to write, and its [`mark`].
+pub fn length_if_live(tree: &Tree, entry: &Entry) -> io::Result<Option<(u64, u64)>> {
     let named = entry.bytes.filter(|_| is_named_like_a_log(entry.path.as_ref()));
     let is_live = |file: &File| file.metadata().is_ok_and(|facts| unwritten_for(&facts) < LIVE_FOR);
     let Some(file) = named.and_then(|_| tree.open(&entry.path).ok()).filter(is_live) else { return Ok(None) };
     let source = file.try_clone().and_then(Source::of).map_err(naming(&entry.path))?;
     let is_closed = source.lease().is_some() && source.settles_at().is_none();
-    Ok((is_closed && ends_with_a_line(&file, source.length)).then_some(source.length))
+    Ok(mark(&file, source.length).filter(|_| is_closed).map(|mark| (source.length, mark)))
+}
+
+/// It stays the same while a log that had this `length` only gains lines.
+pub fn mark(file: &File, length: u64) -> Option<u64> {
+    Some(hash_of((file.metadata().ok()?.ino(), last_lines(file, length)?)))
 }
 
 /// Whether `now` is `earlier`, but for further lines in its `logs`.

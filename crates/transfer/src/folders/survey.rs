@@ -12,7 +12,7 @@ use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 
-use super::logs::{self, Logs};
+use super::logs::{self, Logs, Marks};
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::parallel::{self, Stop};
 use super::remains::are_remains;
@@ -37,6 +37,7 @@ pub struct Survey {
     written_at: Vec<Option<SystemTime>>,
     pub mounts: Mounts,
     pub logs: Logs,
+    marks: Marks,
 }
 
 pub enum SurveyError {
@@ -60,22 +61,23 @@ impl From<io::Error> for SurveyError {
 impl Tree {
     /// It `tell`s what it has found before it hashes. A file whose times move, as when a backup links to it, is hashed again.
     pub fn survey(&self, tell: impl Fn(&Walk), stop: Stop<'_>) -> Result<Survey, SurveyError> {
-        let (mut walk, mut logs) = (self.dated_walk()?, Logs::new());
+        let (mut walk, mut marks) = (self.dated_walk()?, Marks::new());
         tell(&walk);
         for (place, entry) in walk.entries.iter_mut().enumerate().take_while(|_| !stop()) {
-            if let Some(bytes) = logs::length_if_live(self, entry)? {
+            if let Some((bytes, mark)) = logs::length_if_live(self, entry)? {
                 entry.bytes = Some(bytes);
-                logs.insert(place);
+                marks.insert(place, mark);
             }
         }
-        self.survey_as(&walk, &logs, stop)
+        self.survey_as(&walk, &marks, stop)
     }
 
-    fn survey_as(&self, walk: &Walk, logs: &Logs, stop: Stop<'_>) -> Result<Survey, SurveyError> {
+    fn survey_as(&self, walk: &Walk, marks: &Marks, stop: Stop<'_>) -> Result<Survey, SurveyError> {
+        let logs = &Logs::from_iter(marks.keys().copied());
         let (mut last, mut at_rest_at) = (None, walk.at_rest_at);
         for _ in 0..TRIES {
             let hashes = Mutex::new(vec![Hash::default(); blocks_of(&walk.entries)?.len()]);
-            let scanned = self.scan(&walk.entries, logs, Some(&hashes), stop);
+            let scanned = self.scan(&walk.entries, marks, Some(&hashes), stop);
             while Instant::now() < at_rest_at && !stop() {
                 std::thread::sleep(AT_REST_AFTER / 100);
             }
@@ -97,7 +99,8 @@ impl Tree {
             };
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
             let (written_at, mounts, logs) = (walk.written_at.clone(), walk.mounts, logs.clone());
-            let survey = Survey { manifest, settles_at, versions, written_at, mounts, logs };
+            let survey =
+                Survey { manifest, settles_at, versions, written_at, mounts, logs, marks: marks.clone() };
             match last.replace(survey.manifest.id) {
                 Some(last) if last != survey.manifest.id => break,
                 None if !self.holds(&survey, stop) => {}
@@ -114,9 +117,9 @@ impl Tree {
     }
 
     /// The same, but its logs may have further lines.
-    fn holds(&self, Survey { manifest, versions, logs, .. }: &Survey, stop: Stop<'_>) -> bool {
+    fn holds(&self, Survey { manifest, versions, logs, marks, .. }: &Survey, stop: Stop<'_>) -> bool {
         self.walk().is_ok_and(|now| is_alike(&now, &manifest.entries, logs))
-            && self.scan(&manifest.entries, logs, None, stop).is_ok_and(|(now, _)| now == *versions)
+            && self.scan(&manifest.entries, marks, None, stop).is_ok_and(|(now, _)| now == *versions)
     }
 
     /// The same, as far as names, lengths and times show. It opens no file.
@@ -140,7 +143,7 @@ impl Tree {
     fn scan(
         &self,
         entries: &[Entry],
-        logs: &Logs,
+        marks: &Marks,
         hashes: Option<&Mutex<Vec<Hash>>>,
         stop: Stop<'_>,
     ) -> io::Result<(Vec<Ticket>, Option<Instant>)> {
@@ -156,7 +159,7 @@ impl Tree {
         let versions = Mutex::new(vec![Ticket::default(); tasks.len()]);
         let (settles_at, keeps_leases) = (Mutex::new(None), AtomicBool::new(true));
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
-            let (Entry { path, .. }, blocks) = tasks[task];
+            let (Entry { path, bytes }, blocks) = tasks[task];
             let ranges = blocks.iter().map(|(_, block)| block.offset..block.offset + u64::from(block.length));
             let note = |found: io::Result<Vec<Bytes>>| {
                 let found = found.map_err(naming(path))?;
@@ -168,10 +171,13 @@ impl Tree {
                 }
                 io::Result::Ok(found)
             };
-            if blocks.first().is_some_and(|(_, block)| logs.contains(&(block.entry as usize))) {
+            if let Some(&mark) = blocks.first().and_then(|(_, block)| marks.get(&(block.entry as usize))) {
                 let log = self.open(path).map_err(naming(path))?;
                 let read = |at, into: &mut [u8]| log.read_exact_at(into, at).map_err(changed_if_short);
                 let found = note(ranges.map(|range| hash_by_reading(&range, read)).collect())?;
+                if logs::mark(&log, bytes.unwrap_or(0)) != Some(mark) {
+                    return Err(io::ErrorKind::StaleNetworkFileHandle.into());
+                }
                 lock(&versions)[task] = Ticket(hash_of(found));
                 return Ok(());
             }

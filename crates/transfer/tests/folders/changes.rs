@@ -409,3 +409,19 @@ fn a_folder_is_not_copied_within_a_second_of_a_write_whose_time_was_set_back() {
     finish(client.push(&server, "model", "new")).unwrap();
     assert!(began.elapsed() > Duration::from_millis(900));
 }
+
+#[test]
+fn a_file_with_a_logs_name_that_is_replaced_during_the_survey_is_not_cut_to_its_old_length() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    let [old, new] = ["old\n", "new and longer\n"];
+    fs::create_dir(client.path("model")).unwrap();
+    fs::write(client.path("model/a.log"), old).and(fs::write(client.path("next"), new)).unwrap();
+    // The survey has the first log's length when it waits for this one's writer.
+    let writer = fs::File::create(client.path("model/b.log")).unwrap();
+    let push = client.push(&server, "model", "copy");
+    wait_for_a_reader(&client.path("model/b.log"));
+    fs::rename(client.path("next"), client.path("model/a.log")).unwrap();
+    drop(writer);
+    let result = finish(push);
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+}

@@ -76,3 +76,23 @@ fn a_larger_folder_with_other_names_is_taken_after_a_restart() {
     finish(pull).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
 }
+
+#[test]
+fn a_push_goes_on_if_its_server_reaches_the_same_folder_by_fewer_mounts() {
+    in_own_network(|| {
+        let (client, server) = (Host::slow_server(), Host::client());
+        assert!(sh(server.root.path(), "mkdir volume bound && mount --bind volume bound"));
+        server.endpoint.serve(Folder::open(server.path("bound")).unwrap());
+        let mut push = client.push(&server, "model", "copy");
+        has_begun(&push);
+        push.cancel();
+        push.wait().unwrap_err();
+        server.endpoint.serve(Folder::open(server.path("volume")).unwrap());
+        assert!(sh(server.root.path(), "umount -l bound"));
+        push.resume();
+        let result = push.wait();
+        finish(client.push(&server, "model", "copy")).unwrap();
+        let bug = "bug-a-push-takes-fewer-mounts-for-a-missing-volume";
+        lanebreak_test_support::expect_failure(bug, "no longer mounted", || result.unwrap());
+    });
+}
