@@ -52,3 +52,7 @@ So it is the machine that differs most between the rows, but the later changes m
 
 A push that is held back gets no byte, and leaves by age rather than shortest first. In that simulated load the slowest call takes 1.4 s, most of it unsent, which is part of [an open bug](../bugs/open/bug-pages-wait-at-a-caller-that-is-behind.md).
 A step with such a push may be shed in part. The main job has 50 long messages, and so is never crowded. It was not timed again.
+
+## Callers of 44806875
+
+They would read the top bit of `held` as 36 minutes, and so time every round trip as zero. A server therefore sets it only for a caller that offers the feature `CROWDING`.

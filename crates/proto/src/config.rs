@@ -55,7 +55,7 @@ impl Default for Config {
             route_mtu: |_, _| None,
             link: None,
             memory_bytes: 2 << 30,
-            features: Features::default(),
+            features: Features::CROWDING,
             tuning: Tuning::default(),
         }
     }

@@ -1,14 +1,16 @@
 # While DNS still gives an old record, a name's calls can reach whoever has that address
 
-Found as: an independent review, what is left of once-1, hedges-3, tenants-1 and tenants-8
+Found as: an independent review, what is left of once-1, hedges-3, tenants-1, tenants-8 and second-4
 
 Kind: Wrong answers
 
-Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down, if a floating address returns to a server that had it at its start, and the name has not been called yet.
+Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down or takes over half of a call's time, if a floating address passes to a server that had it at its start, or to one of 44806875.
 
 ## Cause
 
 The name is [looked up again](../../decisions/an-address-is-trusted-for-a-process.md), and the resolver says that the new process is the one meant. A restart in place looks just the same, and P161 says that it costs no error.
+
+For a floating address (second-4), a server's tenure is believed when no lookup can tell. `names/check.rs` compares it with when the predecessor's session opened, and not with its last answer. That has had no attempt, and has no test.
 
 ## What was tried
 

@@ -78,8 +78,8 @@ pub struct Vigil {
     changed_at: Duration,
     /// The last change that may have given a server keys. One that only adds members does not.
     shrunk_at: Duration,
-    /// The last change that a round has seen.
-    noted: Duration,
+    /// How many changes there have been since the last round began.
+    changes: u32,
     ends: Duration,
     addresses: BTreeMap<Member, (Option<SocketAddr>, Duration)>,
 }
@@ -91,7 +91,7 @@ impl Vigil {
             self.awake_since = now;
         }
         if !has_same_members {
-            self.changed_at = now;
+            (self.changed_at, self.changes) = (now, self.changes.saturating_add(1));
         }
         self.ends = now + LEASE;
     }
@@ -99,7 +99,8 @@ impl Vigil {
     pub(super) fn note_addresses(&mut self, listed: &[Listed], now: Duration) {
         let stayed = listed.iter().filter(|it| self.addresses.contains_key(&it.member)).count();
         let has_grown = stayed == self.addresses.len() && stayed < listed.len();
-        if std::mem::replace(&mut self.noted, self.changed_at) != self.changed_at && !has_grown {
+        // Between two changes, the members may have been any others.
+        if std::mem::take(&mut self.changes) > u32::from(has_grown) {
             self.shrunk_at = self.changed_at;
         }
         let noted = listed.iter().map(|it| {
@@ -126,3 +127,7 @@ impl Vigil {
         self.awake_since.max(self.shrunk_at).max(moved_at)
     }
 }
+
+#[cfg(test)]
+#[path = "listing_tests.rs"]
+mod tests;

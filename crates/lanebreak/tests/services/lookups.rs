@@ -174,3 +174,22 @@ fn a_live_member_that_was_never_called_outlasts_a_denial_of_its_name() {
         }
     });
 }
+
+#[test]
+fn a_live_member_whose_address_came_late_outlasts_a_denial_of_its_name() {
+    in_own_network(|| {
+        let (hosts, _server) = (SystemFile::hosts("10.9.9.9 kv"), old_server_at("0.0.0.0:7400", "kv"));
+        let added =
+            std::process::Command::new("ip").args("address add 10.9.9.9/32 dev lo".split(' ')).status();
+        assert!(added.unwrap().success());
+        let service = Service::new(["kv:7400"]).unwrap();
+        hosts.write("");
+        let result = who(&caller().fail_fast(), service.any());
+        assert_eq!(who(&caller(), "10.9.9.9:7400").unwrap(), "kv");
+        lanebreak_test_support::expect_failure(
+            "bug-a-server-at-a-late-address-needs-a-quick-resolver",
+            "NotExecuted",
+            || assert_eq!(result.unwrap(), "kv"),
+        );
+    });
+}

@@ -126,3 +126,21 @@ fn a_name_does_not_take_the_role_of_a_service_that_has_been_scaled_to_zero() {
         assert_eq!(weights.members().len(), 1);
     });
 }
+
+#[test]
+fn another_name_of_a_member_that_has_just_left_keeps_its_role() {
+    let (caller, server) = (endpoint(), endpoint());
+    let (kv, name) =
+        (service_as("kv", &caller, server.address()), format!("localhost:{}", server.address().port()));
+    assert_eq!(who(&caller, &name).unwrap(), "kv");
+    replace_members(&kv, 1);
+    let role = (0..1_000)
+        .map(|_| (std::thread::sleep(std::time::Duration::from_millis(5)), who(&caller, &name).unwrap()).1);
+    let other = role.into_iter().find(|role| role != "kv");
+    assert_eq!(who(&caller, server.address()).unwrap(), "kv");
+    lanebreak_test_support::expect_failure(
+        "bug-a-departed-member-is-shown-the-first-key-by-another-name",
+        "admin",
+        || assert_eq!(other, None),
+    );
+}
