@@ -34,7 +34,6 @@ pub(super) struct Shared<T> {
     pub role_of: fn(&T, bool) -> Option<RoleId>,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,
-    pub behind_until: Time,
 }
 
 impl<T> Shared<T> {
@@ -48,7 +47,7 @@ impl<T> Shared<T> {
             events: VecDeque::new(),
             handoffs: VecDeque::new(),
             counters: Counters::default(),
-            socket_wait: Duration::ZERO, behind_until: Time(0),
+            socket_wait: Duration::ZERO,
             may_leave: |_| true,
             role_of: |_, _| None,
             looked_up_at: |_, _| Time::NEVER,

@@ -20,7 +20,6 @@ pub(super) struct SocketQueue {
     sent_at: Time,
     read_at: Time,
     waited: Span,
-    behind_until: Time,
 }
 
 impl SocketQueue {
@@ -28,13 +27,13 @@ impl SocketQueue {
     pub fn on_echo(&mut self, arrived_at: Time, echo: Echo) {
         let (sent_at, read_at) = (echo.stamp.before(arrived_at), arrived_at - echo.held);
         if sent_at >= self.sent_at {
-            *self = Self { sent_at, read_at, waited: echo.waited.into(), behind_until: if echo.waited >= MIN_RTO { read_at + 2 * MAX_RTO } else { self.behind_until } };
+            *self = Self { sent_at, read_at, waited: echo.waited.into() };
         }
     }
 
     /// Whether that try lay in the socket for longer than a thread is now and then late.
     pub fn is_behind(&self) -> bool {
-        self.waited.get() >= MIN_RTO || crate::x!("sticky").is_some() && self.read_at < self.behind_until
+        self.waited.get() >= MIN_RTO
     }
 
     /// Until when this queue explains that a try which left at `sent_at` has had no answer.

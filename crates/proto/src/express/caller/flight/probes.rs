@@ -41,10 +41,6 @@ impl Flight {
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         if !self.is_parked() {
-            let expected = session.response_time.get();
-            if let Some(least) = crate::x!("first") && self.probes == 0 && matches!(self.reply, Reply::Silence) && !self.sending && session.queue.is_behind() && expected.as_millis() as f64 >= least {
-                return timeout_at.max(self.active_at + (expected * 2).min(MAX_RTO).min((self.deadline - self.issued) / 4));
-            }
             return timeout_at;
         }
         // Thousands of long messages may be waiting, so the polls of one session share packets.
@@ -68,7 +64,6 @@ impl Flight {
             return 1;
         }
         let expected = self.age(self.active_at).max(session.response_time.get());
-        if crate::x!("four").is_some() && expected >= POLL_WITHIN { return 4; }
         [4, 2].into_iter().find(|&times| expected >= times * POLL_WITHIN).unwrap_or(1)
     }
 
