@@ -188,8 +188,10 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        // Jitter too makes answers fall short for a while, but it neither proves an overload nor queues in a socket.
-        let is_overloaded = self.overload.is_on() || sample.is_server_behind && wait > LONG_TARGET;
+        // Jitter too makes answers fall short for a while, but it fills neither a socket nor a buffer.
+        let is_overloaded = self.overload.is_on()
+            || sample.is_server_behind && wait > LONG_TARGET
+            || now < self.tight_until && wait > AIMD_WAIT;
         let is_usual_rate_lost = role.keeps_usual_rate && is_overloaded && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
