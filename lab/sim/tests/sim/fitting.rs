@@ -751,13 +751,13 @@ fn busy_fleet(name: &'static str, action: Action, out_ms: u64) -> Load {
 #[test]
 fn polls_cost_restarted_hosts_no_calls() {
     let failed = busy_fleet("restarted-fleet", Action::Kill, 1_800).most_failed();
-    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=1_000);
+    assert_eq!(failed, 0);
 }
 
 #[test]
 fn busy_hosts_catch_up_after_a_pause() {
     let failed = busy_fleet("paused-fleet", Action::Pause, 1_000).most_failed();
-    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=4_500);
+    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=1_500);
 }
 
 /// Host 0's one core is nearly full with calls to and from 255 others, of which a third are cut off for 1.5 s.
@@ -769,12 +769,7 @@ fn a_nearly_full_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
     load.is_owed = |row| row.src.0.max(row.dst.0) < 171;
     assert_eq!(load.most_failed(), 0, "CONTROL: calls fail with no partition");
     let failed = load.with(Action::Isolate, 171..256, 2_000..3_500, 0.0).most_failed();
-    expect_excess(
-        "bug-a-nearly-full-host-sheds-calls-when-a-partition-heals",
-        "calls failed",
-        failed,
-        0..=1_200,
-    );
+    assert_eq!(failed, 0);
 }
 
 /// One rack's switch is down for 0.8 s, and the uplinks are busy.

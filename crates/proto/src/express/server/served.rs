@@ -16,6 +16,8 @@ pub(super) const SMALL_ANSWER_BYTES: usize = 256;
 
 /// A server is behind if a frame has lain in its socket for this long, which is more than a thread waits for a core.
 const BEHIND_AFTER: Duration = Duration::from_millis(10);
+/// A caller polls a call at least twice in this time, even if its server is behind.
+const TWO_POLLS: Duration = Duration::from_millis(640);
 
 pub(super) struct Served {
     pub seq: Seq,
@@ -28,6 +30,8 @@ pub(super) struct Served {
     pub again: bool,
     /// The caller has been told `Working`, so it will not notice soon if the answer is lost.
     pub told_working: bool,
+    /// It came with enough time for its polls to find a lost answer.
+    is_patient: bool,
     /// The response may go whole though it is not short.
     pub is_invited: bool,
     pub stage: Stage,
@@ -42,9 +46,16 @@ impl Served {
             start_by: asked.read_at,
             again: false,
             told_working: false,
+            is_patient: deadline - asked.read_at >= TWO_POLLS,
             is_invited: false,
             stage,
         }
+    }
+
+    /// Whether a notice should follow its answer (rule R3). A server that is behind has said `Working` of nearly every call, and
+    /// a further packet for each would keep it behind.
+    pub fn needs_notice(&self) -> bool {
+        self.told_working && !(self.is_patient && self.asked.waited >= BEHIND_AFTER)
     }
 
     /// Whether a retry lay in the socket together with the last frame about its call. It then crossed whatever that frame

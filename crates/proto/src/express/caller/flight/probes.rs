@@ -41,7 +41,7 @@ impl Flight {
         let timeout = timeout.min((self.deadline - self.issued) / 2);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         if !self.is_parked() {
-            return timeout_at;
+            return timeout_at.max(self.active_at + self.backlog_wait(session));
         }
         // Thousands of long messages may be waiting, so the polls of one session share packets.
         let times = self.poll_backoff(session);
@@ -55,6 +55,17 @@ impl Flight {
             Time::NEVER
         };
         timeout_at.max(poll_at.min(reopen_at))
+    }
+
+    /// How long a call's first probe waits for a server that is behind, and whose answers take longer than a poll. The probe would
+    /// only find the call in that backlog, and would more than double what it costs the server.
+    fn backlog_wait(&self, session: &Session) -> Duration {
+        let expected = session.response_time.get();
+        let is_first = self.probes == 0 && matches!(self.reply, Reply::Silence) && !self.sending;
+        if !is_first || self.cancelled.is_some() || expected < POLL_WITHIN || !session.queue.is_behind() {
+            return Duration::ZERO;
+        }
+        (2 * expected).min(MAX_RTO).min((self.deadline - self.issued) / 4)
     }
 
     /// A server that is behind has every call parked, and their polls would keep it behind. So those become up to four times rarer.
