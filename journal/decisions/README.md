@@ -6,6 +6,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 - [An address is trusted for a process, and not for a time](an-address-is-trusted-for-a-process.md)
 - [A call carries its role](a-call-carries-its-role.md)
+- [A host that is short of time](a-host-that-is-short-of-time.md)
 - [Windows that stay shut](windows-that-stay-shut.md)
 - [Go's gRPC calls are plain calls](grpc-in-go.md)
 - [One completion queue under Python, C and Go](one-completion-queue.md)

@@ -25,6 +25,8 @@ Callers that lost less go on sending new calls meanwhile.
 | Losses that are counted after a silence are ignored | 9,899 | 1,190 |
 | Lost hellos do not count | 10,157 | 960 |
 
+[Leaving out the losses of a peer that was silent for 200 ms](../../decisions/a-host-that-is-short-of-time.md) failed 160 or 358 calls of `meshes:733`, for 148.
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/fitting.rs`.

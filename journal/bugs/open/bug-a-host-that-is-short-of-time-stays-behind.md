@@ -4,7 +4,7 @@ Found as: a simulated fleet
 
 Kind: Restarts, failover and the rest
 
-Users see: In simulation, a host whose packets take over half of its only core may not catch up after a pause of a second. A tenth of a fleet's calls then fail for seconds. Real VMs at 70% of their limit did catch up.
+Users see: In simulation, a host whose packets take over half of its only core may not catch up after a pause of a second. Up to 2% of a fleet's calls then fail for seconds. Real VMs at 70% of their limit did catch up.
 
 ## How it showed
 
@@ -22,8 +22,10 @@ A parked call holds no slot in a window, so no caller slows down. The library's 
 
 [Polls are now rarer](../../decisions/windows-that-stay-shut.md) while a server is behind, which halves the failures. On twelve such loads, putting off a call's first probe too took 5,518 to 4,952. Holding retries for as long as the server's queue gained nothing.
 
+[Such a server is now spared first probes and notices](../../decisions/a-host-that-is-short-of-time.md). The restarts then fail no call, and the pause up to 379, for 3,200. What is left was not traced.
+
 ## Test
 
-Two expected failures in `lab/sim/tests/sim/fitting.rs`.
+The pause is an expected failure, and the restarts an ordinary test, in `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim -- busy_hosts_catch_up polls_cost

@@ -25,6 +25,7 @@ More than ten watched peers [share their probes](../fixed/bug-returning-suspect-
 
 With 300 ms, two dead paths take 0.89 s, but three still take 1.09 s. And 40 dead peers then draw 1,328 packets in 10 s, where the test that bounds the flood allows 1,040. It was not kept.
 No order of paths helps: that bound allows under three probes a second, and any two in a row may take the dead paths.
+Two dead paths need three probes in every second, which for 40 peers is 1,200 in 10 s. So no schedule passes both tests.
 To cover any seven dead paths, each suspect needs ten probes a second, however many there are.
 
 ## Test

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: If a link suddenly carries only a third of its usual load of short calls, a tenth to a half of the calls that fail can end *unknown*, where they could have been shed.
+Users see: If a link with a buffer of 0.3 s or more suddenly carries only a third of its usual short calls, up to half of those that fail can end *unknown*, where they could have been shed. So can an exactly paced overload of many peers.
 
 ## How it showed
 
@@ -35,10 +35,13 @@ An independent review showed it on real processes (record-6). Four callers offer
 | Are kept up to 32 | 692, 221, 3,059 | A buffer of 25 ms leaves 487 unknown, for 174 |
 | Are kept until calls wait 0.4 s or are shed | 842, 589, 653 | The same, and four callers behind 10 ms leave 3,756 |
 
-Other traffic at a port is more usual than a port that loses two thirds of its rate, so the slots are kept.
+Other traffic at a port is more usual than a port that loses two thirds of its rate, so the slots were kept.
+
+[A window now gives them up](../../decisions/a-host-that-is-short-of-time.md) once it has counted that they are lost. That mends record-6, which has no unknown outcome, and the test's buffer of 100 ms.
+A much deeper buffer fills before it overflows, and looks like jitter until then. Each rule that mended it failed thousands of calls under long jitter. The exactly paced overload is as it was.
 
 ## Test
 
-Three expected failures in `crates/proto/src/tests/sudden_overloads.rs`.
+Two expected failures in `crates/proto/src/tests/sudden_overloads.rs`.
 
     cargo test -p lanebreak-proto --lib sudden_overloads

@@ -58,6 +58,7 @@ mod returns;
 mod routers;
 #[cfg(test)]
 mod saturation;
+#[cfg(test)]
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;

@@ -99,7 +99,7 @@ fn a_step_to_one_peer_is_shed_whole_or_not_at_all() {
 
 #[test]
 fn a_narrow_step_to_one_peer_is_shed_whole_or_not_at_all() {
-    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(4, 1, 100 * MS), 0..=100);
+    assert_eq!(steps_shed_in_part(4, 1, 100 * MS), 0);
 }
 
 #[test]

@@ -761,15 +761,24 @@ fn busy_hosts_catch_up_after_a_pause() {
 }
 
 /// Host 0's one core is nearly full with calls to and from 255 others, of which a third are cut off for 1.5 s.
-#[test]
-fn a_nearly_full_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
-    let topology = Topology { host_cores: 1, packet_cost_ns: 179 * US, ..rack(256) };
+fn failed_in_a_healed_star(packet_cost_us: u64) -> usize {
+    let topology = Topology { host_cores: 1, packet_cost_ns: packet_cost_us * US, ..rack(256) };
     let mut load = Load::new("healed-star", topology, Steps::new(0..7_000, 1_000, 0..1, 1..256).of(12));
     load.steps.push(Steps::new(0..7_000, 1_000, 1..256, 0..1));
     load.is_owed = |row| row.src.0.max(row.dst.0) < 171;
     assert_eq!(load.most_failed(), 0, "CONTROL: calls fail with no partition");
-    let failed = load.with(Action::Isolate, 171..256, 2_000..3_500, 0.0).most_failed();
-    assert_eq!(failed, 0);
+    load.with(Action::Isolate, 171..256, 2_000..3_500, 0.0).most_failed()
+}
+
+#[test]
+fn a_nearly_full_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
+    assert_eq!(failed_in_a_healed_star(179), 0);
+}
+
+#[test]
+fn a_still_fuller_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
+    let bug = "bug-a-nearly-full-host-sheds-calls-when-a-partition-heals";
+    expect_excess(bug, "calls failed", failed_in_a_healed_star(190), 0..=1_200);
 }
 
 /// One rack's switch is down for 0.8 s, and the uplinks are busy.

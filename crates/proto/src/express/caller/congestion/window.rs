@@ -30,6 +30,8 @@ const STARVED_ANSWERS: u8 = 4;
 /// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow the shared window has three fewer.
 const USUAL_TIMES: f32 = 1.4;
 const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
+/// A buffer no longer overflows once so many answers have shown no loss.
+const LOSING_ANSWERS: u8 = 64;
 /// The most that an answer takes off for its delay, which halves the window in a round trip.
 const DELAY_CUT: f32 = 0.5;
 /// What AIMD adds in a round trip, and more for each second of waiting, and what it takes off for a loss.
@@ -188,10 +190,10 @@ impl Window {
         self.note_calm(now, sample, demand, role);
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        // Jitter too makes answers fall short for a while, but it fills neither a socket nor a buffer.
-        let is_overloaded = self.overload.is_on()
-            || sample.is_server_behind && wait > LONG_TARGET
-            || now < self.tight_until && wait > AIMD_WAIT;
+        // A small window itself makes answers fall short. So a socket or a buffer must still be full, which no jitter explains.
+        let overflows = now < self.tight_until && self.clean_answers < LOSING_ANSWERS;
+        let is_overloaded = sample.is_server_behind && wait > LONG_TARGET
+            || overflows && (wait > AIMD_WAIT || self.overload.is_on());
         let is_usual_rate_lost = role.keeps_usual_rate && is_overloaded && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
