@@ -88,7 +88,7 @@ impl Partition {
         let (deferral, mut held) = (Deferral::begin(), held);
         let (shared, now, state) = (self.shared(), self.lanes.clock.now(), held.state());
         let (unwinding, mut budget) = (CloseOnPanic(&self.lanes), PACKETS_PER_PASS);
-        // A route or a drain that was asked for before a packet was sent must apply to that packet, so commands come first.
+        // A route or a drain that was asked for before a packet was sent must apply to that packet, so a server's commands come first.
         let mut commands_left = if self.serves() { usize::MAX } else { COMMANDS_PER_PASS };
         let mut obey = |state: &mut State| {
             for command in shared.state.commands().take(commands_left) {

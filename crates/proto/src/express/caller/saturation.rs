@@ -11,14 +11,17 @@ use crate::units::Time;
 
 /// Calls are averaged over this long, in which a CPU quota comes round twice.
 const PERIOD: Duration = Duration::from_millis(200);
-/// The delay that a limit aims at. It leaves a backlog in which many calls share each packet.
-const TARGET: f32 = 0.4;
-/// A load that fits ends its calls within this time.
+/// A load that fits ends its calls within this time. A limit aims at no shorter delay, or it would refuse such a load for good.
 const FITS: f32 = 1.2;
+/// A backlog counts once calls have this delay.
+const BEHIND: f32 = 0.4;
 /// A limit begins once the backlog has grown for so many periods in a row. That of a pause shrinks from the second on.
 const GROWING_PERIODS: u8 = 2;
 /// A host is late if calls wait so long for its threads, which is four ticks of the scheduler.
 const LATE: f32 = 0.016;
+/// A host that reads so many of its answers so soon was waiting for them. It may be stopped at times, but has time to spare.
+const IDLE_SHARE: f32 = 0.125;
+const IDLE_READ: Duration = Duration::from_millis(2);
 /// A call with less delay shows that the host is not what holds up the others.
 const PROMPT: Duration = Duration::from_millis(100);
 /// No limit is lower.
@@ -31,6 +34,7 @@ struct Period {
     /// Sums over the answers.
     delay: f32,
     socket_wait: f32,
+    idle_reads: f32,
     has_prompt_answer: bool,
     /// The least that a call has waited to be started. Others may have waited for something else than a thread, such as a lookup.
     start_wait: Option<Duration>,
@@ -68,6 +72,7 @@ impl Saturation {
         period.answers += 1.0;
         period.delay += delay.as_secs_f32();
         period.socket_wait += socket_wait.as_secs_f32();
+        period.idle_reads += f32::from(socket_wait < IDLE_READ);
         period.has_prompt_answer |= delay < PROMPT;
     }
 
@@ -84,12 +89,13 @@ impl Saturation {
         let start_wait = period.start_wait.unwrap_or_default().as_secs_f32();
         let [delay, socket_wait] =
             [period.delay, period.socket_wait].map(|sum| sum / period.answers.max(1.0));
+        let socket_wait = if period.idle_reads > IDLE_SHARE * period.answers { 0.0 } else { socket_wait };
         let (delay, is_late) = (delay.max(start_wait), start_wait + socket_wait > LATE);
         let rate = period.answers / (now - period.began).as_secs_f32();
         let grows = open > std::mem::replace(&mut self.open, open) && is_late;
         self.growing_periods = if grows { self.growing_periods.saturating_add(1) } else { 0 };
         if self.limit(now).is_none() {
-            let is_behind = !period.has_prompt_answer && delay > TARGET && open > MIN_LIMIT.max(rate * FITS);
+            let is_behind = !period.has_prompt_answer && delay > BEHIND && open > MIN_LIMIT.max(rate * FITS);
             if !is_behind || self.growing_periods < GROWING_PERIODS {
                 self.needed_until = Time(0);
                 return;
@@ -103,8 +109,8 @@ impl Saturation {
             self.needed_until = now + MAX_TIMEOUT;
         }
         // Only the excess is taken off, so the calls that wait for slow handlers or dead peers keep their places.
-        let used = if delay > TARGET { self.limit.min(open) } else { self.limit };
-        self.limit = (used + rate * (TARGET - delay) / 2.0).max(rate * TARGET).max(MIN_LIMIT);
+        let used = if delay > FITS { self.limit.min(open) } else { self.limit };
+        self.limit = (used + rate * (FITS - delay) / 2.0).max(rate * FITS).max(MIN_LIMIT);
     }
 }
 

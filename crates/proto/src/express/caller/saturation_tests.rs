@@ -61,7 +61,7 @@ fn a_late_host_refuses_its_excess_and_no_more_though_some_calls_wait_for_dead_pe
         host.run(12_000, offered, 50 * MS);
         let counts = host.run(5_000, offered, 50 * MS);
         assert!(
-            counts.answered == 50_000 && counts.slowest < 800 * MS,
+            counts.answered == 50_000 && counts.slowest < MAX_TIMEOUT,
             "{offered}, {dead_calls}: {counts:?}"
         );
     }
@@ -71,7 +71,8 @@ fn a_late_host_refuses_its_excess_and_no_more_though_some_calls_wait_for_dead_pe
 fn a_limit_refuses_nothing_once_the_load_fits_and_soon_ends() {
     let mut host = Host::default();
     assert!(host.run(6_000, 20, 50 * MS).refused > 0);
-    assert_eq!(host.run(4_000, 5, 50 * MS).refused, 0);
+    host.run(1_000, 5, 50 * MS);
+    assert_eq!(host.run(5_000, 5, 50 * MS).refused, 0);
     assert_eq!(host.saturation.limit(host.now), None);
 }
 
@@ -116,4 +117,22 @@ fn a_host_that_is_too_far_behind_to_get_any_answer_sets_a_limit_too() {
         !host.start(Time(0) + ms * MS / 4)
     });
     assert!(refused_at.is_some_and(|ms| ms < 1_200), "{refused_at:?}");
+}
+
+#[test]
+fn a_limit_soon_lets_a_closed_loop_that_fits_have_all_its_calls_open() {
+    let mut host = Host::default();
+    assert!(host.run(6_000, 20, 50 * MS).refused > 0);
+    let refused = Vec::from_iter(
+        (0..10_000).map(|_| host.run(1, 10_000_usize.saturating_sub(host.open()), 50 * MS).refused),
+    );
+    assert_eq!(refused[2_000..].iter().sum::<usize>(), 0);
+}
+
+#[test]
+fn a_host_that_is_often_stopped_but_otherwise_idle_leaves_an_overload_to_its_windows() {
+    let mut host = Host::default();
+    for _ in 0..50 {
+        assert_eq!(host.run(60, 40, 50 * MS).refused + host.run(40, 40, MS / 10).refused, 0);
+    }
 }
