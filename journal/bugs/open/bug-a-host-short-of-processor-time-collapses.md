@@ -33,7 +33,8 @@ A call that will be shed has paid most of that cost by then, so each further cal
 - [Each of the driver's and the controller's rules was switched off](../../decisions/a-backlog-in-rounds.md#a-cpu-quota). Between 9,802 and 18,000 calls still failed.
 - [Longer waits for company](../../decisions/longer-holds.md) left 7,140 failures under the quota, and 349,595 in the mesh.
 
-Refusing a step before anything is allocated for it was not tried.
+[A saturated caller now refuses steps as they are made](../../decisions/a-host-that-is-short-of-time.md), and its passes are bounded. That bounds its backlog at about 1.2 s of work, since a load that fits may need so much. It still finishes far less than 85% of its best.
+A backlog of 0.4 s did much better, but refused loads that fit. The profile of a saturated host is flat, with a fifth of the time in the C library's allocator and copies, so the rest needs cheaper code.
 
 ## Test
 

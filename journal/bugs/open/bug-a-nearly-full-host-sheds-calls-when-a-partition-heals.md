@@ -24,10 +24,11 @@ It may be [the bug of hosts that stay behind](bug-a-host-that-is-short-of-time-s
 
 ## What was tried
 
-Bounding a read by time only raises the load at which it shows. Keeping a silent peer's old losses out of the shared window was not tried.
+Bounding a read by time only raises the load at which it shows. So does [sparing a server that is behind its first probes](../../decisions/a-host-that-is-short-of-time.md), which mends the simulated load at 179 us a packet, but not at 190.
+On real processes with sends of 0.52 ms, 839 and 1,350 calls still failed. Keeping a silent peer's old losses out of the shared window failed 1,151 simulated calls, for 753.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`, in which up to 753 calls fail.
+An expected failure in `lab/sim/tests/sim/fitting.rs`, beside an ordinary test of the lighter load.
 
     cargo test -p lanebreak-sim --test sim when_a_partition_heals

@@ -24,6 +24,8 @@ Small changes to the prober move it between the rows: an earlier one failed 12,1
 Not traced. The size was found within 0.6 s in the runs with the earlier prober, and failures went on for seconds. Until then every answer shows a loss and more delay than the least, which is
 how the window knows an overflowing queue (rule R6). At 80 ms, the eight rounds of a check also take most of a call's time.
 
+Since [a window gives up a usual rate that seems lost](../../decisions/a-host-that-is-short-of-time.md), the test's load fails 6,560 calls, where it failed 1,116.
+
 ## Test
 
 An expected failure in `crates/proto/src/tests/false_alarms.rs`:

@@ -16,8 +16,8 @@ By reading, a step is admitted whole, but its calls leave only as their peer's w
 
 ## What was tried
 
-[Overloads are now proven sooner](../../decisions/a-host-that-is-short-of-time.md), so steps seldom leave at their last moment. That load has no such step, and record-6 has one of 9,000, for 1,936.
-Steps of four calls still had 32. Exactly paced steps to three peers had 1,222, probably since one peer loses all its packets, seems dead, and so holds up no step.
+[Overloads are now proven sooner](../../decisions/a-host-that-is-short-of-time.md), so steps seldom leave at their last moment. That load has no such step, and record-6 has 7 of 9,000, for 1,936.
+Exactly paced steps to three peers had 1,222, probably since one peer loses all its packets, seems dead, and so holds up no step.
 
 Giving the rest of a step twice its peer's window near the deadline made 28 of the nine. Exempting a step only for peers that have no queue left the 1,222 as they were.
 
@@ -25,6 +25,6 @@ Admitting a step only when its window holds all of it would never admit one that
 
 ## Test
 
-Expected failures in `crates/proto/src/tests/sudden_overloads.rs`.
+An expected failure in `crates/proto/src/tests/sudden_overloads.rs`.
 
     cargo test -p lanebreak-proto --lib shed_whole_or_not

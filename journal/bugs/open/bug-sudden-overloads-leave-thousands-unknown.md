@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: If a link with a buffer of 0.3 s or more suddenly carries only a third of its usual short calls, up to half of those that fail can end *unknown*, where they could have been shed. So can an exactly paced overload of many peers.
+Users see: If a link with a very deep buffer suddenly carries only a third of its usual short calls, up to half of those that fail can end *unknown*, where they could have been shed. So can an exactly paced overload of many peers.
 
 ## How it showed
 
@@ -37,7 +37,7 @@ An independent review showed it on real processes (record-6). Four callers offer
 
 Other traffic at a port is more usual than a port that loses two thirds of its rate, so the slots were kept.
 
-[A window now gives them up](../../decisions/a-host-that-is-short-of-time.md) once it has counted that they are lost. That mends record-6, which has no unknown outcome, and the test's buffer of 100 ms.
+[A window now gives them up](../../decisions/a-host-that-is-short-of-time.md) once it has counted that they are lost. That mends record-6, which has 29 unknown outcomes, and the test's buffer of 100 ms.
 A much deeper buffer fills before it overflows, and looks like jitter until then. Each rule that mended it failed thousands of calls under long jitter. The exactly paced overload is as it was.
 
 ## Test
