@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::expect_excess;
 
 use super::network::*;
 use crate::*;
@@ -98,10 +98,8 @@ fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
 
 #[test]
 fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
-    expect_failure("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", || {
-        let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
-        assert!(failures == 0, "{failures} calls failed");
-    });
+    let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
+    expect_excess("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", failures, 0..=8_000);
 }
 
 /// Host 0 calls host 2 five times a second, and the packets to it that `is_lost` picks never arrive. Host 1 gets many small calls.
