@@ -67,4 +67,5 @@ A port that fell under half its rate passed for an outage, so no overload was ev
 
 On real processes the third row still left 2,741 unknown, where the review had 9,363 (record-6). **What was kept** is the second row, and two counted facts that end the usual rate: a buffer that still overflows, and a backlog in the server's socket. record-6 then had 29.
 The evidence must be fresh, since a small window itself makes the rate fall short. While any overflow of the last 3 s or a proven overload would do, a path that narrowed and lengthened failed 13,960 calls, for none.
+A proven overload still counts behind a queue that is too short to keep the window shut. An overflow counts before that proof only at a peer with most of the calls. At every peer it had 1,844 exactly paced steps shed in part, for 1,222, which was not traced.
 Taking any stale sample for such a backlog failed 7,319 calls under the long jitter, which passes for stalls.

@@ -21,6 +21,7 @@ Nothing.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/long_messages.rs`. Its first 24 draws still may fail no call.
+An expected failure in `lab/sim/tests/sim/long_messages.rs`. **It is weaker than it was:** its first 24 draws still may fail no call, but three of them may stall for under a second.
+Whether the change made such draws more common was not counted.
 
     cargo test -p lanebreak-sim --test sim neighbour_amid_jitter_on_any_draw

@@ -213,8 +213,11 @@ impl Controller {
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
     pub fn on_answer(&mut self, now: Time, peer: PeerKey, sample: Sample, [own, all]: [Demand; 2]) {
         let sample = self.without_stall(now, sample);
-        let is_one_of_many = self.peers.len() > BUSY_PARTS && 2 * own.calls < all.calls;
-        let role = if is_one_of_many { window::ONE_OF_MANY } else { window::OWN };
+        let role = match 2 * own.calls < all.calls {
+            true if self.peers.len() > BUSY_PARTS => window::ONE_OF_MANY,
+            true => window::ONE_OF_FEW,
+            false => window::OWN,
+        };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         let reorders = now < state.reorders_until;
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);

@@ -65,6 +65,8 @@ pub(super) struct Role {
     extra_target: f32,
     /// Whether the usual rate is kept through an overflow. It did not cause that, and other traffic may fill the port whatever we send.
     keeps_usual_rate: bool,
+    /// Only such a peer's window gives up that rate before an overload is proven. Where several did, more steps were shed in part.
+    has_most_calls: bool,
 }
 
 /// The shared window's callers may be many and quiet, and what they lose may already have used another bottleneck.
@@ -75,6 +77,7 @@ pub(super) const SHARED: Role = Role {
     starved_calls: 64,
     disproving_queue: f32::INFINITY,
     keeps_usual_rate: false,
+    has_most_calls: false,
     extra_target: 0.0,
 };
 pub(super) const OWN: Role = Role {
@@ -84,10 +87,13 @@ pub(super) const OWN: Role = Role {
     starved_calls: usize::MAX,
     disproving_queue: AMBIENT_TIMES,
     keeps_usual_rate: true,
+    has_most_calls: true,
     extra_target: 0.0,
 };
+/// The window of a peer with under half of the caller's calls.
+pub(super) const ONE_OF_FEW: Role = Role { has_most_calls: false, ..OWN };
 /// The window of one peer of many, with under half of the caller's calls. The steps that wait for it hold up many calls to others.
-pub(super) const ONE_OF_MANY: Role = Role { disproving_queue: 0.0, extra_target: 0.3, ..OWN };
+pub(super) const ONE_OF_MANY: Role = Role { disproving_queue: 0.0, extra_target: 0.3, ..ONE_OF_FEW };
 
 /// When losses were seen, and what the wait and the queue were then.
 #[derive(Clone, Copy, Default)]
@@ -192,8 +198,11 @@ impl Window {
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
         // A small window itself makes answers fall short. So a socket or a buffer must still be full, which no jitter explains.
         let overflows = now < self.tight_until && self.clean_answers < LOSING_ANSWERS;
-        let is_overloaded = sample.is_server_behind && wait > LONG_TARGET
-            || overflows && (wait > AIMD_WAIT || self.overload.is_on());
+        // Or else the queue must be too short to keep the window shut.
+        let is_proven = self.overload.is_on() && (overflows || self.estimate.queue < LONG_TARGET);
+        let is_overloaded = is_proven
+            || sample.is_server_behind && wait > LONG_TARGET
+            || overflows && wait > AIMD_WAIT && role.has_most_calls;
         let is_usual_rate_lost = role.keeps_usual_rate && is_overloaded && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
