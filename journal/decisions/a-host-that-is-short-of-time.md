@@ -69,3 +69,12 @@ On real processes the third row still left 2,741 unknown, where the review had 9
 The evidence must be fresh, since a small window itself makes the rate fall short. While any overflow of the last 3 s or a proven overload would do, a path that narrowed and lengthened failed 13,960 calls, for none.
 A proven overload still counts behind a queue that is too short to keep the window shut. An overflow counts before that proof only at a peer with most of the calls. At every peer it had 1,844 exactly paced steps shed in part, for 1,222, which was not traced.
 Taking any stale sample for such a backlog failed 7,319 calls under the long jitter, which passes for stalls.
+
+## The scoreboard, held out
+
+This compares 59477eaf with a tree from shortly before the last changes to the windows. It does not meet "no more".
+
+| Loads | Errors | Unknown | Stalls |
+|---|---|---|---|
+| Ordinary | 794, then 1,056 | 52,911, then 48,774 | 176, then 174 |
+| Rare | 21,081, then 20,466 | 23,246, then 24,680 | 56, then 60 |
