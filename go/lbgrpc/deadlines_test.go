@@ -42,10 +42,12 @@ func TestAHandlerDoesNotBeginAfterItsDeadline(t *testing.T) {
 		ended <- err
 		return response, err
 	})), address, func(context.Context) error { return status.Error(codes.Aborted, "it began") })
+	client := connect(t, lbgrpc.NewClient, address)
+	awaitServer(t, address)
 	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 	defer cancel()
-	_, err := connect(t, lbgrpc.NewClient, address).EmptyCall(ctx, nil)
-	if atServer := <-ended; status.Code(err) != codes.DeadlineExceeded || status.Code(atServer) != codes.DeadlineExceeded {
+	_, err := client.EmptyCall(ctx, nil)
+	if atServer := fromHandler(t, ended); status.Code(err) != codes.DeadlineExceeded || status.Code(atServer) != codes.DeadlineExceeded {
 		t.Error(err, atServer)
 	}
 }

@@ -94,9 +94,11 @@ func TestAHandlerIsCancelledAfterItsClientHasDied(t *testing.T) {
 // The client is paused while it is told to ask again, so no open call can carry its cancellation.
 func TestAGracefulStopDoesNotWaitForAClientThatLeftBetweenTwoCalls(t *testing.T) {
 	if address := os.Getenv("SERVER_ADDRESS"); address != "" {
+		client := connect(t, lbgrpc.NewClient, address)
+		must(client.UnaryCall(t.Context(), nil, grpc.WaitForReady(true)))
 		ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
 		defer cancel()
-		_, err := connect(t, lbgrpc.NewClient, address).EmptyCall(ctx, nil)
+		_, err := client.EmptyCall(ctx, nil)
 		fmt.Println(status.Code(err))
 		select {}
 	}
@@ -107,7 +109,7 @@ func TestAGracefulStopDoesNotWaitForAClientThatLeftBetweenTwoCalls(t *testing.T)
 		return ctx.Err()
 	})
 	client, nextLine := inAnotherProcess(t, address)
-	<-began
+	fromHandler(t, began)
 	must(0, client.Signal(syscall.SIGSTOP))
 	time.Sleep(700 * time.Millisecond)
 	must(0, client.Signal(syscall.SIGCONT))

@@ -2,6 +2,8 @@ package lbgrpc_test
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +41,30 @@ func TestAHedgedCallSucceedsThoughItsOtherHandlerFailsFirst(t *testing.T) {
 	}
 }
 
+func TestAHandlersErrorDoesNotWaitForABackupThatHasDied(t *testing.T) {
+	if address := os.Getenv("SERVER_ADDRESS"); address != "" {
+		serve(t, lbgrpc.NewServer(), address, func(context.Context) error {
+			fmt.Println("began")
+			select {}
+		})
+		select {}
+	}
+	dying, failing := freeAddress(t), freeAddress(t)
+	backup, nextLine := inAnotherProcess(t, dying)
+	awaitServer(t, dying)
+	serve(t, lbgrpc.NewServer(), failing, func(context.Context) error {
+		nextLine()
+		must(0, backup.Kill())
+		return status.Error(codes.NotFound, "")
+	})
+	// The leg itself lasts for ten seconds.
+	called := time.Now()
+	if expect(t.Context(), t, over(t, lanebreak.At(failing).Or(dying)), codes.NotFound, ""); time.Since(called) > 20*time.Second {
+		t.Error("it took", time.Since(called))
+	}
+	expectFailure(t, "bug-a-handlers-error-waits-for-a-dead-backup", time.Since(called) >= 8*time.Second)
+}
+
 func TestASlowMethodsBackupIsCalledAtOnceIfItsPeerIsDead(t *testing.T) {
 	const slow = 4 * time.Second
 	var length atomic.Int64
@@ -56,10 +82,12 @@ func TestASlowMethodsBackupIsCalledAtOnceIfItsPeerIsDead(t *testing.T) {
 	calls.Wait()
 
 	length.Store(0)
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), slow)
+	withDeadline, cancel := context.WithTimeout(t.Context(), slow)
 	defer cancel()
-	if expect(ctx, t, client, codes.OK, ""); time.Since(began) > slow*3/8 {
-		t.Error("it took", time.Since(began))
+	for _, ctx := range []context.Context{withDeadline, t.Context()} {
+		began := time.Now()
+		if expect(ctx, t, client, codes.OK, ""); time.Since(began) > slow*3/8 {
+			t.Error("it took", time.Since(began))
+		}
 	}
 }

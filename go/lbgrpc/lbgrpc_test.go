@@ -116,6 +116,34 @@ func expect(ctx context.Context, t *testing.T, client pb.TestServiceClient, code
 	}
 }
 
+// awaitServer returns once a server answers on Lanebreak. It calls a method that is absent, so no interceptor runs.
+func awaitServer(t *testing.T, address string) {
+	conn := must(lbgrpc.NewClient(address, plaintext))
+	defer conn.Close()
+	if err := conn.Invoke(t.Context(), "/no.Service/Method", &pb.Empty{}, &pb.Empty{}, grpc.WaitForReady(true)); status.Code(err) != codes.Unimplemented {
+		t.Fatal(err)
+	}
+}
+
+// fromHandler fails the test, rather than hang it, if its call never reaches the handler.
+func fromHandler[T any](t *testing.T, sign <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-sign:
+	case <-time.After(time.Minute):
+		t.Fatal("the call has not reached its handler")
+	}
+	return value
+}
+
+// expectFailure is the mark of an open bug, which must show.
+func expectFailure(t *testing.T, bug string, shows bool) {
+	t.Helper()
+	if !shows {
+		t.Error(bug, "no longer shows: take its mark off")
+	}
+}
+
 type token string
 
 func (t token) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {

@@ -17,7 +17,7 @@ from grpc import StatusCode
 from hosts import BUILT, ROOT
 
 Command = list[str | Path]
-STOCK: Command = [BUILT / "actor-go", "stock"]
+STOCK: Command = [BUILT / "actor-stock", "stock"]
 LBGRPC: Command = [BUILT / "actor-go", "lbgrpc"]
 TONIC: Command = [BUILT / "actor-tonic"]
 UNARY, STREAMING = "/testbed.Cases/Unary", "/testbed.Cases/Streaming"

@@ -40,13 +40,6 @@ def expect(calls: Iterable[Call], code: Code, outcome: str = "", by_http2: Code 
         call.expect(code, outcome, by_http2)
 
 
-def run_out_of_time(calls: Iterable[Call]) -> None:
-    for call in calls:
-        if call.code() != Code.DEADLINE_EXCEEDED:
-            # A busy caller refuses a call that could not finish in time.
-            call.expect(Code.UNAVAILABLE, "not-executed", by_http2=Code.DEADLINE_EXCEEDED)
-
-
 def details(text: str) -> str:
     """A `google.rpc.Status` of `NOT_FOUND`, with one detail."""
     return f"\x08\x05\x12{chr(len(text))}{text}\x1a\x08\x0a\x01t\x12\x03\0\xff\n"
@@ -180,7 +173,7 @@ def test_the_wait_at_a_paused_server_counts_against_the_deadline(rig: Rig) -> No
     expect(rig.both(), Code.OK)
     with paused(rig.far):
         waiting, expired = rig.both(timeout=20), rig.both(timeout=0.2)
-        run_out_of_time(expired)
+        assert {call.code() for call in expired} == {Code.DEADLINE_EXCEEDED}
         time.sleep(0.3)
     expect(waiting + rig.both(), Code.OK)
     for call, late in zip(waiting, expired, strict=True):
@@ -273,7 +266,11 @@ def test_calls_that_time_out_or_have_too_much_metadata_end_no_other(rig: Rig) ->
     covers("proxy-in-dropped-a-connection-and-a-handler-ran-twice")
     calls = rig.running()
     hasty = [call for _ in range(150) for call in rig.both(hold=True, timeout=0.05)]
-    run_out_of_time(hasty)
+    # A busy caller refuses a call that could not finish in time. The rig checks that such a call did not run.
+    refused = [call for call in hasty if call.code() != Code.DEADLINE_EXCEEDED]
+    expect(refused, Code.UNAVAILABLE, "not-executed", by_http2=Code.DEADLINE_EXCEEDED)
+    assert all("could not have finished in time" in call.ending()["text"] for call in refused)
+    assert len(refused) < len(hasty) / 2
     expect(rig.both(padding="x" * 2_000_000), Code.RESOURCE_EXHAUSTED, "not-executed", by_http2=Code.OK)
     rig.release()
     expect(calls, Code.OK)

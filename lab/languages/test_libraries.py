@@ -6,10 +6,14 @@ from pathlib import Path
 import pytest
 from hosts import BUILT, Host, use_new_key
 
+GO_TESTS = ["lanebreak.test", "lbgrpc.test"]
 
-@pytest.mark.parametrize("program", ["c.test", "forks.test", "lanebreak.test", "lbgrpc.test"])
+
+@pytest.mark.parametrize("program", ["c.test", "forks.test", *GO_TESTS])
 def test_a_library_passes_its_own_tests(program: str) -> None:
-    subprocess.run(BUILT / program, check=True, timeout=300)
+    # At a timeout of its own, Go prints where each goroutine waits.
+    flags = ["-test.timeout=290s"] if program in GO_TESTS else []
+    subprocess.run([BUILT / program, *flags], check=True, timeout=300)
 
 
 @pytest.mark.xfail(

@@ -1,10 +1,10 @@
 # A handler's error waits for a dead backup
 
-Found as: an independent review, mixed-2 and fleet-4
+Found as: an independent review, mixed-2, fleet-4 and second-5
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: If one host of a hedged call is dead and the other's handler returns an error, the call ends with that error only at its deadline. With `fail_fast`, that stops once the dead host is suspect.
+Users see: If one host of a hedged call is dead and the other's handler returns an error, the call ends with that error only at its deadline, or in `lbgrpc` after 10 s. With `fail_fast`, that stops once the dead host is suspect.
 An `lbgrpc` call with no deadline so waits for as long as its backup's handler is stuck (relays-8). A bound on that wait was built and taken out, since a slow backup's success must win.
 
 ## Cause
@@ -19,3 +19,5 @@ All are undone, since a late error is the lesser harm.
 ## Test
 
     cargo test -p lanebreak-proto --lib dead_backup
+
+For `lbgrpc`, it is `TestAHandlersErrorDoesNotWaitForABackupThatHasDied`.
