@@ -7,7 +7,7 @@ use std::ptr;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use lanebreak::fork::Process;
+use lanebreak::fork::{Process, outside_fork};
 use lanebreak::{Endpoint, Handler, Job, Reader};
 use lanebreak_completion::{HeldSignals, Loans, Operation};
 
@@ -148,7 +148,7 @@ impl Owner {
     }
 
     pub fn free<T>(self, value: T) {
-        error::free(self.claim(value));
+        outside_fork(|| error::free(self.claim(value)));
     }
 }
 

@@ -4,6 +4,7 @@ use std::ffi::{CString, c_char};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use lanebreak::fork::outside_fork;
 use lanebreak::{CallError, Failure, Fault, Outcome, Refusal};
 use lanebreak_completion::{Kind, Overlap};
 
@@ -119,7 +120,7 @@ pub fn closed() -> Box<lb_error> {
 
 /// Runs the body of an exported function.
 pub fn guard(body: impl FnOnce() -> Result<()>) -> Option<Box<lb_error>> {
-    catch_unwind(AssertUnwindSafe(|| body().err())).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(|| outside_fork(body).err())).unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
         let message = format!("a bug in Lanebreak, which you should report: {}", text.unwrap_or("a panic"));

@@ -61,11 +61,20 @@ static void a_child_keeps_no_port_though_no_descriptor_is_free(void) {
     child_succeeds();
 }
 
-int main(void) {
+// With an argument, the handlers are older than the library's, as in a program that loads it by dlopen.
+static void before_libraries_start(int count) {
+    if (count > 1) pthread_atfork(before_fork, after_fork, after_fork);
+}
+
+__attribute__((used, section(".preinit_array"))) static void (*const first)(int) = before_libraries_start;
+
+int main(int count, char **arguments) {
     alarm(30);
-    pthread_atfork(before_fork, after_fork, after_fork);
+    if (count == 1) pthread_atfork(before_fork, after_fork, after_fork);
     open_at("127.0.0.1:0");
     a_child_keeps_no_port_though_no_descriptor_is_free();
     a_programs_own_handlers_may_free_and_open_endpoints();
+    a_child_keeps_no_port_though_no_descriptor_is_free();
     lb_free(endpoint);
+    if (count == 1) return execl(arguments[0], arguments[0], "early", (char *)NULL);
 }

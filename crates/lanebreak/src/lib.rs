@@ -157,7 +157,7 @@ pub use self::wait::block_for;
 
 /// For state that a child of `fork` must not share with its parent, whose threads it lacks.
 pub mod fork {
-    pub use lanebreak_udp::{Process, Unshared};
+    pub use lanebreak_udp::{Process, Unshared, outside_fork};
 
     pub use crate::per_process::PerProcess;
 }

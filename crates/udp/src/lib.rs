@@ -48,7 +48,7 @@ pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tigh
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
-pub use unshared::Unshared;
+pub use unshared::{Unshared, outside_fork};
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

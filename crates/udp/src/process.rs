@@ -1,7 +1,9 @@
 //! Tells a child of `fork` from its parent. The id alone does not: in a new PID namespace they can have the same.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::unshared::mind_forks;
 
 /// Grows in each child of `fork`, and never within a process.
 static FORKS: AtomicU32 = AtomicU32::new(0);
@@ -22,18 +24,13 @@ impl Process {
         self.forks != FORKS.load(Relaxed)
     }
 
+    pub(crate) fn count_fork() {
+        FORKS.fetch_add(1, Relaxed);
+    }
+
     /// The one that is running.
     pub fn current() -> Self {
-        extern "C" fn count() {
-            FORKS.fetch_add(1, Relaxed);
-        }
-        // Not a `Once`, for which the child of a `fork` just now would wait for ever. To count twice does no harm.
-        static IS_COUNTING: AtomicBool = AtomicBool::new(false);
-        if !IS_COUNTING.load(Acquire) {
-            // SAFETY: the handler neither allocates nor waits for a lock.
-            unsafe { libc::pthread_atfork(None, None, Some(count)) };
-            IS_COUNTING.store(true, Release);
-        }
+        mind_forks();
         Self { id: std::process::id(), forks: FORKS.load(Relaxed) }
     }
 }

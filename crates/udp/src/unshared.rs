@@ -23,11 +23,16 @@ static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 /// A child that takes longer to start has been stopped, as by a debugger.
 const CHILD_STARTS_WITHIN_MS: u16 = 1_000;
 
-/// The lock, and a pipe whose writing end the child keeps until it has let go.
-type Held = ManuallyDrop<(MutexGuard<'static, Vec<RawFd>>, Option<(PipeReader, PipeWriter)>)>;
+/// What a thread holds while it forks.
+struct Fork {
+    descriptors: MutexGuard<'static, Vec<RawFd>>,
+    /// The child keeps the writing end until it has let go.
+    pipe: Option<(PipeReader, PipeWriter)>,
+    parent: Process,
+}
 
 // It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
-thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
+thread_local!(static FORKING: Cell<Option<ManuallyDrop<Fork>>> = const { Cell::new(None) });
 
 fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
     DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
@@ -43,9 +48,9 @@ pub struct Unshared<F: AsRawFd = File> {
 impl<F: AsRawFd> Unshared<F> {
     /// A child that was made before this keeps its copy.
     pub fn new(file: F) -> Self {
-        mind_forks();
+        let process = Process::current();
         descriptors().push(file.as_raw_fd());
-        Self { file, process: Process::current() }
+        Self { file, process }
     }
 
     /// A child that was made by a bare system call has kept its copy.
@@ -89,31 +94,53 @@ impl<F: AsRawFd> Drop for Unshared<F> {
 #[unsafe(link_section = ".init_array.00101")]
 static AT_LOAD: extern "C" fn() = mind_forks;
 
-extern "C" fn mind_forks() {
-    extern "C" fn before() {
-        let descriptors = descriptors();
-        let pipe = descriptors.first().and_then(|_| std::io::pipe().ok());
-        FORKING.set(Some(ManuallyDrop::new((descriptors, pipe))));
+/// Runs `body`, which may use the library even from a handler for `fork` that was registered before the library was loaded.
+pub fn outside_fork<T>(body: impl FnOnce() -> T) -> T {
+    let Some(fork) = FORKING.take() else { return body() };
+    let is_child = fork.parent != Process::current();
+    FORKING.set(Some(fork));
+    if is_child {
+        in_the_child();
+        return body();
     }
-    extern "C" fn in_the_parent() {
-        if let Some((descriptors, Some((reader, writer)))) = FORKING.take().map(ManuallyDrop::into_inner) {
-            drop((writer, descriptors));
-            _ = poll(&mut [PollFd::new(reader.as_fd(), PollFlags::POLLIN)], CHILD_STARTS_WITHIN_MS);
-        }
+    in_the_parent();
+    let result = body();
+    before();
+    result
+}
+
+extern "C" fn before() {
+    let descriptors = descriptors();
+    let pipe = descriptors.first().and_then(|_| std::io::pipe().ok());
+    FORKING.set(Some(ManuallyDrop::new(Fork { descriptors, pipe, parent: Process::current() })));
+}
+
+extern "C" fn in_the_parent() {
+    if let Some(Fork { descriptors, pipe: Some((reader, writer)), .. }) =
+        FORKING.take().map(ManuallyDrop::into_inner)
+    {
+        drop((writer, descriptors));
+        _ = poll(&mut [PollFd::new(reader.as_fd(), PollFlags::POLLIN)], CHILD_STARTS_WITHIN_MS);
     }
-    extern "C" fn in_the_child() {
-        let Some((mut descriptors, pipe)) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
-        let _writer = pipe.map(|(_, writer)| writer);
-        for descriptor in descriptors.drain(..) {
-            // Its number stays taken, since its owner will close that.
-            // SAFETY: the descriptor is that of an `Unshared`, which is listed only while it is open, and no other thread is here.
-            unsafe { replace_with_nothing(descriptor) };
-        }
+}
+
+extern "C" fn in_the_child() {
+    let Some(Fork { mut descriptors, pipe, .. }) = FORKING.take().map(ManuallyDrop::into_inner) else {
+        return;
+    };
+    Process::count_fork();
+    let _writer = pipe.map(|(_, writer)| writer);
+    for descriptor in descriptors.drain(..) {
+        // Its number stays taken, since its owner will close that.
+        // SAFETY: the descriptor is that of an `Unshared`, which is listed only while it is open, and no other thread is here.
+        unsafe { replace_with_nothing(descriptor) };
     }
+}
+
+pub(crate) extern "C" fn mind_forks() {
     // Not a `Once`, for which the child of a `fork` just now would wait for ever.
     static IS_MINDED: AtomicBool = AtomicBool::new(false);
-    if !IS_MINDED.swap(true, Relaxed) {
-        Process::current();
+    if !IS_MINDED.load(Relaxed) && !IS_MINDED.swap(true, Relaxed) {
         // SAFETY: in the child, the handler neither allocates nor waits for a lock.
         unsafe { libc::pthread_atfork(Some(before), Some(in_the_parent), Some(in_the_child)) };
     }
