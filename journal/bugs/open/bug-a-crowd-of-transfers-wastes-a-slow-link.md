@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: 120 transfers on a link of 8 Mbit/s whose rate is not stated put only a quarter to two fifths of it to use, though none fails.
+Users see: 120 transfers on a link of 8 Mbit/s whose rate is not stated put only a quarter to a half of it to use, though none fails.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ A transfer now adds up the time that its smallest pieces lose, up to 8 s. It res
 | Random lengths of rest | 13 to 14 | No gain |
 | A rest after each failure too | 14 to 19 | A broken path would be noticed later, and a starved transfer would wait longer for its smallest piece |
 
-Then a window was built that an endpoint's transfers to one peer share, in place of the rests. They take turns at it, a lost smallest piece halves it, and quick pieces widen it. The rests alone gave 8 to 13 MB in those runs, and the test asks for 17.5.
+Then a window was built that an endpoint's transfers to one peer share, in place of the rests. They take turns at it, a lost smallest piece halves it, and quick pieces widen it. The rests alone gave 8 to 13 MB in those runs, and the test then asked for 17.5.
 
 | A slow piece | Who waits for a turn | MB | Why it was not kept |
 |---|---|---|---|
@@ -41,7 +41,8 @@ No such window helps a crowd of processes with one transfer each.
 
 ## Test
 
-A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs` is an expected failure. It asks for half of the link, and needs root, `nft` and `tc`.
+A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs` is an expected failure. It asks for four fifths of the link, and outside its mark for a seventh. It needs root, `nft` and `tc`.
+It first asked for half, [which the crowd sometimes reaches](../fixed/bug-a-mark-on-a-slow-link-showed-only-on-most-runs.md).
 
     cargo test -p lanebreak-transfer --test transfers tells_a_crowd
 

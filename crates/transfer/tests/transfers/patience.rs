@@ -52,7 +52,7 @@ fn a_transfer_tells_a_crowd_from_a_broken_path() {
         it_ends_if_only_its_own_grants_or_chunks_are_lost_at_a_crowded_server,
         it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece,
         it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
-        a_crowd_puts_half_of_a_slow_link_to_use,
+        a_crowd_puts_most_of_a_slow_link_to_use,
     ];
     run(&cases);
 }
@@ -319,12 +319,13 @@ fn it_waits_its_turn_on_a_link_whose_rate_is_not_known() {
     crowd(server.address());
 }
 
-fn a_crowd_puts_half_of_a_slow_link_to_use() {
+fn a_crowd_puts_most_of_a_slow_link_to_use() {
     let server = builder().serve(store()).bind(own_address()).unwrap();
     limit_rate(server.address(), "8mbit");
     let (moved, fits) = (crowd(server.address()), LONG.as_secs() * MB as u64);
+    assert!(moved >= fits / 7, "only {moved} bytes moved, as if no transfer backed off");
     expect_failure("bug-a-crowd-of-transfers-wastes-a-slow-link", "bytes moved", || {
-        assert!(moved >= fits / 2, "{moved} bytes moved, where {fits} fit");
+        assert!(moved >= fits * 4 / 5, "{moved} bytes moved, where {fits} fit");
     });
 }
 
