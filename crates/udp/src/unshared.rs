@@ -38,6 +38,24 @@ fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
     DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// It uses no allocator under the lock, since a thread that forks may have locked that first.
+fn list(descriptor: RawFd) {
+    let mut spare = Vec::new();
+    loop {
+        let mut listed = descriptors();
+        let count = listed.len();
+        if count < spare.capacity() {
+            spare.append(&mut listed);
+            std::mem::swap(&mut spare, &mut listed);
+        }
+        if count < listed.capacity() {
+            return listed.push(descriptor);
+        }
+        drop(listed);
+        spare = Vec::with_capacity(2 * count + 1);
+    }
+}
+
 /// A file or a socket. In a child of `fork` its descriptor stands for nothing of its parent's.
 #[derive(Debug)]
 pub struct Unshared<F: AsRawFd = File> {
@@ -49,7 +67,7 @@ impl<F: AsRawFd> Unshared<F> {
     /// A child that was made before this keeps its copy.
     pub fn new(file: F) -> Self {
         let process = Process::current();
-        descriptors().push(file.as_raw_fd());
+        list(file.as_raw_fd());
         Self { file, process }
     }
 
