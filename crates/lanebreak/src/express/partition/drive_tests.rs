@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 use super::*;
 use crate::express::Leader;
 use crate::express::port::Arrival;
+use crate::express::state::Command;
 use crate::wait::block_for;
 use crate::{Call, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal, Role};
 
@@ -492,4 +493,20 @@ fn a_callers_pass_ends_however_many_commands_wait_and_asks_for_another() {
     let mut is_left = false;
     let note = |_: &mut State, _, _| is_left = partition.shared().state.has_commands();
     assert!(partition.pass(held, Read::Skipped, note, &mut output) && is_left);
+}
+
+#[test]
+fn a_call_does_not_overtake_a_change_of_role_that_waits_behind_a_burst() {
+    let keys = || crate::Keys::named([("admin", [1; 32].into()), ("weights", [2; 32].into())]).unwrap();
+    let tell = Handler::inline(|request| Ok(request.role().unwrap().to_owned().into()));
+    let server = Endpoint::builder().keys(keys()).handle("role", tell).bind("127.0.0.1:0").unwrap();
+    let client = Endpoint::builder().keys(keys()).bind("127.0.0.1:0").unwrap();
+    for _ in 0..20 {
+        assert_eq!(client.call(server.address(), "role", "").wait().unwrap(), "admin");
+        for caller in client.lanes().callers() {
+            (0..20 * COMMANDS_PER_PASS).for_each(|_| caller.shared().state.push(Command::Refused(vec![])));
+        }
+        let _guard = client.call_as("weights", [server.address()]).unwrap();
+        assert_eq!(client.call(server.address(), "role", "").wait().unwrap(), "weights");
+    }
 }

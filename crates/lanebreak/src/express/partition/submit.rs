@@ -101,6 +101,11 @@ impl Partition {
         let Some(command) = self.offer_to_task(command, is_of_stream) else { return };
         // Many tasks may answer at once. Their answers are cheaper in one pass than in one each.
         match if is_answer { shared.state.try_lock() } else { self.lock() } {
+            // A pass may leave commands, and this one must not overtake those.
+            Some(held) if shared.state.has_commands() => {
+                shared.state.push(command);
+                self.drive(held, Read::Skipped, |_, _, _| ());
+            }
             Some(held) => _ = self.drive(held, Read::Skipped, |state, now, _| state.obey(now, command)),
             None => {
                 shared.state.push(command);
