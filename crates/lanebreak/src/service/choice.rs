@@ -160,10 +160,19 @@ impl Choice {
             }
             (Ok(addresses), _) => {
                 let peer = self.service.found(members, index, addresses.for_caller(caller), caller);
-                let second = || self.first(members, |other| other != index && address(other).is_some());
+                // One that is avoided now may be back by the time that it is needed.
+                let known = |other: usize| {
+                    let addresses = members.all[other].addresses.as_ref().ok();
+                    addresses
+                        .map(|it| it.for_caller(caller))
+                        .filter(|&it| other != index && Some(it) != shunned)
+                };
+                let second = || {
+                    let usable = self.first(members, |other| other != index && address(other).is_some());
+                    let other = usable.or_else(|| self.first(members, |other| known(other).is_some()))?;
+                    Some(self.service.found(members, other, known(other)?, caller))
+                };
                 let backup = self.has_backup.then(second).flatten();
-                let backup = backup
-                    .and_then(|index| Some(self.service.found(members, index, address(index)?, caller)));
                 let load = matches!(self.rule, Rule::Any | Rule::Named(_)).then(|| member.load.clone());
                 Ok(Destination { member: index, peer, backup, load, is_last_resort: first.is_none() })
             }

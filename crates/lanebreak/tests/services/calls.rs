@@ -69,6 +69,21 @@ fn a_call_by_key_moves_only_if_it_asks_to() {
 }
 
 #[test]
+fn a_member_that_is_avoided_as_a_call_begins_is_still_its_backup() {
+    in_own_network(|| {
+        let hang = Handler::deferred(|_, responder| std::mem::forget(responder));
+        let (caller, backup) = (caller(), server("old"));
+        let owner = builder().handle("who", hang).bind("127.0.0.1:0").unwrap();
+        let service = Service::new([owner.address(), backup.address()]).unwrap();
+        backup.close();
+        who(&caller, service.member(&backup.address().to_string())).unwrap_err();
+        let call = caller.call(service.by_key(key_of(&service, owner.address())).with_backup(), "who", "");
+        let _successor = server_at(backup.address(), "new");
+        assert_eq!(call.wait().unwrap(), "new");
+    });
+}
+
+#[test]
 fn a_call_by_key_waits_for_its_owners_successor_at_the_same_address_or_another() {
     in_own_network(|| {
         for keeps_address in [true, false] {

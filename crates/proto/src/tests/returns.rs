@@ -39,6 +39,45 @@ fn an_old_silence_refuses_no_call_to_a_member_that_has_been_back_for_a_second() 
     }
 }
 
+#[test]
+fn a_movable_pair_keeps_a_member_that_had_a_hiccup_as_it_began() {
+    for (hiccups, dies) in [(1, 2), (2, 1)] {
+        let mut network = Network::new(3);
+        [1, 2].into_iter().for_each(|peer| network.echo(0, peer, 10));
+        network.hosts[hiccups].frozen = true;
+        network.start(0, network.new_call(hiccups, ECHO, payload(10)));
+        network.run(250 * MS);
+        network.hosts[dies].frozen = true;
+        let call = hedged(&mut network, [1, 2], ECHO);
+        network.run(300 * MS);
+        network.hosts[hiccups].frozen = false;
+        assert_eq!(network.finish(call), Ok(payload(10)), "host {hiccups}");
+    }
+}
+
+#[test]
+fn a_movable_pair_soon_ends_if_neither_leg_can_leave() {
+    let mut network = Network::new(3);
+    [1, 2].into_iter().for_each(|peer| network.hosts[peer].frozen = true);
+    for most in [300 * MS, Duration::ZERO] {
+        let (began, call) = (network.now, hedged(&mut network, [1, 2], ECHO));
+        assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+        assert!(network.ended_at(call) - began <= most);
+    }
+}
+
+#[test]
+fn a_members_own_error_does_not_wait_for_a_backup_that_cannot_be_reached() {
+    let mut network = Network::new(3);
+    network.hosts[2].frozen = true;
+    let call = hedged(&mut network, [1, 2], HOLD);
+    network.run(1_200 * MS);
+    let answered = network.now;
+    answer_the_last(&mut network, Answer::Error("no".into()));
+    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no".into()))));
+    assert!(network.ended_at(call) - answered < 10 * MS);
+}
+
 /// Rule F4.
 #[test]
 fn a_slow_methods_backup_is_called_as_soon_as_its_peer_is_silent() {

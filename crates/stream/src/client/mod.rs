@@ -283,6 +283,7 @@ fn was_too_slow(failure: &Failure) -> bool {
 fn of_stream(failure_of_open: Failure) -> Failure {
     match failure_of_open {
         Failure::Executed(Fault::Interrupted | Fault::Panicked) => Failure::Unknown(Doubt::BrokenOff),
+        unread if unread == Malformed.into() => Failure::NotExecuted(Refusal::UnknownMethod),
         other => other,
     }
 }

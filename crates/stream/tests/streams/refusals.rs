@@ -5,7 +5,7 @@ mod hosts;
 
 use std::net::ToSocketAddrs;
 
-use lanebreak::{Endpoint, Failure, Refusal, Service};
+use lanebreak::{Endpoint, Failure, Fault, Handler, Refusal, Service};
 use lanebreak_stream::{Client, Server};
 use lanebreak_test_support::in_own_network;
 
@@ -47,4 +47,16 @@ async fn a_stream_that_may_move_does_so_once_from_a_full_member() {
         let error = client(other).call("").await.unwrap_err();
         assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Overloaded { .. })), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_stream_whose_open_its_server_cannot_read_is_not_executed() {
+    let server = serve(&server(), "127.0.0.1:0");
+    // This one stands for a release that lacks the kind of `Open`, and answers as `server` does to such a kind.
+    let error = server.for_streams().call(server.address(), "work", vec![200; 20]).await.unwrap_err();
+    let Failure::Executed(Fault::Handler(status)) = error.failure else { panic!("{error}") };
+    let older = Handler::inline(move |_| Err(status.clone().into())).for_streams();
+    let older = builder().handle("work", older).bind("127.0.0.1:0").unwrap();
+    let error = Client::new(&server, older.address(), "work").patient().call("").await.unwrap_err();
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::UnknownMethod));
 }
