@@ -60,7 +60,8 @@ These rules refused [a folder with a live log](../bugs/fixed/bug-a-folder-with-a
 | Ignore whatever is appended | A shard that is saved by `>>` arrives in part, and one last line of an index is missed |
 | Ignore one file that keeps changing | A shard that is rewritten in place by parts arrives as a mix |
 | Closed text that gains few lines, and still does after five seconds | Built first, since names seemed too crude. A review then had it confirm 30% of a table, and fail on a line every 7 s |
-| **Chosen:** closed text that is named like a log | Only the name says what its writer means. It needs no wait, and less code |
+| Closed text that is named like a log | Built second. It [confirmed a part of `metrics.csv`](../bugs/fixed/bug-a-file-with-a-logs-name-was-copied-in-part.md), and narrowed Q96 |
+| **Chosen:** a line is a change like any other | No promise says that such a copy succeeds, and Q96 says that the push fails |
 
 For a smaller folder, the quiet time that lost above has won after all. The argument against it was that a late mount or a slow `rm` outlasts any time. But a mount shows by itself, and the time to free a file follows its size. That leaves a stopped `rm`,
 whose remains a pull that begins a second later takes anyway. Failing every deliberate removal for its sake broke a promise.

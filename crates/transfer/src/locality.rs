@@ -38,10 +38,6 @@ pub(crate) fn has_sound_leases(file: impl AsFd) -> bool {
     is_local_or_of(&["btrfs", "zfs"], file)
 }
 
-pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
-    !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind == "overlay")
-}
-
 /// Tells a mount from those beside it, and where the kernel can, from every earlier one.
 pub(crate) type Mount = Option<(u64, Option<u64>)>;
 

@@ -2,6 +2,8 @@
 
 Found as: an independent review, last-5
 
+**This fix [gave wrong answers](bug-a-file-with-a-logs-name-was-copied-in-part.md), and was undone with its tests.** The bug is [open again](../open/bug-a-folder-that-never-rests-cannot-be-copied.md). The code is in 031e88b9.
+
 ## How it showed
 
 A log got a line every 0.8 s, and each `cp -r` of its folder failed as `Changed`. On an overlay a line every 4 s was enough, and a copy of the log alone failed too. 44806875 did all these in 0.1 s.

@@ -1,20 +1,22 @@
-# A folder that never rests cannot be copied, unless only its sender's own logs change
+# A folder that never rests cannot be copied
 
 Kind: Restarts, failover and the rest
 
-Users see: A folder's copy fails as `Changed` if a file in it that is not named like a log changes all the time, or if it has a live log that is another user's or on a network file system.
+Users see: A folder's copy fails if a file in it changes all the time, as a live log does. So does a copy of that file alone, if it is another user's, or on an overlay or a network file system, and never rests for five seconds. Keep live logs outside the folder.
 
-Found as: what is left of [last-5](../fixed/bug-a-folder-with-a-live-log-cannot-be-copied.md)
+Found as: an independent review, last-5, trees-6 and trees-10
 
 ## Cause
 
-No lease shows that such a log is closed between its lines. So it looks like a table that is being saved through one descriptor, which P147 says is refused, and which 44806875 delivered in part.
-Files that are rewritten in turn look like a checkpoint that is saved over the last, of which 44806875 delivered a mix.
+Q96 says that a push fails if its folder changes, and that a pull takes the new version. Such a folder has no last version. 44806875 copied it, since it neither waited for a rest nor looked again.
+For the same reason it [confirmed half a checkpoint](../fixed/bug-a-folder-was-confirmed-without-its-later-files.md), which is the worse fault.
 
 ## What was tried
 
-Logs that can be leased are mended. Taking the others too would bring those wrong answers back.
+Logs were excused [by their behaviour, and then by their names](../fixed/bug-a-folder-with-a-live-log-cannot-be-copied.md). Each rule [gave wrong answers](../fixed/bug-a-file-with-a-logs-name-was-copied-in-part.md), and was undone.
+
+No rule can do it. A log, and a table that is being saved by appending, are the same system calls on the same names. One is to be copied in part, and the other is not.
 
 ## Test
 
-    cargo test -p lanebreak-transfer --test folders another_users_live_log
+    cargo test -p lanebreak-transfer --test folders live_log

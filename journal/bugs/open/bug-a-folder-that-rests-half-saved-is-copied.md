@@ -4,7 +4,7 @@ Found as: an independent review, C12, and what remains of field-1 and files-1
 
 Kind: Wrong answers
 
-Users see: A folder's copy succeeds with only some files of a checkpoint, or files of two, if the program that changes them one by one pauses for over a second and for the whole copy. Hosts that pull together also miss files that were added as their source died, or later. A running pull takes what is left by a removal that stops for over 10 s. Data that is still being appended under a log's name is copied in part. Publish a folder by renaming it.
+Users see: A folder's copy succeeds with only some files of a checkpoint, or files of two, if the program that changes them one by one pauses for over a second and for the whole copy. Hosts that pull together also miss files that were added as their source died, or later. Publish a folder by renaming it.
 
 ## How it showed
 

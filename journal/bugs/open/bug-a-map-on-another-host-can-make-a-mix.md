@@ -4,7 +4,7 @@ Found as: an independent review, C5
 
 Kind: Wrong answers
 
-Users see: A transfer succeeds with parts of two versions, if its file goes back and forth between them through a memory map on another host, or in a sandbox that fakes leases and syncs. So can a file with a log's name on an overlay, if a process that the sender cannot see has it mapped. Publish files by renaming them.
+Users see: A transfer succeeds with parts of two versions, if its file goes back and forth between them through a memory map on another host, or in a sandbox that fakes leases and syncs. Publish files by renaming them.
 
 ## How it showed
 

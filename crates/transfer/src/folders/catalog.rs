@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use super::logs::only_adds_lines;
 use super::manifest::{ManifestId, total_bytes};
 use super::offered::Offered;
 use super::parallel::Stop;
@@ -26,8 +25,6 @@ use crate::source::SETTLING_TIME;
 use crate::workload::Workload;
 
 const MAX_FOLDERS: usize = 16;
-/// Of one folder: how many, and the bytes of their manifests as they travel.
-const MAX_OUTGROWN: (usize, usize) = (32, 16 << 20);
 /// A folder that nobody has asked about for so long makes way for another, and its survey stops.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// How long a request waits for a survey before it is told to ask again.
@@ -58,8 +55,6 @@ struct Listed {
     bytes_to_hash: u64,
     /// As in [`Walk`], at the last one.
     mounts: Option<Mounts>,
-    /// Earlier versions that are still being pulled, and lack only later lines of its logs. The newest comes first.
-    outgrown: Vec<Arc<Offered>>,
     /// The number and the result of its last survey.
     last: Option<(u64, Surveyed)>,
 }
@@ -73,23 +68,7 @@ impl Listed {
     }
 
     fn offer_of(&self, id: ManifestId) -> Option<&Arc<Offered>> {
-        let mut all = self.offered().into_iter().chain(&self.outgrown);
-        all.find(|it| it.holder.manifest.id == id && !it.holder.is_spoilt.load(SeqCst))
-    }
-
-    fn keep_outgrown(&mut self, next: &Surveyed) {
-        let Ok(Some(next)) = next else { return self.outgrown.clear() };
-        let (Survey { manifest, logs, .. }, mut bytes) = (&*next.survey(), 0);
-        self.outgrown.splice(..0, self.offered().cloned());
-        self.outgrown.truncate(MAX_OUTGROWN.0);
-        self.outgrown.retain(|it| {
-            let earlier = &it.holder.manifest;
-            bytes += earlier.encoded.len();
-            earlier.id != manifest.id
-                && bytes <= MAX_OUTGROWN.1
-                && it.was_wanted_within(IDLE_AFTER)
-                && only_adds_lines(manifest, logs, earlier)
-        });
+        self.offered().filter(|it| it.holder.manifest.id == id)
     }
 }
 
@@ -139,8 +118,8 @@ impl Catalog {
             }
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
                 let Some(offered) = result.clone()? else { return Ok((Listing::Shrinking, details)) };
-                let Survey { manifest, settles_at, mounts, logs, .. } = &*offered.survey();
-                (details.mounts, details.logs) = (Some(*mounts), logs.clone());
+                let Survey { manifest, settles_at, mounts, .. } = &*offered.survey();
+                details.mounts = Some(*mounts);
                 details.settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
                 return Ok((
                     Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name },
@@ -180,7 +159,6 @@ impl Catalog {
         shelf.surveys_begun += u64::from(is_shrinking);
         let number = if is_shrinking { shelf.surveys_begun } else { number };
         if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
-            listed.keep_outgrown(&result);
             listed.last = was_abandoned.get().is_none().then_some((number, result));
             (listed.is_being_surveyed, listed.bytes_to_hash) = (false, 0);
         }
@@ -244,7 +222,6 @@ impl Shelf {
             is_being_surveyed: false,
             bytes_to_hash: 0,
             mounts: None,
-            outgrown: Vec::new(),
             last: None,
         });
         Ok(self.folders.last_mut().expect("one has just been added"))

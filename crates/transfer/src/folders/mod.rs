@@ -12,7 +12,6 @@ mod hidden;
 mod holder;
 mod hub;
 mod intake;
-mod logs;
 mod manifest;
 mod members;
 mod offered;

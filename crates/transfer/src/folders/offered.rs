@@ -22,7 +22,6 @@ pub struct Offered {
     survey: Mutex<Arc<Survey>>,
     members: Mutex<Members>,
     lookout: Mutex<Lookout>,
-    wanted_at: Mutex<Instant>,
 }
 
 struct Lookout {
@@ -38,17 +37,12 @@ impl Offered {
             holder: Holder::of_all(survey.manifest.clone(), tree).into(),
             survey: Arc::new(survey).into(),
             members: Members::new(now).into(),
-            wanted_at: now.into(),
             lookout: Lookout { due_at: Some(now), has_seen_a_change: false }.into(),
         }
     }
 
     pub fn survey(&self) -> Arc<Survey> {
         lock(&self.survey).clone()
-    }
-
-    pub fn was_wanted_within(&self, time: Duration) -> bool {
-        lock(&self.wanted_at).elapsed() < time
     }
 
     /// For a survey that has found the same version.
@@ -60,7 +54,6 @@ impl Offered {
     pub fn join(self: &Arc<Self>, host: SocketAddr, is_pulling: bool) -> (Introductions, bool) {
         self.holder.make_offers();
         let (mut members, now) = (lock(&self.members), Instant::now());
-        *lock(&self.wanted_at) = now;
         if !members.sweep(now) {
             self.holder.forget_what_was_given();
         }

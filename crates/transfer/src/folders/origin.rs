@@ -8,7 +8,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::logs::{Logs, only_adds_lines};
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
 use super::remains::{are_remains, longest_pause};
 use super::tree::Mounts;
@@ -36,7 +35,7 @@ pub struct Origin {
     /// The last folder that was seen to lose files.
     going: Option<Name>,
     /// What was left of that, a long pause ago.
-    lasting: Option<Chosen>,
+    lasting: Option<ManifestId>,
     /// The source has said since the last look that its folder may no longer be the chosen version.
     pub is_outdated: bool,
     /// A version of which the source itself has sent a wrong block.
@@ -50,14 +49,6 @@ pub struct Chosen {
     /// If it may still have a writer, when to look at it again.
     pub settles_at: Option<Instant>,
     ground: Ground,
-    logs: Logs,
-}
-
-impl Chosen {
-    pub fn only_adds_lines_to(&self, earlier: &Self) -> bool {
-        self.manifest.id == earlier.manifest.id
-            || only_adds_lines(&self.manifest, &self.logs, &earlier.manifest)
-    }
 }
 
 impl Origin {
@@ -85,7 +76,7 @@ impl Origin {
         }
         let settles_at = details.settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
-        let mut now = Chosen { folder, manifest, settles_at, ground, logs: details.logs };
+        let mut now = Chosen { folder, manifest, settles_at, ground };
         let (has_shrunk, earlier_bytes, earlier_ground) = self.compare(&now);
         if ground.zip(earlier_ground).is_some_and(|((_, now), (_, earlier))| now.count < earlier.count) {
             return Err(TransferError::Changed.into());
@@ -95,18 +86,14 @@ impl Origin {
             if is_smaller && (ground.is_none() || ground != earlier_ground) || bytes == 0 {
                 self.going = None;
                 return Err(TransferError::Changed.into());
-            } else if !lasting.is_some_and(|it| now.only_adds_lines_to(&it)) {
+            } else if lasting != Some(id) {
                 link.let_settle(Instant::now() + longest_pause(earlier_bytes.saturating_sub(bytes)))?;
-                self.lasting = Some(now);
+                self.lasting = Some(id);
                 return Err(self.leave());
             }
         } else if has_shrunk {
             return Err(self.leave());
-        } else if self
-            .chosen
-            .as_ref()
-            .is_some_and(|it| it.folder == now.folder && !now.only_adds_lines_to(it))
-        {
+        } else if self.chosen.as_ref().is_some_and(|it| it.folder == now.folder) {
             now.settles_at = Some(Instant::now() + SETTLING_TIME);
         }
         (self.going, self.glimpsed, self.is_outdated) = (None, None, false);

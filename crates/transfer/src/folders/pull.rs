@@ -101,7 +101,7 @@ impl Pull {
         let needs_source =
             chosen.settles_at.is_some() || self.origin.is_outdated || !self.acquaintances.are_any();
         match now {
-            Ok(now) if now.only_adds_lines_to(chosen) => Ok(()),
+            Ok(now) if now.manifest.id == chosen.manifest.id => Ok(()),
             Ok(_) => Err(AttemptError::Stale),
             Err(AttemptError::Failed(error)) if error.is_an_outage() && !needs_source => Ok(()),
             Err(error) => Err(error),

@@ -7,7 +7,6 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::logs::Logs;
 use super::manifest::{ManifestId, Part};
 use super::tree::Mounts;
 use crate::error::AttemptError;
@@ -74,8 +73,6 @@ pub struct Details {
     /// Of the folder that is being hashed, or zero.
     pub total_bytes: u64,
     pub mounts: Option<Mounts>,
-    /// Of the version that is ready.
-    pub logs: Logs,
 }
 
 #[derive(Default, Serialize, Deserialize)]

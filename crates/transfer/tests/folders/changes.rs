@@ -350,6 +350,22 @@ fn a_folder_that_has_lost_a_file_for_good_arrives_without_it() {
     assert!(client.has("copy", &contents(&server.path("model"))));
 }
 
+/// Until the pull has ended, this is the test above.
+#[test]
+fn a_pull_does_not_take_what_is_left_by_a_removal_that_stops_for_long() {
+    let (client, server) = (Host::client(), sender());
+    let pull = client.pull(&server, "model", "copy");
+    has_begun(&pull);
+    let stopped_at = Instant::now();
+    remove_the_last_shard(&server);
+    let (left, result) = (contents(&server.path("model")), finish(pull));
+    assert!(result.is_err() || client.has("copy", &left) && stopped_at.elapsed() > Duration::from_secs(10));
+    fs::remove_dir_all(server.path("model")).unwrap();
+    expect_failure("bug-a-pull-takes-what-a-stopped-removal-has-left", "remains", || {
+        assert!(result.is_err(), "the remains were delivered");
+    });
+}
+
 #[test]
 fn a_pull_does_not_take_a_folder_whose_volume_is_unmounted_under_a_live_server() {
     lanebreak_test_support::in_own_network(|| {
@@ -416,12 +432,8 @@ fn a_file_with_a_logs_name_that_is_replaced_during_the_survey_is_not_cut_to_its_
     let [old, new] = ["old\n", "new and longer\n"];
     fs::create_dir(client.path("model")).unwrap();
     fs::write(client.path("model/a.log"), old).and(fs::write(client.path("next"), new)).unwrap();
-    // The survey has the first log's length when it waits for this one's writer.
-    let writer = fs::File::create(client.path("model/b.log")).unwrap();
-    let push = client.push(&server, "model", "copy");
-    wait_for_a_reader(&client.path("model/b.log"));
-    fs::rename(client.path("next"), client.path("model/a.log")).unwrap();
-    drop(writer);
+    let replace = || fs::rename(client.path("next"), client.path("model/a.log")).unwrap();
+    let push = during_the_survey(&client, || client.push(&server, "model", "copy"), replace);
     let result = finish(push);
     assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
 }

@@ -1,8 +1,8 @@
-//! Folders with a file that keeps growing.
+//! Folders with a file that keeps growing. No name makes that anything but a change.
 
 use std::io::Write;
 
-use lanebreak_test_support::{in_own_network, skip};
+use lanebreak_test_support::{expect_failure, in_own_network, skip};
 use lanebreak_transfer::Source;
 
 use super::*;
@@ -34,53 +34,69 @@ pub fn amid_steady_writes<T>(
     tries.find(|(_, is_steady)| *is_steady).expect("it was never written steadily").0
 }
 
-fn has_the_model_and_whole_lines(copy: PathBuf, source: &Host) -> bool {
-    let [mut copy, mut model] = [copy, source.path("model")].map(|folder| contents(&folder));
-    let [copied, log] = [&mut copy, &mut model].map(|it| it.remove(Path::new("log")).flatten().unwrap());
-    copy == model && log.starts_with(&copied) && copied.ends_with(b"\n")
-}
-
+/// The next test does the very same to a folder, and demands the opposite.
 #[test]
 fn a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile() {
     let (host, other) = (Host::slow_server(), Host::server(builder()));
-    let log = host.path("model/log");
-    amid_steady_writes(&log, b"line\n", |name| host.push(&other, "model", &format!("pushed/{name}")))
-        .unwrap();
-    amid_steady_writes(&log, b"line\n", |name| other.pull(&host, "model", name)).unwrap();
-    for folder in [other.path("pushed"), other.path("")] {
-        let name = names(&folder).into_iter().find(|name| name.starts_with("copy")).unwrap();
-        assert!(has_the_model_and_whole_lines(folder.join(name), &host));
-    }
+    let result =
+        amid_steady_writes(&host.path("model/log"), b"line\n", |name| host.push(&other, "model", name));
+    assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
+    expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
+    finish(host.push(&other, "model", "at rest")).unwrap();
+    assert!(other.has("at rest", &contents(&host.path("model"))));
 }
 
 #[test]
 fn a_file_that_is_saved_by_appending_is_not_taken_for_a_log() {
     let (client, server) = (Host::client(), Host::server(builder()));
-    for (name, chunk) in [("shard", b"\0\xff\n".to_vec()), ("table", b"1,2\n".to_vec())] {
+    for (name, file, chunk) in [
+        ("shard", "growing", &b"\0\xff\n"[..]),
+        ("table", "growing", b"1,2\n"),
+        ("results", "metrics.csv", b"1,2\n"),
+        ("run", "log", b"line\n"),
+    ] {
         fs::create_dir(client.path(name)).unwrap();
-        let path = client.path(name).join("growing");
+        let path = client.path(name).join(file);
         let result =
-            amid_steady_writes(&path, &chunk, |to| client.push(&server, name, &format!("{name}/{to}")));
+            amid_steady_writes(&path, chunk, |to| client.push(&server, name, &format!("{name}/{to}")));
         assert!(matches!(result, Err(TransferError::Changed)), "{name}: {result:?}");
     }
 }
 
-#[test]
-fn lines_that_are_added_once_make_a_new_version() {
+fn is_a_new_version(name: &str, change: impl FnOnce(&Path)) {
     let (host, other) = (Host::slow_server(), Host::server(builder()));
-    append(&host.path("model/index"), b"first\n");
-    let (push, pull) = (host.push(&other, "model", "pushed/copy"), other.pull(&host, "model", "pulled"));
+    append(&host.path(name), b"first\n");
+    let (mut push, mut pull) =
+        (host.push(&other, "model", "pushed/copy"), other.pull(&host, "model", "pulled"));
     has_begun(&push);
-    append(&host.path("model/index"), b"last\n");
+    push.cancel();
+    push.wait().unwrap_err();
+    has_begun(&pull);
+    change(&host.path(name));
+    push.resume();
     let result = finish(push);
     assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
-    finish(pull).unwrap();
+    pull.wait().unwrap();
     assert!(other.has("pulled", &contents(&host.path("model"))));
 }
 
 #[test]
-#[allow(unsafe_code)]
-fn on_an_overlay_a_log_has_to_settle_only_if_it_is_mapped() {
+fn lines_that_are_added_once_make_a_new_version() {
+    for name in ["model/index", "model/log"] {
+        is_a_new_version(name, |path| append(path, b"last\n"));
+    }
+}
+
+#[test]
+fn a_file_with_a_logs_name_that_is_replaced_by_a_longer_one_makes_a_new_version() {
+    is_a_new_version("model/metrics.json", |path| {
+        assert!(sh(path.parent().unwrap(), "echo other and longer > ../next && mv ../next metrics.json"));
+    });
+}
+
+/// A process that the sender cannot see may have it mapped.
+#[test]
+fn on_an_overlay_a_file_has_to_settle_whatever_its_name() {
     in_own_network(|| {
         let (host, other) =
             (Host { root: TempDir::new_in("/var/tmp").unwrap(), ..Host::client() }, Host::server(builder()));
@@ -88,51 +104,17 @@ fn on_an_overlay_a_log_has_to_settle_only_if_it_is_mapped() {
         if !sh(host.root.path(), mount) {
             return skip("it needs an overlay");
         }
-        let log = host.path("model/log");
-        amid_steady_writes(&log, b"line\n", |name| host.push(&other, "model", name)).unwrap();
-
-        let began = Instant::now();
-        append(&log, b"line\n");
-        // SAFETY: the map is never read.
-        let map = unsafe {
-            memmap2::MmapMut::map_mut(&fs::File::options().read(true).write(true).open(&log).unwrap())
-        };
-        finish(host.endpoint.push(other.endpoint.address(), "log", Source::file(&log).unwrap())).unwrap();
-        assert!(map.is_ok() && began.elapsed() > Duration::from_millis(4_500));
-
-        let began = Instant::now();
-        append(&host.path("model/table"), b"line\n");
-        let table = Source::file(host.path("model/table")).unwrap();
-        finish(host.endpoint.push(other.endpoint.address(), "table", table)).unwrap();
-        assert!(began.elapsed() > Duration::from_millis(4_500));
+        for name in ["model/log", "model/table"] {
+            let began = Instant::now();
+            append(&host.path(name), b"line\n");
+            finish(host.endpoint.push(
+                other.endpoint.address(),
+                name,
+                Source::file(host.path(name)).unwrap(),
+            ))
+            .unwrap();
+            assert!(began.elapsed() > Duration::from_millis(4_500), "{name}");
+        }
         sh(host.root.path(), "umount -l model");
     });
-}
-
-#[test]
-fn one_line_in_a_log_fails_no_push_and_leaves_a_running_pull_its_version() {
-    let (host, other, late) = (Host::slow_server(), Host::server(builder()), Host::client());
-    write(host.path("model/more"), 48 * MIB);
-    append(&host.path("model/log"), b"first\n");
-    let (push, pull) = (host.push(&other, "model", "pushed/copy"), other.pull(&host, "model", "pulled"));
-    has_begun(&push);
-    has_begun(&pull);
-    append(&host.path("model/log"), b"next\n");
-    finish(late.pull(&host, "model", "copy")).and(finish(push)).unwrap();
-    assert_eq!(finish(pull).unwrap().resumed_bytes, 0, "it began again");
-    assert!(late.has("copy", &contents(&host.path("model"))));
-    assert!(has_the_model_and_whole_lines(other.path("pulled"), &host));
-}
-
-#[test]
-fn a_folder_with_a_live_log_may_lose_a_file_during_a_pull() {
-    let (client, server) = (Host::client(), Host::slow_server());
-    let pull_and_prune = || {
-        let pull = client.pull(&server, "model", "copy");
-        has_begun(&pull);
-        fs::remove_file(server.path("model/shard-3")).unwrap();
-        pull
-    };
-    amid(|| append(&server.path("model/log"), b"line\n"), pull_and_prune).0.unwrap();
-    assert!(has_the_model_and_whole_lines(client.path("copy"), &server));
 }
