@@ -16,7 +16,7 @@ Folders were written beside files, with their own copies of rules that files had
 | Backing off | `Backoff`, in `pace.rs` | None |
 | What a draft's error means | `of_draft`, in `error.rs` | A sorting at each end |
 | Forgetting, limiting and withdrawing pushes | `sweeper.rs`, `quota.rs`, `commit.rs`, `withdrawal.rs` | Shared already |
-| Missing volumes | `volumes.rs` | Guesses by size |
+| Missing volumes | `ground.rs` | Guesses by size |
 
 ## What stays apart
 

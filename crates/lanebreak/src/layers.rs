@@ -158,6 +158,11 @@ impl Handler {
         self.retired = Some(retired);
         self
     }
+
+    /// As [`Endpoint::track_work`], for whichever endpoint is given this handler. The handler's own requests count too.
+    pub fn work_tracker(&self) -> Arc<crate::WorkTracker> {
+        self.progress.clone()
+    }
 }
 
 impl Request {

@@ -22,14 +22,24 @@ def happens_within(seconds: float, has_happened: Callable[[], bool]) -> bool:
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="it needs strace")
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bug-a-server-with-a-hung-sync-stays-ready"
+@pytest.mark.parametrize(
+    ("option", "delay", "stays_ready"),
+    [
+        ("", "fsync:delay_enter=120s", False),
+        ("-r", "fsync:delay_enter=120s", False),
+        # Each step of its sync takes two of these, and all take 15 s.
+        ("", "sync_file_range:delay_enter=250ms", True),
+    ],
 )
-def test_a_server_whose_sync_hangs_is_not_ready_while_its_client_waits(tmp_path: Path) -> None:
+def test_a_server_is_not_ready_while_its_client_waits_for_a_sync_that_hangs(
+    tmp_path: Path, option: str, delay: str, stays_ready: bool
+) -> None:
     address, admin = own_address(), own_address()
     served, source, trace = (tmp_path / name for name in ["served", "source", "trace"])
     served.mkdir()
-    source.write_bytes(bytes(2 << 20))
+    source.mkdir()
+    (source / "file").write_bytes(bytes((256 if stays_ready else 2) << 20))
+    call = delay.partition(":")[0]
 
     def is_ready() -> bool:
         with closing(http.client.HTTPConnection(admin)) as connection:
@@ -45,16 +55,12 @@ def test_a_server_whose_sync_hangs_is_not_ready_while_its_client_waits(tmp_path:
 
         server = start(f"{BINARY} serve {served} --listen {address} --admin {admin}")
         assert server.stderr and any(b"listening" in line for line in server.stderr)
-        strace = start(
-            f"strace -f -o {trace} -e trace=fsync -e inject=fsync:delay_enter=120s -p {server.pid}"
-        )
+        strace = start(f"strace -f -o {trace} -e trace={call} -e inject={delay} -p {server.pid}")
         if not (strace.stderr and b"attached" in strace.stderr.readline()):
             pytest.skip("this user may not trace the server")
-        push = start(f"{BINARY} cp {source} {address}/")
-        assert happens_within(30, lambda: "fsync" in trace.read_text())
+        push = start(f"{BINARY} cp {option} {source if option else source / 'file'} {address}/")
+        assert happens_within(60, lambda: call in trace.read_text())
         time.sleep(3)
-        was_ready = happens_within(10, is_ready)
+        assert not happens_within(10, lambda: is_ready() != stays_ready)
         push.kill()
-        assert happens_within(30, lambda: not is_ready())
-        if was_ready:
-            pytest.fail("it was ready")
+        assert happens_within(30, lambda: is_ready() == stays_ready)

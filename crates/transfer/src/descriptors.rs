@@ -37,9 +37,14 @@ pub(crate) fn is_shortage(error: &io::Error) -> bool {
 
 /// A shortage of descriptors is neither a yes nor a no.
 pub(crate) fn succeeds<T>(attempt: io::Result<T>) -> io::Result<bool> {
-    match attempt {
+    if_any(attempt).map(|found| found.is_some())
+}
+
+/// The same, with what was found.
+pub(crate) fn if_any<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
         Err(error) if is_shortage(&error) => Err(error),
-        attempt => Ok(attempt.is_ok()),
+        found => Ok(found.ok()),
     }
 }
 

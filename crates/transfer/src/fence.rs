@@ -18,6 +18,9 @@ use bytes::{Buf, BufMut};
 use crate::Version;
 use crate::message::Ticket;
 
+/// Tells our claims from those of the last release, which counted from zero.
+const FIRST_SEQUENCE: u64 = 1 << 62;
+
 /// A push's place in the order of pushes, and what it may replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Claim {
@@ -35,6 +38,11 @@ impl Claim {
     /// Where there is no object there is nothing to lose.
     pub fn may_replace(&self, current: Option<Version>) -> bool {
         current.is_none() || current == self.replaces
+    }
+
+    /// Whether it may name a file by its [bare version](crate::file_version::bare_version_of).
+    pub fn is_from_before_an_upgrade(&self) -> bool {
+        self.sequence < FIRST_SEQUENCE
     }
 
     /// For a version that has been found to have the push's own bytes.
@@ -82,13 +90,13 @@ impl Admission {
 
 /// Gives claims and orders them, with no clock.
 pub(crate) struct Fence {
-    epoch: u64,
+    pub epoch: u64,
     next_sequence: AtomicU64,
 }
 
 impl Fence {
     pub fn new() -> Self {
-        Self { epoch: Ticket::random().0, next_sequence: 0.into() }
+        Self { epoch: Ticket::random().0, next_sequence: FIRST_SEQUENCE.into() }
     }
 
     /// `current` must have been read before this is called.

@@ -1,5 +1,5 @@
 //! A file's [`Version`], for the [fence](crate::fence). Linking to a file or changing its permissions leaves that alone, so the
-//! time of change cannot be a part of it. It needs no memory, and so outlasts a restart.
+//! time of change cannot be a part of it. It outlasts a restart, unless the file has been [rewritten](crate::rewrites) in disguise.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -9,10 +9,10 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Buf;
 
-use crate::Version;
 use crate::descriptors::is_shortage;
 use crate::locality::is_on_a_local_disk;
 use crate::store::again_if_gone;
+use crate::{Version, rewrites};
 
 /// A version is asked for within a call, so a long file cannot be read whole.
 const SAMPLES: u64 = 16;
@@ -24,9 +24,7 @@ pub(crate) fn version_of(file: &File) -> io::Result<Version> {
     // A new file may get the old one's inode, length and time. Elsewhere a time of birth can change, as on an overlay.
     let born = facts.created().ok().filter(|_| is_local);
     let born = born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_nanos() as u64;
-    let words = [facts.ino() ^ born, facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(words.map(u64::to_le_bytes).as_flattened());
+    let mut hasher = hasher_of(&facts, born);
     // A rewrite may keep all of those. Archives and builds fix their times to whole seconds, and no other file is opened on a
     // network file system, whose client moves an open file out of a rename's way.
     if facts.is_file() && (is_local || facts.mtime_nsec() == 0) {
@@ -39,7 +37,28 @@ pub(crate) fn version_of(file: &File) -> io::Result<Version> {
             Err(_) => {}
         }
     }
-    Ok(Version(hasher.finalize().as_bytes().as_slice().get_u64_le()))
+    Ok(rewrites::latest(finish(&hasher)))
+}
+
+/// The same for a file that a push may replace.
+pub(crate) fn watched_version_of(file: &File) -> io::Result<Version> {
+    version_of(file).inspect(|version| rewrites::watch(file, *version))
+}
+
+/// As the last release gave it, whose claims outlast an upgrade.
+pub(crate) fn bare_version_of(facts: &Metadata) -> Version {
+    finish(&hasher_of(facts, 0))
+}
+
+fn hasher_of(facts: &Metadata, born: u64) -> blake3::Hasher {
+    let words = [facts.ino() ^ born, facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(words.map(u64::to_le_bytes).as_flattened());
+    hasher
+}
+
+fn finish(hasher: &blake3::Hasher) -> Version {
+    Version(hasher.finalize().as_bytes().as_slice().get_u64_le())
 }
 
 /// They are spread evenly from its start to its end, and cover a short file.

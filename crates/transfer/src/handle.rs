@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::io;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,8 +16,10 @@ use atomic_waker::AtomicWaker;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, ToPeer, block_for};
 
 use crate::commit::Decision;
+use crate::home::Home;
 use crate::link::Link;
 use crate::outage::Outage;
+use crate::pull::PulledFrom;
 use crate::route::Route;
 use crate::watchdog::{Watchdog, Watched};
 use crate::withdrawal::AskedCommit;
@@ -75,6 +78,9 @@ pub(crate) struct Controls {
     /// How many runs have ended because the peer was silent.
     pub silences: AtomicUsize,
     pub outage: Outage,
+    /// Where a push has its draft.
+    pub home: Mutex<Option<(SocketAddr, Home)>>,
+    pub pulled_from: Mutex<Option<PulledFrom>>,
     /// See [`Transfer::require_name`].
     pub required_name: OnceLock<(String, Duration)>,
     /// The transfer's thread.

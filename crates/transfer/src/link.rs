@@ -19,18 +19,19 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
-use crate::TransferError;
 use crate::commit::Decision;
 use crate::divided::Window;
 use crate::drains::Drains;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
 use crate::headway::{Caller, Headway};
+use crate::home::Home;
 use crate::message::{Header, IN_FULL, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
 use crate::ping::{PING_AFTER, Watch};
 use crate::route::{Location, Route, check_required_name};
 use crate::waiting::{MAX_WAIT, STALLED_AFTER};
 use crate::watchdog::{Duty, Watchdog};
+use crate::{TransferError, lock};
 
 /// A peer that has just restarted may be bound a moment before it is given its store. Under a policy it then forbids
 /// a transfer's calls, since only their handlers know which rights they need.
@@ -66,7 +67,7 @@ pub(crate) struct Link<'a> {
     /// When its name last led to `peer`. `None` if the peer may have restarted since.
     located_at: Option<Instant>,
     /// Whether `peer` is left from a run that has failed.
-    is_inherited: bool,
+    pub is_inherited: bool,
     /// Whether a run has failed or a ticket gone stale, so that another server may have come to `peer`.
     was_interrupted: bool,
     /// How many answers have come from an address that the name no longer had.
@@ -161,13 +162,21 @@ impl<'a> Link<'a> {
     fn locate(&mut self) -> Result<bool, TransferError> {
         let preferred =
             (!self.is_inherited || self.controls.required_name.get().is_some()).then_some(self.peer);
-        let Location { peer, addresses } = self.route.locate(&self.endpoint, self.controls, preferred)?;
+        let locate = |preferred| self.route.locate(&self.endpoint, self.controls, preferred);
+        let (next, home) = (locate(preferred)?, *lock(&self.controls.home));
+        let strays_from = |(at, home): &(_, Home)| {
+            *at != next.peer && next.addresses.contains(at) && !home.is_at(next.peer, self)
+        };
+        // A push that is cancelled only withdraws its commit, which it may try anywhere.
+        let (home, is_cancelled) = (home.filter(strays_from), self.controls.is_cancelled());
+        let Location { peer, addresses } =
+            home.filter(|_| !is_cancelled).map_or(Ok(next), |(at, _)| locate(Some(at)))?;
         let has_moved = std::mem::replace(&mut self.peer, peer) != peer;
         if has_moved {
             self.watch = Watch::new(&self.endpoint, peer).reporting_to(&self.controls.outage.was_heard);
         }
         (self.addresses, self.located_at, self.is_inherited) = (addresses, Some(Instant::now()), false);
-        Ok(has_moved)
+        if is_cancelled { Err(TransferError::Cancelled) } else { Ok(has_moved) }
     }
 
     /// For the answer to a request that has no ticket, which any server would answer. It counts only if the peer's name still leads
@@ -342,6 +351,13 @@ impl<'a> Link<'a> {
 
     pub fn garbled(&self) -> AttemptError {
         self.refused("its answer is malformed; run the same version at both ends".into())
+    }
+
+    pub fn unmounted(&self) -> AttemptError {
+        self.refused(
+            "a volume on its path is no longer mounted, or is another; if that is intended, start again"
+                .into(),
+        )
     }
 
     /// Sleeps until `poll` is ready, while it watches the peer and the application.

@@ -15,12 +15,17 @@ use rustix::io::Errno;
 
 const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
+pub(crate) const FUSE: u32 = 0x6573_5546;
 pub(crate) const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
+
+pub(crate) fn kind_of(file: impl AsFd) -> Option<u32> {
+    fstatfs(file).ok().map(|system| system.f_type as u32)
+}
 
 /// Neither sign is enough alone. 9P reports its server's type, and hosts share a block device in a cluster's file system.
 pub(crate) fn is_on_a_local_disk(file: impl AsFd) -> bool {
     fstat(&file).is_ok_and(|facts| major(facts.st_dev) != 0)
-        && fstatfs(&file).is_ok_and(|system| EXT4_AND_XFS.contains(&(system.f_type as u32)))
+        && kind_of(&file).is_some_and(|kind| EXT4_AND_XFS.contains(&kind))
 }
 
 /// For a regular file. Only those in this kernel's shared memory have seals.
@@ -79,5 +84,5 @@ pub(crate) fn is_on_smb(file: impl AsFd) -> bool {
     if crate::file_draft::tests::IS_ON_SMB.get() {
         return true;
     }
-    fstatfs(file).is_ok_and(|system| SMB.contains(&(system.f_type as u32)))
+    kind_of(file).is_some_and(|kind| SMB.contains(&kind))
 }

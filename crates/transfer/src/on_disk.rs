@@ -35,7 +35,7 @@ pub(crate) fn has_a_writer(file: File) -> bool {
 pub(crate) fn sync(file: &File) -> io::Result<()> {
     #[cfg(test)]
     crate::file_draft::tests::before_sync(file)?;
-    file.sync_all()
+    crate::syncs::in_steps(file)
 }
 
 /// What the disk, or the file system's server, has of a synced file. `offset` is a whole number of MiB.

@@ -9,29 +9,38 @@ use bytes::Bytes;
 use crate::buffers::Buffers;
 use crate::error::AttemptError;
 use crate::fence::Claim;
+use crate::home::Tether;
 use crate::link::{Link, Pending};
-use crate::message::{METHOD, Offer, Ticket, Verb};
+use crate::message::{METHOD, Offer, Ticket, Verb, decode};
 use crate::pass::{self, Direction};
-use crate::volumes::Volumes;
 use crate::withdrawal::LastCommit;
-use crate::{Source, TransferError};
+use crate::{Source, TransferError, Version};
 
 const MAX_READINGS: usize = 8;
 
 pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
+    /// The versions that its commits were to make. Only a role that may not compare objects needs them.
+    sealed: Vec<Version>,
     last_commit: LastCommit,
-    volumes: Volumes,
+    tether: Tether,
 }
 
 impl Push {
     pub fn new(source: Source) -> Self {
-        Self { source, claim: None, last_commit: LastCommit::default(), volumes: Volumes::default() }
+        Self {
+            source,
+            claim: None,
+            sealed: Vec::new(),
+            last_commit: LastCommit::default(),
+            tether: Tether::default(),
+        }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
         link.is_push = true;
+        self.tether.ask_early(link);
         let result = link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             let draft = match self.begin(link) {
                 Err(AttemptError::Failed(TransferError::Superseded)) if self.last_commit.is_some() => {
@@ -40,7 +49,7 @@ impl Push {
                 }
                 draft => draft?,
             };
-            self.volumes.check(link)?;
+            let may_pull = self.tether.check(link)?.is_none_or(|home| home.may_pull);
             let fill =
                 || FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
             pass::run(link, fill(), self.source.length, draft.bytes)?;
@@ -54,6 +63,11 @@ impl Push {
             if let Some(at) = self.source.settles_at() {
                 link.pause(at.saturating_duration_since(Instant::now()))?;
                 link.at_disk(|_| self.source.check_unwritten())??;
+            }
+            if !may_pull {
+                let answer = link.ask(&link.header(Verb::Seal, draft.ticket, 0..0))?;
+                self.sealed
+                    .extend(decode::<Option<u64>>(&answer).map_err(|_| link.garbled())?.0.map(Version));
             }
             let commit = link.header(Verb::Commit, draft.ticket, 0..0);
             self.last_commit.ask(link, draft.ticket, METHOD, &commit).map(drop)
@@ -78,7 +92,7 @@ impl Push {
     fn claim_identical_object(&mut self, link: &mut Link<'_>) -> Result<(), AttemptError> {
         // Taken first, so that it cannot be a newer version than the one compared.
         let version = new_claim(link)?.replaces;
-        if version.is_some() {
+        if version.is_some_and(|version| !self.sealed.contains(&version)) {
             let (object, length) = (link.find()?, self.source.length);
             if object.bytes != length {
                 return Err(TransferError::Superseded.into());

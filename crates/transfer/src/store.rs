@@ -50,6 +50,12 @@ pub trait Draft: Send {
     /// Writes within the object's length.
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()>;
 
+    /// The version that a commit will give it, unless it is written to first. By that, a role that may not pull knows its own
+    /// object if the server restarts before it answers.
+    fn seal(&mut self) -> io::Result<Option<Version>> {
+        Ok(None)
+    }
+
     /// Makes the object visible, all at once. That step belongs in [`publish`](crate::publish). Without it a push that
     /// is waiting for this one cannot tell whose object it finds, and fails as superseded.
     ///

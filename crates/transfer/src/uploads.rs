@@ -20,7 +20,7 @@ const MAX_NAMES: usize = 2_048;
 pub(crate) struct Uploads(Arc<Mutex<Table>>);
 
 struct Table {
-    /// With when each was last asked for.
+    /// By a name with no link among its folders, and with when each was last asked for.
     by_name: HashMap<String, (Arc<Entry>, Instant)>,
     swept_at: Instant,
     has_sweeper: bool,
@@ -32,7 +32,8 @@ pub(crate) struct Entry {
     /// With the ticket that it is for. It is apart from the upload, which is locked throughout a commit.
     pub decision: Mutex<(Ticket, Arc<Decision>)>,
     committing: Mutex<()>,
-    name: NameHash,
+    /// By which the holder of that ticket reaches the object, which links may give several.
+    pub name: Mutex<NameHash>,
 }
 
 #[derive(Default)]
@@ -76,6 +77,18 @@ impl Uploads {
         lock(&self.0).touch(name, now)
     }
 
+    /// That of the push which holds `ticket`, though its `name` lead through a link.
+    pub fn held_by(&self, ticket: Ticket, name: &str, now: Instant) -> Option<Arc<Entry>> {
+        let hash = NameHash::of(name);
+        let is_held = |entry: &Arc<Entry>| entry.decision_of(ticket).is_some() && *lock(&entry.name) == hash;
+        self.get(name, now).filter(is_held).or_else(|| {
+            let mut table = lock(&self.0);
+            let (entry, asked_at) = table.by_name.values_mut().find(|(entry, _)| is_held(entry))?;
+            *asked_at = now;
+            Some(entry.clone())
+        })
+    }
+
     /// Of the push that holds `ticket`. It waits for no upload.
     pub fn decision(&self, ticket: Ticket) -> Option<Arc<Decision>> {
         lock(&self.0).by_name.values().find_map(|(entry, _)| entry.decision_of(ticket))
@@ -87,7 +100,7 @@ impl Uploads {
         table
             .by_name
             .values_mut()
-            .filter(|(entry, _)| entry.name == name)
+            .filter(|(entry, _)| *lock(&entry.name) == name)
             .for_each(|(_, asked_at)| *asked_at = now);
     }
 
@@ -119,7 +132,7 @@ impl Table {
                 self.by_name.remove(&oldest);
             }
         }
-        let entry = Arc::new(Entry { name: NameHash::of(name), ..Entry::default() });
+        let entry = Arc::new(Entry { name: NameHash::of(name).into(), ..Entry::default() });
         self.by_name.insert(name.into(), (entry.clone(), now));
         entry
     }

@@ -6,11 +6,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
+
+use lanebreak::WorkTracker;
 
 use crate::lock;
 use crate::message::{Counts, NameHash, Outlook, Verb};
+use crate::syncs;
 
 /// A little less than a transfer waits without an answer, so that the two limits end together.
 const STUCK_AFTER: Duration = Duration::from_secs(25);
@@ -28,7 +31,11 @@ pub(crate) fn as_a_commit(sync: impl FnOnce() -> io::Result<()>) -> io::Result<(
 }
 
 #[derive(Default)]
-pub(crate) struct Workload(Mutex<State>);
+pub(crate) struct Workload {
+    state: Mutex<State>,
+    /// Fails readiness while a sync stands still, and no bytes move past it.
+    pub syncs: OnceLock<Arc<WorkTracker>>,
+}
 
 #[derive(Default)]
 struct State {
@@ -62,7 +69,7 @@ impl Workload {
         let is_syncing = IS_SYNCING.with(Arc::clone);
         let running =
             Running { peer, name: NameHash::of(name), verb, is_syncing, began: now, peer_moved_at: None };
-        let mut state = lock(&self.0);
+        let mut state = lock(&self.state);
         state.begun += 1;
         let number = state.begun;
         state.running.insert(number, running);
@@ -78,23 +85,23 @@ impl Workload {
         request: impl FnOnce() -> Result<T, E>,
     ) -> Result<T, E> {
         let mut work = self.begin(peer, verb, name, Instant::now());
-        request().inspect(|_| work.has_succeeded = true)
+        syncs::tracked_by(self.syncs.get().cloned(), request).inspect(|_| work.has_succeeded = true)
     }
 
     /// Work on a whole folder, which outlasts any request, has got further.
     pub fn note_step(&self) {
-        lock(&self.0).counts.served += 1;
+        lock(&self.state).counts.served += 1;
     }
 
     pub fn note_recovery(&self) {
-        lock(&self.0).counts.recoveries += 1;
+        lock(&self.state).counts.recoveries += 1;
     }
 
     /// For a transfer of `name`. A commit may take minutes, and so may the other requests for its name, which wait for it.
     ///
     /// A request that is overdue is no obstacle to another name, while bytes move past it.
     pub fn outlook(&self, peer: SocketAddr, name: NameHash, now: Instant) -> Outlook {
-        let state = lock(&self.0);
+        let state = lock(&self.state);
         let commits = state
             .running
             .values()
@@ -120,12 +127,13 @@ impl Workload {
 
 impl Drop for Work<'_> {
     fn drop(&mut self) {
-        let mut state = lock(&self.workload.0);
+        let mut state = lock(&self.workload.state);
         let Some(ended) = state.running.remove(&self.number).filter(|_| self.has_succeeded) else { return };
         state.counts.served += 1;
         if matches!(ended.verb, Verb::Read | Verb::Write | Verb::HashObject | Verb::HashDraft) {
             let now = Some(Instant::now());
             state.moved_at = now;
+            self.workload.syncs.get().inspect(|syncs| syncs.begin().finish());
             let of_its_peer = state.running.values_mut().filter(|request| request.peer == ended.peer);
             of_its_peer.for_each(|request| request.peer_moved_at = now);
         }

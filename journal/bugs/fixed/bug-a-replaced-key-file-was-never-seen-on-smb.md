@@ -20,7 +20,8 @@ A small program polled such a file in six ways, under Linux 6.1 and Samba 4.17. 
 
 ## Test
 
-None in CI, whose virtual machine has no SMB server. The review's script boots one with Samba.
+`crates/python/tests/test_key_file_on_smb.py` has `strace` give a key file the type of SMB, and demands the question at each reading. It fails with 44806875.
+What the SMB client makes of that question is shown only by the review's script, which boots a machine with Samba.
 
 ## Cost
 

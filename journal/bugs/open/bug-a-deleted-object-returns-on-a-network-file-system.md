@@ -17,6 +17,8 @@ Putting nothing back would lose a confirmed object in the first, as `a_pull_find
 
 No record helps. The client's removal and its rename are one system call, so the commit can write nothing between them, and any record from before is in both histories.
 Nor does moving the old file away first, as on SMB. The name would be missing in every commit, and a late rename could still remove a later push's file.
+Nor can the reader fail with an error that names both files. Q82 says that a kill in a commit on NFS loses nothing, and P57 that a confirmed object stays in place.
+So each cure breaks a promise about lost data, whatever it may cost: only a client whose rename does all or nothing would do.
 The test here and that one do the very same to the folder, and demand opposite results.
 
 ## Test

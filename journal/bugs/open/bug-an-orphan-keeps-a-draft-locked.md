@@ -34,6 +34,11 @@ and a child that is made while the second descriptor is open would keep a lock t
 
 A thread with a table of descriptors of its own could hold the lock too. That was not built: in a process that is killed it could end, and free the lock, before another thread's last write.
 
+## Tried: asking who took the lock
+
+A rival could copy the draft if the lock's taker were known to be dead. That was tried with the bare system calls. In a PID namespace, as in any container, `/proc/locks` listed neither the lock of a dead taker
+nor that of a live one outside. So it would take every other container's draft for an orphan's.
+
 ## Test
 
 `a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives` in `crates/transfer/tests/transfers/folders.rs`, and those after it. The one for a bare `clone` is expected to fail.

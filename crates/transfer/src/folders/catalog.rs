@@ -12,10 +12,11 @@ use super::manifest::{ManifestId, total_bytes};
 use super::offered::Offered;
 use super::parallel::Stop;
 use super::survey::{Survey, SurveyError, TRIES};
-use super::tree::{Mounts, Tree, Walk};
+use super::tree::{Tree, Walk};
 use super::wire::{Details, List, Listing};
 use crate::error::ServerError;
 use crate::folder::checked;
+use crate::ground::Ground;
 use crate::lease::Keeper;
 use crate::lock;
 use crate::message::Ticket;
@@ -53,8 +54,8 @@ struct Listed {
     is_being_surveyed: bool,
     /// A puller is told at once, so that it knows its folder again if this server dies before the survey ends.
     bytes_to_hash: u64,
-    /// As in [`Walk`], at the last one.
-    mounts: Option<Mounts>,
+    /// So it is of this.
+    ground: Option<Ground>,
     /// The number and the result of its last survey.
     last: Option<(u64, Surveyed)>,
 }
@@ -118,15 +119,15 @@ impl Catalog {
             }
             if let Some((_, result)) = listed.last.as_ref().filter(|(survey, _)| *survey >= wanted) {
                 let Some(offered) = result.clone()? else { return Ok((Listing::Shrinking, details)) };
-                let Survey { manifest, settles_at, mounts, .. } = &*offered.survey();
-                details.mounts = Some(*mounts);
+                let Survey { manifest, settles_at, ground, relisted_at, .. } = &*offered.survey();
+                (details.ground, details.relisted_at) = (*ground, *relisted_at);
                 details.settles_in = settles_at.and_then(|at| at.checked_duration_since(Instant::now()));
                 return Ok((
                     Listing::Ready { id: manifest.id, manifest_bytes: manifest.encoded.len(), name },
                     details,
                 ));
             }
-            (details.total_bytes, details.mounts) = (listed.bytes_to_hash, listed.mounts);
+            (details.total_bytes, details.ground) = (listed.bytes_to_hash, listed.ground);
             if request.survey.is_none() && details.total_bytes > 0 {
                 break;
             }
@@ -160,7 +161,7 @@ impl Catalog {
         let number = if is_shrinking { shelf.surveys_begun } else { number };
         if let Some(listed) = shelf.folders.iter_mut().find(|listed| listed.path == path) {
             listed.last = was_abandoned.get().is_none().then_some((number, result));
-            (listed.is_being_surveyed, listed.bytes_to_hash) = (false, 0);
+            (listed.is_being_surveyed, listed.bytes_to_hash, listed.ground) = (false, 0, None);
         }
         self.surveyed.notify_all();
     }
@@ -177,12 +178,13 @@ impl Catalog {
             if earlier.as_ref().is_some_and(|it| tree.is_still(&it.survey(), stop)) {
                 return Ok(earlier);
             }
-            let tell_size = |walk: &Walk| {
-                lock(&self.shelf).folders.iter_mut().filter(|it| it.path == path).for_each(|it| {
-                    (it.bytes_to_hash, it.mounts) = (total_bytes(&walk.entries), Some(walk.mounts))
-                });
-                self.surveyed.notify_all();
-            };
+            let tell_size =
+                |walk: &Walk| {
+                    lock(&self.shelf).folders.iter_mut().filter(|it| it.path == path).for_each(|it| {
+                        (it.bytes_to_hash, it.ground) = (total_bytes(&walk.entries), walk.ground)
+                    });
+                    self.surveyed.notify_all();
+                };
             let mut survey = match tree.survey(tell_size, stop) {
                 Ok(survey) => survey,
                 Err(SurveyError::Changed) => continue,
@@ -221,7 +223,7 @@ impl Shelf {
             used_at: now,
             is_being_surveyed: false,
             bytes_to_hash: 0,
-            mounts: None,
+            ground: None,
             last: None,
         });
         Ok(self.folders.last_mut().expect("one has just been added"))

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use cap_std::fs::{Dir, File, OpenOptions};
 
 use super::tree::Tree;
-use crate::descriptors::is_shortage;
+use crate::descriptors::if_any;
 
 pub const SNAPSHOTS: &str = "snapshots";
 const BLOBS: &str = "blobs";
@@ -52,12 +52,4 @@ pub fn open_shared_blob(
 
 fn real_path(folder: &Dir) -> io::Result<PathBuf> {
     std::fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()))
-}
-
-/// A shortage of descriptors does not show that there is none.
-fn if_any<T>(found: io::Result<T>) -> io::Result<Option<T>> {
-    match found {
-        Err(error) if is_shortage(&error) => Err(error),
-        found => Ok(found.ok()),
-    }
 }

@@ -26,7 +26,7 @@ use crate::quota::{Permit, Quota};
 use crate::service::PULL;
 use crate::sweeper::{FORGET_AFTER, Swept};
 use crate::workload::Workload;
-use crate::{Folder, lock};
+use crate::{Folder, lock, syncs};
 
 /// Of one peer, and of all. Each has two descriptors.
 const MAX_PUSHES: (usize, usize) = (16, 64);
@@ -270,7 +270,8 @@ impl Pushed {
                 pushed.workload.note_step();
                 pushed.is_abandoned(Instant::now())
             };
-            *lock(&pushed.state) = work(&stop).unwrap_or_else(failed);
+            *lock(&pushed.state) = syncs::tracked_by(pushed.workload.syncs.get().cloned(), || work(&stop))
+                .unwrap_or_else(failed);
             pushed.worked.notify_all();
         };
         **state = std::thread::Builder::new()

@@ -3,25 +3,24 @@
 //! A pull keeps to the folder where its name first led, though a link be switched. If that folder changes, the pull takes the new
 //! version once that has been left alone for a while. One that has [only lost files](are_remains) may be being removed, or not
 //! mounted. The pull then goes wherever its name leads now. If that is the same folder, it takes it once it has lasted for
-//! longer than [a removal would pause](longest_pause). It takes no version on fewer mounts, and no smaller one on another [`Ground`].
+//! longer than [a removal would pause](longest_pause). It takes no version whose [`Ground`] lacks a volume, and no smaller one
+//! that may be an old disk's.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, ManifestId};
-use super::remains::{are_remains, longest_pause};
-use super::tree::Mounts;
+use super::remains::{are_remains, has_an_emptied_folder, longest_pause};
 use super::wire::{self, Details, List, Listing};
 use crate::TransferError;
 use crate::error::AttemptError;
+use crate::ground::Ground;
 use crate::headway::Headway;
 use crate::link::Link;
 use crate::source::SETTLING_TIME;
 
 /// As in a [`Listing`].
 type Name = Option<String>;
-/// A run of the server, and the mounts that a folder is on. While these stay the same, a file that has gone was removed.
-type Ground = Option<(u64, Mounts)>;
 
 #[derive(Default)]
 pub struct Origin {
@@ -30,7 +29,9 @@ pub struct Origin {
     /// The run of the server that is known to be the one which was asked for.
     server: Option<u64>,
     /// A folder and its size, from before its manifest was ready.
-    glimpsed: Option<(Name, u64, Ground)>,
+    glimpsed: Option<(Name, u64)>,
+    /// Of the chosen version, or else of the first glimpse.
+    ground: Option<Ground>,
     chosen: Option<Chosen>,
     /// The last folder that was seen to lose files.
     going: Option<Name>,
@@ -48,7 +49,7 @@ pub struct Chosen {
     pub manifest: Arc<Manifest>,
     /// If it may still have a writer, when to look at it again.
     pub settles_at: Option<Instant>,
-    ground: Ground,
+    relisted_at: (i64, i64),
 }
 
 impl Origin {
@@ -69,21 +70,21 @@ impl Origin {
         let is_chosen = |id| self.chosen.as_ref().is_some_and(|chosen| chosen.manifest.id == id);
         self.is_outdated = !matches!(listing, Listing::Ready { id, .. } if is_chosen(id));
         let Listing::Ready { id, manifest_bytes, .. } = listing else { return Err(self.leave()) };
-        let (folder, ground) = (self.resolved.clone(), ground_of(&details));
+        let (folder, ground, relisted_at) = (self.resolved.clone(), details.ground, details.relisted_at);
         if let Some(same) = self.chosen.as_mut().filter(|_| !self.is_outdated) {
-            (same.folder, same.ground, self.going) = (folder, ground, None);
+            (same.folder, same.relisted_at, self.ground, self.going) = (folder, relisted_at, ground, None);
             return Ok(same.clone());
         }
         let settles_at = details.settles_in.map(|time| Instant::now() + time.min(SETTLING_TIME));
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
-        let mut now = Chosen { folder, manifest, settles_at, ground };
-        let (has_shrunk, earlier_bytes, earlier_ground) = self.compare(&now);
-        if ground.zip(earlier_ground).is_some_and(|((_, now), (_, earlier))| now.count < earlier.count) {
+        let mut now = Chosen { folder, manifest, settles_at, relisted_at };
+        let (has_shrunk, earlier_bytes) = self.compare(&now);
+        if ground.zip(self.ground).is_some_and(|(now, earlier)| now.is_bare_after(&earlier)) {
             return Err(TransferError::Changed.into());
         } else if self.going.as_ref() == Some(&now.folder) {
             let bytes = now.manifest.total_bytes();
             let is_smaller = bytes < earlier_bytes || earlier_bytes == 0;
-            if is_smaller && (ground.is_none() || ground != earlier_ground) || bytes == 0 {
+            if is_smaller && !self.was_pruned(&now, ground) || bytes == 0 {
                 self.going = None;
                 return Err(TransferError::Changed.into());
             } else if lasting != Some(id) {
@@ -96,23 +97,29 @@ impl Origin {
         } else if self.chosen.as_ref().is_some_and(|it| it.folder == now.folder) {
             now.settles_at = Some(Instant::now() + SETTLING_TIME);
         }
-        (self.going, self.glimpsed, self.is_outdated) = (None, None, false);
+        (self.going, self.glimpsed, self.ground, self.is_outdated) = (None, None, ground, false);
         Ok(self.chosen.insert(now).clone())
     }
 
-    /// Whether `now` may be only the remains of what its folder was, and the size and the ground of that.
-    fn compare(&self, now: &Chosen) -> (bool, u64, Ground) {
+    /// Whether `now` may be only the remains of what its folder was, and the size of that.
+    fn compare(&self, now: &Chosen) -> (bool, u64) {
         if let Some(earlier) = self.chosen.as_ref().filter(|chosen| chosen.folder == now.folder) {
             let [new, old] = [now, earlier].map(|it| (&it.manifest.entries, it.manifest.hashes_by_entry()));
-            return (
-                are_remains((new.0, &new.1), (old.0, &old.1)),
-                earlier.manifest.total_bytes(),
-                earlier.ground,
-            );
+            return (are_remains((new.0, &new.1), (old.0, &old.1)), earlier.manifest.total_bytes());
         }
-        let glimpsed = self.glimpsed.as_ref().filter(|(folder, ..)| *folder == now.folder);
-        glimpsed.map_or((false, 0, None), |&(_, bytes, ground)| {
-            (now.manifest.total_bytes() < bytes, bytes, ground)
+        let glimpsed = self.glimpsed.as_ref().filter(|(folder, _)| *folder == now.folder);
+        glimpsed.map_or((false, 0), |&(_, bytes)| (now.manifest.total_bytes() < bytes, bytes))
+    }
+
+    /// Whether what `now` lacks was removed. After a restart it must be the very same folder, in a later state.
+    fn was_pruned(&self, now: &Chosen, ground: Option<Ground>) -> bool {
+        let is_later = |earlier: &Chosen| {
+            now.relisted_at > earlier.relisted_at
+                && !has_an_emptied_folder(&now.manifest.entries, &earlier.manifest.entries)
+        };
+        ground.zip(self.ground).is_some_and(|(ground, earlier)| {
+            ground.has_stood_since(&earlier)
+                || ground.is_the_folder_of(&earlier) && self.chosen.as_ref().is_some_and(is_later)
         })
     }
 
@@ -139,14 +146,11 @@ impl Origin {
             survey = Some(number);
             headway.on_wait(link.caller())?;
             self.glimpsed
-                .take_if(|(folder, bytes, _)| *folder != self.resolved || *bytes <= details.total_bytes);
-            self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes, ground_of(&details)));
+                .take_if(|(folder, bytes)| *folder != self.resolved || *bytes <= details.total_bytes);
+            self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes));
+            self.ground = self.ground.or(details.ground);
         }
     }
-}
-
-fn ground_of(details: &Details) -> Ground {
-    details.mounts.map(|mounts| (details.server, mounts))
 }
 
 fn fetch_manifest(link: &mut Link<'_>, id: ManifestId, bytes: usize) -> Result<Arc<Manifest>, AttemptError> {

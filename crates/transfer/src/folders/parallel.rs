@@ -5,6 +5,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
+use crate::syncs;
+
 /// Says whether to give up. The work then fails as `Interrupted`.
 pub type Stop<'a> = &'a (dyn Fn() -> bool + Sync);
 
@@ -27,8 +29,10 @@ pub fn for_each(
             numbers.try_for_each(|it| if stop() { Err(io::ErrorKind::Interrupted.into()) } else { work(it) });
         result.inspect_err(|_| next.store(count, Relaxed))
     };
+    let tracker = syncs::tracker();
+    let help = || syncs::tracked_by(tracker.clone(), run);
     thread::scope(|scope| {
-        let spawn = |_| thread::Builder::new().name("lb-folder".into()).spawn_scoped(scope, run).ok();
+        let spawn = |_| thread::Builder::new().name("lb-folder".into()).spawn_scoped(scope, help).ok();
         let others = Vec::from_iter((1..threads.min(count)).filter_map(spawn));
         run()?;
         others

@@ -23,11 +23,11 @@ use crate::buffers::Buffers;
 use crate::descriptors::patiently;
 use crate::error::AttemptError;
 use crate::headway::Headway;
+use crate::home::Tether;
 use crate::link::Link;
 use crate::message::Ticket;
 use crate::pace::Backoff;
 use crate::place::working_directory;
-use crate::volumes::Volumes;
 use crate::withdrawal::LastCommit;
 use crate::{Progress, TransferError, lock};
 
@@ -52,7 +52,7 @@ pub(crate) struct FolderPush {
     tree: Option<Tree>,
     survey: Option<Survey>,
     last_commit: LastCommit,
-    volumes: Volumes,
+    tether: Tether,
 }
 
 impl FolderPush {
@@ -65,14 +65,14 @@ impl FolderPush {
             tree: None,
             survey: None,
             last_commit: LastCommit::default(),
-            volumes: Volumes::default(),
+            tether: Tether::default(),
         }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
-        let (mut last_commit, mut volumes) = (take(&mut self.last_commit), take(&mut self.volumes));
-        let result = self.send(link, &mut last_commit, &mut volumes);
-        (self.last_commit, self.volumes) = (last_commit, volumes);
+        let (mut last_commit, mut tether) = (take(&mut self.last_commit), take(&mut self.tether));
+        let result = self.send(link, &mut last_commit, &mut tether);
+        (self.last_commit, self.tether) = (last_commit, tether);
         self.last_commit.withdraw_if_cancelled(link, result)
     }
 
@@ -80,7 +80,7 @@ impl FolderPush {
         &mut self,
         link: &mut Link<'_>,
         last_commit: &mut LastCommit,
-        volumes: &mut Volumes,
+        tether: &mut Tether,
     ) -> Result<(), TransferError> {
         let (stop, controls, path) = (link.stop_at_disk(), link.controls, self.path.clone());
         let explain = |error| match error {
@@ -90,6 +90,7 @@ impl FolderPush {
                 io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into()
             }
         };
+        tether.ask_early(link);
         let (tree, survey) = link.at_disk(|_| self.surveyed(&stop))?.map_err(explain)?;
         // Once is enough. It can take so long that the server forgets the push, which then begins again.
         let mut is_confirmed = false;
@@ -107,7 +108,7 @@ impl FolderPush {
         };
         link.is_push = true;
         link.persist(TransferError::Restarting { peer: link.peer }, |link| {
-            attempt(link, tree, &survey.manifest, last_commit, volumes, &mut confirm)
+            attempt(link, tree, &survey.manifest, last_commit, tether, &mut confirm)
         })
     }
 
@@ -131,7 +132,7 @@ fn attempt(
     tree: &Tree,
     manifest: &Manifest,
     last_commit: &mut LastCommit,
-    volumes: &mut Volumes,
+    tether: &mut Tether,
     mut confirm: impl FnMut(&mut Link<'_>) -> Result<(), AttemptError>,
 ) -> Result<(), AttemptError> {
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
@@ -156,7 +157,7 @@ fn attempt(
                     &rest[..rest.len().min(MANIFEST_PART_BYTES)],
                 );
                 if offset == 0 {
-                    link.vouch_for(stage).and_then(|stage| volumes.check(link).map(|()| stage))?
+                    link.vouch_for(stage).and_then(|stage| tether.check(link).map(|_| stage))?
                 } else {
                     stage?
                 }

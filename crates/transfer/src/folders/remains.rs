@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::hash::Hash;
+use std::path::Path;
 use std::time::Duration;
 
 use super::manifest::Entry;
@@ -33,4 +34,13 @@ fn find(among: &[Entry], entry: &Entry) -> Option<usize> {
 /// How long a removal that has taken so many bytes may show no further change. A file is freed after its name has gone.
 pub fn longest_pause(lost_bytes: u64) -> Duration {
     2 * SETTLING_TIME + Duration::from_secs(lost_bytes / FREED_BYTES_A_SECOND)
+}
+
+/// Whether a folder is still there, but has none of the bytes that it had. So is a mount point of a file server's own.
+pub fn has_an_emptied_folder(entries: &[Entry], earlier: &[Entry]) -> bool {
+    let [filled, were_filled] = [entries, earlier].map(|entries| {
+        let files = entries.iter().filter(|it| it.bytes > Some(0));
+        files.flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect::<HashSet<_>>()
+    });
+    entries.iter().map(|it| Path::new(&it.path)).any(|it| were_filled.contains(it) && !filled.contains(it))
 }

@@ -12,8 +12,9 @@ use std::time::{Instant, SystemTime};
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::parallel::{self, Stop};
 use super::remains::are_remains;
-use super::tree::{AT_REST_AFTER, Mounts, Tree, Walk, naming};
+use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
 use crate::descriptors::has_many_to_spare;
+use crate::ground::Ground;
 use crate::message::Ticket;
 use crate::{Source, lock};
 
@@ -22,15 +23,19 @@ pub const TRIES: usize = 3;
 /// One thread hashes so many blocks of a file for each opening of it.
 const BLOCKS_A_TASK: usize = 32;
 
+/// With whether it [tells other contents apart](Source::has_own_times).
+type Version = (Ticket, bool);
+
 pub struct Survey {
     pub manifest: Arc<Manifest>,
     /// When the last of its files will have [settled](Source::settles_at).
     pub settles_at: Option<Instant>,
     /// Of the file at each opening.
-    versions: Vec<Ticket>,
-    /// These two are as in [`Walk`].
+    versions: Vec<Version>,
+    /// These three are as in [`Walk`].
     written_at: Vec<Option<SystemTime>>,
-    pub mounts: Mounts,
+    pub ground: Option<Ground>,
+    pub relisted_at: (i64, i64),
 }
 
 pub enum SurveyError {
@@ -79,8 +84,8 @@ impl Tree {
                 scanned => scanned?,
             };
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
-            let (written_at, mounts) = (walk.written_at.clone(), walk.mounts);
-            let survey = Survey { manifest, settles_at, versions, written_at, mounts };
+            let (written_at, ground, relisted_at) = (walk.written_at.clone(), walk.ground, walk.relisted_at);
+            let survey = Survey { manifest, settles_at, versions, written_at, ground, relisted_at };
             match last.replace(survey.manifest.id) {
                 Some(last) if last != survey.manifest.id => break,
                 None if !self.is_still(&survey, stop) => {}
@@ -90,9 +95,10 @@ impl Tree {
         Err(SurveyError::Changed)
     }
 
-    /// Whether it is just as `survey` found it.
+    /// Whether its times show that it is just as `survey` found it.
     pub fn is_still(&self, Survey { manifest, versions, .. }: &Survey, stop: Stop<'_>) -> bool {
-        self.walk().is_ok_and(|now| now == manifest.entries)
+        versions.iter().all(|(_, has_own_times)| *has_own_times)
+            && self.walk().is_ok_and(|now| now == manifest.entries)
             && self.scan(&manifest.entries, None, stop).is_ok_and(|(now, _)| now == *versions)
     }
 
@@ -115,7 +121,7 @@ impl Tree {
         entries: &[Entry],
         hashes: Option<&Mutex<Vec<Hash>>>,
         stop: Stop<'_>,
-    ) -> io::Result<(Vec<Ticket>, Option<Instant>)> {
+    ) -> io::Result<(Vec<Version>, Option<Instant>)> {
         let blocks = Vec::from_iter(blocks_of(entries)?.into_iter().enumerate());
         let files = blocks.chunk_by(|(_, one), (_, next)| one.entry == next.entry);
         let tasks = files
@@ -125,7 +131,7 @@ impl Tree {
         let tasks = Vec::from_iter(
             tasks.chain(entries.iter().filter(|it| it.bytes == Some(0)).map(|it| (it, &[][..]))),
         );
-        let versions = Mutex::new(vec![Ticket::default(); tasks.len()]);
+        let versions = Mutex::new(vec![Version::default(); tasks.len()]);
         let (settles_at, keeps_leases) = (Mutex::new(None), AtomicBool::new(true));
         parallel::for_each(tasks.len(), parallel::hashing_threads(), stop, |task| {
             let (Entry { path, .. }, blocks) = tasks[task];
@@ -141,7 +147,7 @@ impl Tree {
                 let mut latest = lock(&settles_at);
                 *latest = latest.max(Some(at));
             }
-            lock(&versions)[task] = source.ticket();
+            lock(&versions)[task] = (source.ticket(), source.has_own_times());
             let Some(hashes) = hashes else { return Ok(()) };
             for (number, block) in blocks {
                 let hash = source

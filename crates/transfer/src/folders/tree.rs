@@ -1,20 +1,21 @@
 //! A folder that is here: how its files are opened and listed, and where its links may lead.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
-use serde::{Deserialize, Serialize};
 
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
+use crate::ground::Ground;
 use crate::lease::Keeper;
 use crate::locality::{has_only_local_locks, mount_of};
 use crate::name_cache::{refresh_name, refresh_path};
@@ -22,9 +23,7 @@ use crate::page_cache::fresh_metadata;
 use crate::recovery::may_have_taken_its_object;
 use crate::root::Root;
 use crate::scaffold::{MARK, Scaffold};
-use crate::source::hash_of;
 use crate::store::if_found;
-use crate::volumes::mounts_above;
 
 /// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
 pub const AT_REST_AFTER: Duration = Duration::from_secs(1);
@@ -45,16 +44,10 @@ pub struct Walk {
     /// For each entry that is a file.
     pub written_at: Vec<Option<SystemTime>>,
     pub at_rest_at: Instant,
-    pub mounts: Mounts,
-}
-
-/// Those that a tree's folders are on.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Mounts {
-    /// It means nothing to another run of the server.
-    hash: u64,
-    /// If it is served, with those on the way to it.
-    pub count: usize,
+    /// If it is served.
+    pub ground: Option<Ground>,
+    /// When one of its folders last gained or lost an entry, by its file system's clock.
+    pub relisted_at: (i64, i64),
 }
 
 impl Tree {
@@ -103,7 +96,7 @@ impl Tree {
     /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
     pub fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
-        let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeSet::new());
+        let (mut unchanged_for, mut mounts, mut relisted_at) = (AT_REST_AFTER, BTreeMap::new(), (0, 0));
         while let Some(folder) = folders.pop() {
             let items = match patiently(|| self.root.read_dir(self.way_to(&folder)?)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
@@ -149,9 +142,11 @@ impl Tree {
                     return Err(too_large());
                 }
             }
-            let folder = self.open_as(&folder, libc::O_PATH);
-            mounts.extend(folder.as_ref().map(mount_of));
-            let facts = folder.and_then(|folder| folder.metadata());
+            let facts = self.open_as(&folder, libc::O_PATH).and_then(|opened| {
+                mounts.entry(mount_of(&opened)).or_insert_with(|| self.path.join(&folder));
+                opened.metadata()
+            });
+            relisted_at = facts.iter().map(|it| (it.ctime(), it.ctime_nsec())).fold(relisted_at, Ord::max);
             unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
         }
         for (folder, hidden) in in_a_commit {
@@ -165,11 +160,9 @@ impl Tree {
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, written_at) = found.into_iter().unzip();
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
-        if let Some(root) = &self.served {
-            mounts.extend(patiently(|| mounts_above(root, &self.path))?);
-        }
-        let mounts = Mounts { count: mounts.len(), hash: hash_of(mounts) };
-        Ok(Walk { entries, written_at, at_rest_at, mounts })
+        let within = Vec::from_iter(mounts.into_values());
+        let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
+        Ok(Walk { entries, written_at, at_rest_at, ground: ground.transpose()?, relisted_at })
     }
 
     /// Another host may have made or replaced an entry since this one last looked it up.

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::{ManifestId, Part};
-use super::tree::Mounts;
 use crate::error::AttemptError;
+use crate::ground::Ground;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
@@ -72,7 +72,9 @@ pub struct Details {
     pub settles_in: Option<Duration>,
     /// Of the folder that is being hashed, or zero.
     pub total_bytes: u64,
-    pub mounts: Option<Mounts>,
+    /// These two are as in a [`Walk`](super::tree::Walk).
+    pub ground: Option<Ground>,
+    pub relisted_at: (i64, i64),
 }
 
 #[derive(Default, Serialize, Deserialize)]

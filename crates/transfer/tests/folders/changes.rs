@@ -398,21 +398,38 @@ fn a_pull_whose_server_died_while_hashing_misses_no_volume_however_small() {
     assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
 }
 
-#[test]
-fn a_folder_that_loses_a_file_while_its_server_is_down_arrives_without_it() {
+fn pull_over_a_restart(meanwhile: impl FnOnce(&Host)) -> Result<Progress, TransferError> {
     let (client, mut server) = (Host::client(), sender());
+    write(server.path("model/step-1/shard"), 1_000);
     let mut pull = client.pull(&server, "model", "copy");
     has_begun(&pull);
     server.endpoint.close();
     assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
-    remove_the_last_shard(&server);
+    meanwhile(&server);
     server.restart();
     pull.resume();
     let result = finish(pull);
     assert_eq!(result.is_ok(), client.path("copy").exists());
-    expect_failure("bug-a-pull-fails-if-its-folder-shrinks-in-a-restart", "Changed", || _ = result.unwrap());
     finish(client.pull(&server, "model", "copy")).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
+    result
+}
+
+#[test]
+fn a_folder_that_loses_a_file_while_its_server_is_down_arrives_without_it() {
+    pull_over_a_restart(remove_the_last_shard).unwrap();
+}
+
+#[test]
+fn a_folder_that_loses_a_subfolder_while_its_server_is_down_arrives_without_it() {
+    pull_over_a_restart(|server| fs::remove_dir_all(server.path("model/step-1")).unwrap()).unwrap();
+}
+
+#[test]
+fn a_folder_that_is_replaced_by_a_smaller_one_while_its_server_is_down_arrives_as_that() {
+    let result =
+        pull_over_a_restart(|server| assert!(sh(server.root.path(), "mv model old && mv next model")));
+    expect_failure("bug-a-pull-fails-if-its-folder-shrinks-in-a-restart", "Changed", || _ = result.unwrap());
 }
 
 #[test]

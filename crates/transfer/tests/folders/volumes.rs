@@ -1,6 +1,6 @@
 //! Servers that come back before their volumes.
 
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network, skip};
 
 use super::*;
 
@@ -90,9 +90,147 @@ fn a_push_goes_on_if_its_server_reaches_the_same_folder_by_fewer_mounts() {
         server.endpoint.serve(Folder::open(server.path("volume")).unwrap());
         assert!(sh(server.root.path(), "umount -l bound"));
         push.resume();
-        let result = push.wait();
-        finish(client.push(&server, "model", "copy")).unwrap();
-        let bug = "bug-a-push-takes-fewer-mounts-for-a-missing-volume";
-        lanebreak_test_support::expect_failure(bug, "no longer mounted", || result.unwrap());
+        push.wait().unwrap();
+        assert!(server.has("volume/copy", &contents(&client.path("model"))));
+    });
+}
+
+/// Its `data` is a bind mount of the ext4 at `disk`, as in a container. An older save is under that, and in `bare`.
+fn with_a_contained_server(test: impl FnOnce(&Host, &Host)) {
+    in_own_network(|| {
+        let (client, server) = (Host::slow_server(), Host::server(builder().link_gbps(0.1)));
+        let make =
+            "mkdir disk && truncate -s 200M image && mkfs.ext4 -q -I 256 image && mount -o loop image disk";
+        if !sh(server.root.path(), make) {
+            return skip("it needs a loop device and mkfs.ext4");
+        }
+        ["disk", "data", "bare"].iter().for_each(|it| write(server.path(it).join("model/shard"), 24 * MIB));
+        serve_after(&server, "mount --bind disk data");
+        test(&client, &server);
+    });
+}
+
+fn serve_after(server: &Host, line: &str) {
+    assert!(sh(server.root.path(), line), "{line}");
+    server.endpoint.serve(Folder::open(server.path("data")).unwrap());
+}
+
+fn interrupted_by<T: Send + 'static>(
+    line: &str,
+    server: &Host,
+    copy: &mut Transfer<T>,
+) -> Result<(), TransferError> {
+    has_begun(copy);
+    copy.cancel();
+    assert!(copy.wait().is_err());
+    serve_after(server, line);
+    copy.resume();
+    copy.wait().map(drop)
+}
+
+const BIND_THE_BARE_FOLDER: &str = "umount -l data && mount --bind bare data";
+const BIND_THE_DISK: &str = "umount -l data; mount --bind disk data";
+
+fn fails_until_the_disk_is_back<T: Send + 'static>(line: &str, server: &Host, mut copy: Transfer<T>) {
+    let error = interrupted_by(line, server, &mut copy).expect_err("it went on without the volume");
+    assert!(
+        matches!(error, TransferError::Changed) || error.to_string().contains("no longer mounted"),
+        "{error}"
+    );
+    serve_after(server, BIND_THE_DISK);
+    copy.resume();
+    finish(copy).unwrap();
+}
+
+#[test]
+fn no_transfer_goes_on_in_a_container_that_is_back_before_its_hosts_disk() {
+    with_a_contained_server(|client, server| {
+        let (line, peer) = (BIND_THE_BARE_FOLDER, server.endpoint.address());
+        fails_until_the_disk_is_back(line, server, client.endpoint.push(peer, "file", vec![7; 24 * MIB]));
+        fails_until_the_disk_is_back(line, server, client.push(server, "model", "pushed"));
+        fails_until_the_disk_is_back(line, server, client.endpoint.pull(peer, "model/shard"));
+        fails_until_the_disk_is_back(line, server, client.pull(server, "model", "pulled"));
+        assert!(
+            server.path("disk/file").exists() && server.has("disk/pushed", &contents(&client.path("model")))
+        );
+        assert!(client.has("pulled", &contents(&server.path("disk/model"))));
+    });
+}
+
+#[test]
+fn a_files_pull_does_not_take_what_lies_under_its_mount_point() {
+    with_a_contained_server(|client, server| {
+        let pull =
+            client.endpoint.pull_to_file(server.endpoint.address(), "model/shard", client.path("copy"));
+        fails_until_the_disk_is_back("umount -l data", server, pull);
+        assert!(fs::read(client.path("copy")).unwrap() == fs::read(server.path("disk/model/shard")).unwrap());
+    });
+}
+
+#[test]
+fn a_files_pull_follows_a_link_that_is_switched_to_another_volume() {
+    with_a_contained_server(|client, server| {
+        assert!(sh(server.root.path(), "ln -s disk/model latest && ln -s bare/model next"));
+        server.endpoint.serve(Folder::open(&server.root).unwrap());
+        let mut pull = client.endpoint.pull(server.endpoint.address(), "latest/shard");
+        has_begun(&pull);
+        fs::rename(server.path("next"), server.path("latest")).unwrap();
+        assert!(pull.wait().unwrap() == fs::read(server.path("bare/model/shard")).unwrap());
+    });
+}
+
+#[test]
+fn a_folders_push_misses_a_volume_that_went_before_its_survey_ended() {
+    with_a_contained_server(|client, server| {
+        let writer = fs::File::create(client.path("model/held")).unwrap();
+        let mut push = client.push(server, "model", "pushed");
+        assert!(matches!(push.wait(), Err(TransferError::Local(_))));
+        drop(writer);
+        serve_after(server, "umount -l data");
+        push.resume();
+        assert!(push.wait().unwrap_err().to_string().contains("no longer mounted"));
+    });
+}
+
+#[test]
+fn a_pull_does_not_take_an_old_image_of_its_disk_for_a_removal() {
+    with_a_contained_server(|client, server| {
+        assert!(sh(server.root.path(), "sync -f disk && cp image old"));
+        write(server.path("disk/model/index"), 10);
+        let line = "umount -l data && mount -o loop old data";
+        let result = interrupted_by(line, server, &mut client.pull(server, "model", "copy"));
+        assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    });
+}
+
+/// The server sees what it would if the old disk were only late.
+#[test]
+fn a_push_goes_on_if_its_server_has_been_given_another_disk_for_good() {
+    with_a_contained_server(|client, server| {
+        let result =
+            interrupted_by(BIND_THE_BARE_FOLDER, server, &mut client.push(server, "model", "pushed"));
+        finish(client.push(server, "model", "pushed")).unwrap();
+        expect_failure("bug-a-transfer-takes-a-new-disk-for-a-missing-volume", "no longer mounted", || {
+            result.unwrap()
+        });
+    });
+}
+
+#[test]
+fn an_image_with_the_last_ones_inodes_lengths_and_times_is_a_new_version() {
+    in_own_network(|| {
+        let (client, server) = (Host::client(), Host::server(builder()));
+        let mount = "mkdir -p model && truncate -s 8M image && mkfs.ext4 -q -I 256 image \
+            && printf 'write shard shard\\nsif shard ctime @2\\nsif shard mtime @2\\n' | debugfs -w -f - image \
+            && mount -o loop,ro image model";
+        for name in ["first", "second"] {
+            write(server.path("shard"), MIB);
+            if !sh(server.root.path(), mount) {
+                return skip("it needs a loop device and mkfs.ext4");
+            }
+            finish(client.pull(&server, "model", name)).unwrap();
+            assert!(client.has(name, &contents(&server.path("model"))), "the {name} copy is another's");
+            assert!(sh(server.root.path(), "umount -l model && rm image"));
+        }
     });
 }

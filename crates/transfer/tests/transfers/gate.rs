@@ -114,6 +114,10 @@ impl Draft for Gated<Box<dyn Draft>> {
         self.1.write_at(offset, piece)
     }
 
+    fn seal(&mut self) -> io::Result<Option<Version>> {
+        self.1.seal()
+    }
+
     fn commit(self: Box<Self>) -> io::Result<()> {
         let Self(gate, draft) = *self;
         gate.0.0.lock().unwrap().commits_under_way += 1;

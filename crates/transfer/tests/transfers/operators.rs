@@ -55,9 +55,23 @@ fn a_push_does_not_replace_a_file_that_was_overwritten_with_its_length_and_time_
 #[test]
 fn a_push_does_not_replace_a_long_file_that_was_patched_with_its_time_kept() {
     let (start, end) = ("0".repeat(100_000), "0".repeat(8 * MB));
-    let is_lost = is_a_rewrite_lost(&format!("{start}1{end}"), &format!("{start}2{end}"));
-    expect_failure("bug-a-rewrite-with-the-same-time-escapes-the-fence", "is lost", || {
-        assert!(!is_lost, "it is lost")
+    assert!(!is_a_rewrite_lost(&format!("{start}1{end}"), &format!("{start}2{end}")));
+}
+
+#[test]
+fn a_patch_while_no_server_runs_gives_a_long_file_another_version() {
+    in_own_process(|| {
+        let (there, start, end) = (TempDir::new().unwrap(), "0".repeat(100_000), "0".repeat(8 * MB));
+        let [old, new] = [1, 2].map(|patch| {
+            unpack(&there.path().join("a"), &format!("{start}{patch}{end}"));
+            let told = there.path().join("version");
+            let tell = || fs::write(&told, format!("{:?}", folder(&there).version("a").unwrap())).unwrap();
+            assert!(lanebreak_test_support::forked_child_finishes(tell));
+            fs::read(told).unwrap()
+        });
+        expect_failure("bug-a-rewrite-with-the-same-time-escapes-the-fence", "would be lost", || {
+            assert!(old != new, "it would be lost")
+        });
     });
 }
 
@@ -178,35 +192,17 @@ fn a_draft_that_a_backup_has_linked_is_resumed_unless_another_user_could_have_pl
 
 #[test]
 fn of_two_pushes_that_reach_one_file_by_two_names_the_later_wins() {
-    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
     fs::create_dir(there.path().join("step"))
         .and_then(|()| symlink("step", there.path().join("latest")))
         .unwrap();
-    let (tell, told) = std::sync::mpsc::channel();
-    let server = serve(gate.before(Telling(folder(&there), tell)));
-    let mut earlier = client.push(server.address(), "step/a", "earlier");
-    gate.wait_until_reached();
-    let mut later = client.push(server.address(), "latest/a", "later");
-    assert_eq!(told.iter().take(2).count(), 2);
-    gate.open();
-    let (earlier, later) = (earlier.wait(), later.wait());
-    assert!(later.is_ok() || earlier.is_ok() && matches!(later, Err(TransferError::Superseded)));
-    assert_eq!(contents(&there.path().join("step")), if later.is_ok() { "later" } else { "earlier" });
-    expect_failure("bug-through-a-link-the-earlier-push-wins", "has failed", || {
-        assert!(later.is_ok(), "the later has failed")
-    });
-}
-
-/// Says when it is asked for a draft.
-struct Telling(Folder, std::sync::mpsc::Sender<()>);
-
-impl Store for Telling {
-    fn source(&self, name: &str) -> std::io::Result<Source> {
-        self.0.source(name)
-    }
-
-    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
-        let _ = self.1.send(());
-        self.0.draft(name, length)
+    let server = serve(folder(&there));
+    for (first, second) in [("step/a", "latest/a"), ("latest/new/a", "step/new/a")] {
+        // Far too slow to finish before the other begins.
+        let mut earlier = bind(builder().link_gbps(0.01)).push(server.address(), first, object(20 * MB, 1));
+        eventually("the earlier push moves", || earlier.progress().done_bytes > 0);
+        client.push(server.address(), second, "later").wait().unwrap();
+        assert!(matches!(earlier.wait(), Err(TransferError::Superseded)));
+        assert_eq!(fs::read(there.path().join(first)).unwrap(), b"later");
     }
 }

@@ -168,40 +168,79 @@ fn a_transfer_by_name_moves_on_from_a_dead_address() {
     });
 }
 
+fn for_pushers_only() -> Builder {
+    let keys = lanebreak::Keys::named([("trainer", Key::from([7; 32]))]).unwrap();
+    builder().keys(keys).allow("trainer", ["transfer.push"])
+}
+
 #[test]
 fn a_role_that_may_only_push_rides_out_a_restart_between_its_commit_and_the_answer() {
     let (there, gate, client) = (TempDir::new().unwrap(), Gate::opened(), bind(builder()));
-    let keys = lanebreak::Keys::named([("trainer", Key::from([7; 32]))]).unwrap();
-    let with_policy = || builder().keys(keys.clone()).allow("trainer", ["transfer.push"]);
-    let server = with_policy().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+    let server = for_pushers_only().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
     gate.shut_after_commit();
     let mut push = client.push(server.address(), "a", "new");
-    let _server = with_policy().serve(folder(&there)).bind(crash(server, &gate)).unwrap();
-    let result = push.wait();
+    let _server = for_pushers_only().serve(folder(&there)).bind(crash(server, &gate)).unwrap();
+    push.wait().unwrap();
     assert_eq!(fs::read(there.path().join("a")).unwrap(), b"new");
-    let is_unknown =
-        matches!(&result, Err(TransferError::Call(error)) if matches!(error.failure, Failure::Unknown(_)));
-    assert!(result.is_ok() || is_unknown, "{result:?}");
-    lanebreak_test_support::expect_failure(
-        "bug-a-pusher-that-may-not-pull-cannot-learn-of-its-commit",
-        "outcome unknown",
-        || result.unwrap(),
+}
+
+#[test]
+fn a_role_that_may_only_push_does_not_take_a_later_file_for_its_own_commit() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::opened(), bind(builder()));
+    let server = for_pushers_only().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+    gate.shut_after_commit();
+    let mut push = client.push(server.address(), "a", "new");
+    let address = crash(server, &gate);
+    written(&folder(&there), "a", b"NEW").commit().unwrap();
+    let _server = for_pushers_only().serve(folder(&there)).bind(address).unwrap();
+    let result = push.wait();
+    assert!(
+        matches!(&result, Err(TransferError::Call(error)) if matches!(error.failure, Failure::Unknown(_))),
+        "{result:?}"
     );
+    assert_eq!(fs::read(there.path().join("a")).unwrap(), b"NEW");
+}
+
+/// Its time is a whole second, so it has samples on any file system.
+fn with_an_unpacked_file() -> TempDir {
+    let there = crate::turns::with_an_old_file();
+    fs::File::open(there.path().join("a")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    there
+}
+
+fn version_in_the_last_release(path: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+
+    let facts = path.metadata().unwrap();
+    let words = [facts.ino(), facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
+    u64::from_le_bytes(
+        *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes().first_chunk().unwrap(),
+    )
+}
+
+#[test]
+fn a_claim_from_the_last_release_replaces_its_own_version_and_no_other() {
+    let (there, client) = (with_an_unpacked_file(), bind(builder()));
+    let (server, version) = (serve(folder(&there)), version_in_the_last_release(&there.path().join("a")));
+    let request = [&[3][..], &[0; 24], b"\x01\0a", &[0b101], &version.to_le_bytes(), &[0; 16]].concat();
+    let begin = || client.call(server.address(), "lanebreak.transfer", request.clone()).wait();
+    begin().unwrap();
+    fs::write(there.path().join("a"), "later").unwrap();
+    assert!(begin().unwrap_err().to_string().contains("409"));
 }
 
 #[test]
 fn a_file_keeps_the_version_that_the_last_release_gave_it() {
-    use std::os::unix::fs::MetadataExt;
-
-    let there = crate::turns::with_an_old_file();
-    let file = fs::File::open(there.path().join("a")).unwrap();
-    file.set_modified(std::time::UNIX_EPOCH).unwrap();
-    let hash = blake3::hash([file.metadata().unwrap().ino(), 3, 0, 0].map(u64::to_le_bytes).as_flattened());
+    let there = with_an_unpacked_file();
     let version = folder(&there).version("a").unwrap().unwrap();
     assert_eq!(folder(&there).version("a").unwrap(), Some(version));
-    lanebreak_test_support::expect_failure("bug-an-upgrade-supersedes-a-running-push", "has changed", || {
-        assert!(hash.as_bytes().starts_with(&version.0.to_le_bytes()), "it has changed");
-    });
+    lanebreak_test_support::expect_failure(
+        "bug-a-downgrade-supersedes-a-running-push",
+        "has changed",
+        || {
+            assert!(version.0 == version_in_the_last_release(&there.path().join("a")), "it has changed");
+        },
+    );
 }
 
 #[test]
@@ -214,16 +253,62 @@ fn a_push_that_is_resumed_keeps_to_its_server_though_its_name_has_another() {
         let mut push = client.push("two.test:7400", "a", "new");
         crash(server, &gate);
         assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        push.resume();
+        assert!(matches!(push.wait(), Err(TransferError::Silent { peer }) if peer == first));
+        assert!(push.outage() > Some(Duration::ZERO), "the other's answer has ended the outage");
         let _server = builder().serve(own.clone()).bind(first).unwrap();
         push.resume();
         push.wait().unwrap();
-        assert_eq!(own.get("a").xor(other.get("a")).unwrap(), "new");
-        lanebreak_test_support::expect_failure(
-            "bug-a-resumed-push-moves-to-another-server-of-its-name",
-            "has moved",
-            || {
-                assert!(other.get("a").is_none(), "it has moved");
-            },
-        );
+        assert!(own.get("a").unwrap() == "new" && other.get("a").is_none());
+    });
+}
+
+#[test]
+fn a_pull_moves_on_to_another_disk_only_if_that_has_a_replica() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let Some(disk) = crate::disk::Disk::new("truncate -s 32M pool/image && mkfs.ext4 -q pool/image")
+        else {
+            return;
+        };
+        fs::write(disk.path().join("a"), object(10 * MB, 1)).unwrap();
+        for seed in [1, 2] {
+            let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+            fs::write(there.path().join("a"), object(10 * MB, seed)).unwrap();
+            let server =
+                builder().link_gbps(0.01).serve(Folder::open(disk.path()).unwrap()).bind(first).unwrap();
+            let other = builder().serve(folder(&there)).bind(second).unwrap();
+            let mut pull = client.pull("two.test:7400", "a");
+            eventually("the pull moves", || pull.progress().done_bytes > 0);
+            server.close();
+            assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+            pull.resume();
+            let result = pull.wait().or_else(|_| {
+                pull.resume();
+                pull.wait()
+            });
+            match result {
+                Ok(bytes) => assert!(bytes == object(10 * MB, 1), "it took another file"),
+                Err(error) => assert!(seed == 2 && error.to_string().contains("is another"), "{error}"),
+            }
+            other.close();
+        }
+    });
+}
+
+#[test]
+fn a_push_that_is_resumed_moves_on_to_another_server_of_the_same_folder() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+        let server = builder().link_gbps(0.01).serve(folder(&there)).bind(first).unwrap();
+        let _other = builder().serve(folder(&there)).bind(second).unwrap();
+        let mut push = client.push("two.test:7400", "a", object(LENGTH, 1));
+        eventually("the push moves", || push.progress().done_bytes > 0);
+        server.close();
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        push.resume();
+        push.wait().unwrap();
+        assert!(fs::read(there.path().join("a")).unwrap() == object(LENGTH, 1));
     });
 }

@@ -1,0 +1,128 @@
+//! What a served folder rests on. A server may come back before a volume does, and then serves the bare mount point. A push that
+//! went on there would be hidden by the mount, and a pull would take whatever lies under it. So every transfer keeps its [`Ground`].
+//!
+//! The numbers of mounts and devices change at a reboot. A folder's inode and time of birth do not.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags, fstatvfs, openat};
+use serde::{Deserialize, Serialize};
+
+use crate::descriptors::if_any;
+use crate::locality::{FUSE, Mount, kind_of, mount_of};
+use crate::root::Root;
+use crate::source::hash_of;
+
+const EXT4: u32 = 0xef53;
+/// These go with their container, so a new one is no sign that the old one is late.
+const TMPFS_AND_OVERLAY: [u32; 2] = [0x0102_1994, 0x794c_7630];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ground {
+    /// Names one opening of the served folder. The next two mean nothing to another.
+    run: u64,
+    path: u64,
+    mounted: u64,
+    /// How many there are from `/` to the folder, and within it.
+    mounts: usize,
+    /// The top folders of its own mount and of those within it, if any of them can outlast a restart.
+    volumes: Option<u64>,
+    /// The folder itself, and the mounts within it.
+    folder: u64,
+}
+
+impl Ground {
+    /// Of the last folder on `path` that exists, and of any folders `within` that.
+    pub fn of(root: &Root, path: &Path, within: &[PathBuf]) -> io::Result<Self> {
+        let served = root.folder()?;
+        let open =
+            |path: &Path| if_any(served.open_dir(Path::new(".").join(path)).map(|it| it.into_std_file()));
+        let (mut mounts, mut last, mut inner) = (BTreeSet::new(), None, BTreeSet::new());
+        for path in path.ancestors() {
+            let Some(folder) = open(path)? else { continue };
+            let volume = climb(&folder, &mut mounts)?;
+            if last.is_none() {
+                last = if_any(lasting_id(&folder))?.map(|id| (id, volume));
+            }
+        }
+        let outer = mounts.len();
+        for path in within {
+            let Some(folder) = open(path)? else { continue };
+            inner.extend(climb(&folder, &mut mounts)?);
+        }
+        let (folder, volume) = last.ok_or(io::ErrorKind::NotFound)?;
+        let with_inner = |id| lasting_hash(inner.iter().copied().chain(id));
+        Ok(Self {
+            run: root.run,
+            path: hash_of(path),
+            mounted: hash_of(&mounts),
+            mounts: mounts.len(),
+            volumes: (volume.is_some() || !inner.is_empty()).then(|| with_inner(volume)),
+            folder: lasting_hash([with_inner(Some(folder)), (mounts.len() - outer) as u64]),
+        })
+    }
+
+    /// Whether a volume of `earlier` may have gone. A container has as many mounts either way.
+    pub fn lacks_a_volume_of(&self, earlier: &Self) -> bool {
+        let has_another =
+            self.run != earlier.run && earlier.volumes.is_some() && self.volumes != earlier.volumes;
+        !self.is_the_folder_of(earlier)
+            && (self.mounts < earlier.mounts || self.mounts == earlier.mounts && has_another)
+    }
+
+    /// The same for a pull, which may follow a link that is switched to any other volume.
+    pub fn is_bare_after(&self, earlier: &Self) -> bool {
+        self.lacks_a_volume_of(earlier) && (self.run != earlier.run || self.path == earlier.path)
+    }
+
+    pub fn is_the_folder_of(&self, other: &Self) -> bool {
+        self.folder == other.folder
+    }
+
+    /// Whether its server has run throughout, and nothing has been mounted or unmounted.
+    pub fn has_stood_since(&self, earlier: &Self) -> bool {
+        (self.run, self.mounted) == (earlier.run, earlier.mounted)
+    }
+}
+
+/// Adds the mounts from `folder` up to `/`. If its own is new, and can outlast a restart, it gives the ID of the top of that.
+fn climb(folder: &File, mounts: &mut BTreeSet<Mount>) -> io::Result<Option<u64>> {
+    let own = mount_of(folder);
+    if !mounts.insert(own) {
+        return Ok(None);
+    }
+    let open =
+        |path: &Path| Ok(File::from(openat(folder, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?));
+    let place = |path: &Path| open(path).and_then(|it| Ok((mount_of(&it), it.metadata()?.ino())));
+    let (mut path, mut top, mut last) = (PathBuf::from("."), PathBuf::from("."), None);
+    while let Some(next) = if_any(place(&path))?.filter(|next| last.replace(*next) != Some(*next)) {
+        mounts.insert(next.0);
+        if next.0 == own {
+            top.clone_from(&path);
+        }
+        path.push("..");
+    }
+    match kind_of(folder) {
+        Some(kind) if TMPFS_AND_OVERLAY.contains(&kind) => Ok(None),
+        // A daemon may number its inodes anew at each mount.
+        Some(FUSE) => Ok(Some(FUSE.into())),
+        _ => if_any(open(&top).and_then(|top| lasting_id(&top))),
+    }
+}
+
+fn lasting_id(folder: &File) -> io::Result<u64> {
+    let (facts, kind) = (folder.metadata()?, kind_of(folder).unwrap_or_default());
+    let born = facts.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
+    // That of ext4 comes from its UUID. Many others give their device's number.
+    let system = if kind == EXT4 { fstatvfs(folder)?.f_fsid } else { 0 };
+    Ok(lasting_hash([facts.ino(), born.unwrap_or_default().as_nanos() as u64, kind.into(), system]))
+}
+
+/// The same in every build.
+fn lasting_hash(words: impl IntoIterator<Item = u64>) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(words.into_iter().flat_map(u64::to_le_bytes)))
+}
