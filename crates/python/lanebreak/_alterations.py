@@ -28,15 +28,16 @@ class Alterations:
         ]
         self._versions = self._read_versions()
 
-    def are_new(self) -> bool:
-        """Whether there have been any since this was last asked."""
+    def count_new(self) -> int:
+        """How many there have been since this was last asked. Their sum does not depend on when that is."""
         # A tensor that is not known may be a copy, which an engine that offloads has lent its layer.
         changed = {
             key: new for key, new in self._read_versions().items() if self._versions.get(key, new) != new
         }
         loads, self._loads = self._loads, 0
+        changes = sum(abs(new - self._versions[key]) for key, new in changed.items())
         self._versions |= changed
-        return bool(loads or changed)
+        return loads + changes
 
     def _read_versions(self) -> dict[int, int]:
         layers = (layer for each in self._layers if (layer := each()) is not None)

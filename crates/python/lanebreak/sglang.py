@@ -53,7 +53,7 @@ class _Weights:
 
     def look_for_alterations(self) -> None:
         """From the first time that this is called."""
-        if self._alterations.are_new():
+        if self._alterations.count_new():
             self.replace()
 
     @cached_property

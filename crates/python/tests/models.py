@@ -190,6 +190,7 @@ def vllm_config(path="model", hf=(), tag=None, load_format="auto", model=(), **p
     defaults = {
         "kv_transfer_config": Unset(kv_connector="LanebreakConnector", kv_connector_extra_config=extra),
         "parallel_config": Unset(data_parallel_size=1),
+        "compilation_config": Unset(static_forward_context={}),
         **{f"{part}_config": Unset() for part in ["cache", "attention", "device"]},
     }
     return Unset(model_config=model, load_config=Unset(load_format=load_format), **defaults | parts)

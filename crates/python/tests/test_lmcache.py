@@ -19,19 +19,32 @@ lmcache.integration.vllm.lmcache_mp_connector vllm.v1.request""".split()
 
 
 class LMCacheMPConnector:
-    """What LMCache 0.5.7's has of keys."""
+    """What LMCache 0.5.7's has of keys and blocks."""
+
+    hit_tokens = 256
 
     def __init__(self, config, role, kv_cache_config):
         setattr(self, f"{role}_adapter", SimpleNamespace(model_name=config.model_config.model))
         self.request_trackers = {}
 
     def _get_or_create_request_tracker(self, request):
-        tracker = SimpleNamespace(cache_salt=request.cache_salt or "")
+        tracker = SimpleNamespace(cache_salt=request.cache_salt or "", allocated_block_ids=[])
+        tracker.num_lmcache_hit_tokens = tracker.num_scheduled_tokens = 0
         return self.request_trackers.setdefault(request.request_id, tracker)
 
     def get_num_new_matched_tokens(self, request, num_computed_tokens):
-        self._get_or_create_request_tracker(request)
-        return 256, True
+        tracker = self._get_or_create_request_tracker(request)
+        if tracker.allocated_block_ids and tracker.num_lmcache_hit_tokens:
+            tracker.allocated_block_ids, tracker.num_lmcache_hit_tokens = [], 0
+            return 0, False
+        tracker.num_lmcache_hit_tokens = self.hit_tokens
+        return self.hit_tokens, self.hit_tokens > 0
+
+    def stored_after_a_first_step(self, request, tokens):
+        """The blocks, and how many tokens it takes them to hold."""
+        tracker = self.request_trackers[request.request_id]
+        reckoned = tracker.num_scheduled_tokens + tokens + tracker.num_lmcache_hit_tokens
+        return tracker.allocated_block_ids, max(reckoned, tokens)
 
     def build_connector_meta(self, requests):
         salts = [self.request_trackers[request.request_id].cache_salt for request in requests]
@@ -40,7 +53,8 @@ class LMCacheMPConnector:
         )
 
     def update_state_after_alloc(self, request, blocks, num_external_tokens):
-        pass
+        known = self._get_or_create_request_tracker(request).allocated_block_ids
+        known += blocks[len(known) :]
 
     def request_finished(self, request, block_ids):
         """Its workers then report the request as sent, even if they are still loading it."""
@@ -67,7 +81,7 @@ def engine(monkeypatch, engines):
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
 
-    def connector(role, weights, **settings):
+    def connector(role, weights, groups=(), **settings):
         config, core = vllm_config(**settings), new_engine_core()
         if role == "worker":
             engines.vllm(config, model(weights))
@@ -77,7 +91,9 @@ def engine(monkeypatch, engines):
                 return SimpleNamespace(of="the connector that is listed first")
 
         importlib.import_module("lanebreak.vllm._lmcache").MultiConnector = MultiConnector
-        made = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
+        made = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(
+            config, role, Unset(kv_cache_groups=groups)
+        )
         made.core, made.multi = core, MultiConnector()
         return made
 
@@ -349,3 +365,30 @@ def test_lmcache_servers_share_only_what_is_known_to_be_alike(start_cache, caplo
         with pytest.raises(TypeError, match="Sequence"):
             writer.store(set(keys), 100)
     assert ("LanebreakLMCacheConnector" in caplog.text) == (model == "model" and tags == [None, None])
+
+
+@pytest.mark.parametrize("hit_meanwhile", [0, 256])
+def test_the_blocks_of_another_connectors_failed_load_are_forgotten(engine, hit_meanwhile):
+    scheduler, request = engine(), Unset(request_id="r")
+    for scheduler.hit_tokens, blocks in [(0, [1, 2]), (hit_meanwhile, [3, 4])]:
+        assert scheduler.get_num_new_matched_tokens(request, 0) == (0, False)
+        scheduler.update_state_after_alloc(request, blocks, 0)
+    assert scheduler.stored_after_a_first_step(request, 300) == ([3, 4], 300)
+
+
+def test_a_hit_that_was_not_loaded_does_not_count_as_computed(engine):
+    scheduler, request = engine(), Unset(request_id="r")
+    assert scheduler.get_num_new_matched_tokens(request, 0) == (256, True)
+    scheduler.update_state_after_alloc(request, [1, 2], 0)
+    assert scheduler.stored_after_a_first_step(request, 300) == ([1, 2], 300)
+
+
+def test_requests_share_nothing_if_a_prompt_is_attended_both_ways(engine):
+    layers = {"layer": type("PrefixLMAttention", (), {})()}
+    for settings in [
+        {"attention_config": Unset(use_non_causal=True)},
+        {"compilation_config": Unset(static_forward_context=layers)},
+        {"groups": [Unset(kv_cache_specs={"layer": Unset(non_causal=True)}, manager_cls=object)]},
+    ]:
+        scheduler = engine(tag="tag", **settings)
+        assert salt_of(scheduler) != salt_of(scheduler)

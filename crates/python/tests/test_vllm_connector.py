@@ -20,7 +20,8 @@ from lanebreak.vllm._pools import Layer
 
 ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
 vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request
-vllm.v1.engine.core vllm.lora.utils vllm.transformers_utils.repo_utils huggingface_hub""".split()
+vllm.v1.engine.core vllm.lora.utils vllm.transformers_utils.repo_utils huggingface_hub
+vllm.v1.core.sched.scheduler""".split()
 
 
 @pytest.fixture
@@ -49,7 +50,8 @@ def new_engine_core():
     """For the next connector. Each engine has a process, and so a class, of its own."""
 
     class EngineCore:
-        def collective_rpc(self, method, timeout=None):
+        def collective_rpc(self, method, timeout=None, work=lambda: None):
+            work()
             return [method]
 
         def sleep(self, level=1, mode="abort"):
@@ -245,10 +247,37 @@ def test_an_update_that_a_tagged_engine_was_told_of_counts_once(engine, engines)
     other = engine("tag")
     engines.vllm(vllm_config(), module := model())
     updated = engine("tag")
-    for each in [updated, other]:
-        each.core.collective_rpc("reload_weights")
-    module.load_weights([])
+    updated.core.collective_rpc("reload_weights", work=lambda: module.load_weights([]))
+    other.core.collective_rpc("reload_weights")
     assert is_loaded(updated, offer(other))
+
+
+@pytest.mark.parametrize("train", TRAININGS)
+@pytest.mark.parametrize("first_is_told", [False, True])
+def test_tagged_engines_count_updates_that_no_request_came_between(engine, engines, train, first_is_told):
+    def updated(times):
+        engines.vllm(vllm_config(), module := model())
+        tagged = engine("tag")
+        tagged.core.collective_rpc("reload_weights") if first_is_told else train(module)
+        for _ in range(times - 1):
+            train(module)
+        return tagged._weights_for(Unset())
+
+    assert updated(1) != updated(2) == updated(2)
+
+
+def test_a_failed_load_is_recomputed_though_the_connector_has_only_a_copy_of_the_settings(engine):
+    """So it is under `MultiConnector`."""
+
+    class Scheduler:
+        recompute_kv_load_failures = False
+
+        def add_request(self, request):
+            return request
+
+    sys.modules["vllm.v1.core.sched.scheduler"].Scheduler = Scheduler
+    scheduler, _ = Scheduler(), engine()
+    assert scheduler.add_request("any") == "any" and scheduler.recompute_kv_load_failures
 
 
 def test_an_engine_that_discarded_its_weights_to_sleep_neither_gives_nor_loads(engine):

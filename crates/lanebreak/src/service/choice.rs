@@ -189,7 +189,9 @@ impl Choice {
             }
             Rule::Named(ref name) => members.index_of(name).filter(|&index| qualifies(index)),
             Rule::Any => {
-                let two = [draw(members.all.len(), &qualifies)?, draw(members.all.len(), &qualifies)?];
+                let mut generator = fastrand::Rng::with_seed(fastrand::u64(..) ^ self.service.0.salt);
+                let mut draw = || draw(&mut generator, members.all.len(), &qualifies);
+                let two = [draw()?, draw()?];
                 two.into_iter().min_by_key(|&index| Arc::strong_count(&members.all[index].load))
             }
         }
@@ -219,9 +221,9 @@ impl Choice {
 }
 
 /// One of `count` members that qualifies, at random. Only if few do is the one after a gap more likely.
-fn draw(count: usize, qualifies: impl Fn(usize) -> bool) -> Option<usize> {
+fn draw(generator: &mut fastrand::Rng, count: usize, qualifies: impl Fn(usize) -> bool) -> Option<usize> {
     const DRAWS: usize = 4;
-    let random = || fastrand::choice(0..count);
+    let mut random = || generator.choice(0..count);
     let start = random()?;
     let mut tries =
         [start].into_iter().chain(std::iter::from_fn(random).take(DRAWS)).chain(start..count).chain(0..start);

@@ -76,6 +76,8 @@ struct Shared {
     roles: Mutex<Roles>,
     /// The one that has the threads.
     process: Process,
+    /// For its draws, since children of `fork` have the same generator.
+    salt: u64,
     keeper: Keeper,
     /// The thread that follows the source, if waking it makes it ask sooner.
     follower: OnceLock<Thread>,
@@ -169,6 +171,7 @@ impl Service {
         let service = Self(Arc::new(Shared {
             source,
             process: Process::current(),
+            salt: getrandom::u64().expect("the system has a random generator"),
             members,
             changing,
             roles,

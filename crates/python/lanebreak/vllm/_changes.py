@@ -11,7 +11,7 @@ from typing import Any
 
 from .._alterations import Alterations
 from .._log import log
-from .._weights import warn, watch
+from .._weights import warn, watch, wrap
 from ._adapters import Unidentified, adapter_state, digest, download
 
 # The methods of its workers that vLLM calls while it serves, and that leave the weights alone.
@@ -26,9 +26,9 @@ class Changes:
     def __init__(self, tag: str | None) -> None:
         self.era = ""
         """Empty for as long as the engine has the weights that it started with, and then its own."""
-        self.eras = 0
-        """How many have begun."""
-        self._tag, self._alterations, self._is_era_new = tag, Alterations(), False
+        self.count = 0
+        """The same in engines that have had the same updates, and greater after each."""
+        self._tag, self._alterations = tag, Alterations()
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
@@ -36,9 +36,16 @@ class Changes:
     def follow(self, engine_core: type) -> None:
         """Every way in which vLLM gives its workers weights passes these, in the scheduler's process."""
 
-        def called(method: object, *_: object, **__: object) -> None:
-            if method not in _HARMLESS:
-                self.begin_era(f"its workers have run {method!s:.50}")
+        def call(original: Any, core: object, method: object, *more: object, **keywords: object) -> Any:
+            if method in _HARMLESS:
+                return original(core, method, *more, **keywords)
+            self.look_for_alterations()
+            self.begin_era(f"its workers have run {method!s:.50}")
+            try:
+                return original(core, method, *more, **keywords)
+            finally:
+                # An engine whose workers are in other processes cannot count these.
+                self._alterations.count_new()
 
         def adding(lora_request: Any) -> None:
             self.of_adapter(lora_request)
@@ -47,21 +54,18 @@ class Changes:
             if level >= 2:
                 self.begin_era("it has discarded its weights to sleep")
 
-        watch(engine_core, "collective_rpc", called)
+        wrap(engine_core, "collective_rpc", call)
         watch(engine_core, "sleep", sleeping)
         watch(engine_core, "add_lora", adding)
 
-    def begin_era(self, why: str) -> None:
+    def begin_era(self, why: str, changes: int = 1) -> None:
         if not self.era:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
-        self.era, self.eras = secrets.token_hex(16), self.eras + 1
-        self._is_era_new = True
+        self.era, self.count = secrets.token_hex(16), self.count + changes
 
     def look_for_alterations(self) -> None:
-        """Those that came with an era's start are part of it, so that tagged engines count their updates alike."""
-        if self._alterations.are_new() and not self._is_era_new:
-            self.begin_era("other code has altered its model")
-        self._is_era_new = False
+        if changes := self._alterations.count_new():
+            self.begin_era("other code has altered its model", changes)
 
     def has_unknown_weights(self) -> bool:
         """For a worker, whose scheduler may be in another process. It cannot tell an update that a tag vouches for."""

@@ -20,6 +20,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
+from .._weights import wrap
 from ._changes import Changes
 from ._introductions import Introductions
 from ._layout import Layout, check_engine, model_facts, unsupported, weights_of, weights_tag
@@ -44,6 +45,12 @@ class Orders(KVConnectorMetadata):
 @dataclass
 class Placement(KVConnectorHandshakeMetadata):
     host: str
+
+
+def _with_recomputing(original: Any, scheduler: Any, *arguments: object, **keywords: object) -> Any:
+    """`MultiConnector` gives each connector a copy of the settings, which vLLM's scheduler never reads."""
+    scheduler.recompute_kv_load_failures = True
+    return original(scheduler, *arguments, **keywords)
 
 
 class LanebreakConnector(KVConnectorBase_V1):
@@ -71,6 +78,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         self._is_scheduler = role == KVConnectorRole.SCHEDULER
         if self._is_scheduler:
             # Late, since it imports the connectors.
+            from vllm.v1.core.sched.scheduler import Scheduler as EngineScheduler
             from vllm.v1.engine.core import EngineCore
 
             self._changes.follow(EngineCore)
@@ -86,6 +94,7 @@ class LanebreakConnector(KVConnectorBase_V1):
             # vLLM's default is to fail the request, and a default cannot be told from a choice.
             if self._extra.get("recompute", True):
                 transfer.kv_load_failure_policy = "recompute"
+                wrap(EngineScheduler, "add_request", _with_recomputing)
             log.info("kv_load_failure_policy is %r", transfer.kv_load_failure_policy)
         else:
             self._weights = weights_of(vllm_config)
@@ -121,7 +130,7 @@ class LanebreakConnector(KVConnectorBase_V1):
         adapter = self._changes.of_adapter(request.lora_request)
         if adapter is None:
             return secrets.token_hex(16)
-        return adapter + (str(self._changes.eras or "") if weights_tag(self._config) else self._changes.era)
+        return adapter + (str(self._changes.count or "") if weights_tag(self._config) else self._changes.era)
 
     # In each worker.
 

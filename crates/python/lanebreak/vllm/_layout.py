@@ -53,9 +53,7 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
         raise unsupported("bidirectional_kv_xfer")
     if config.kv_transfer_config.kv_connector_extra_config.get("lanebreak", {}).get("without_keys"):
         raise unsupported("without_keys: any client could then have a decoder load and cache KV of its own")
-    # A token's KV then depends on the tokens after it, so that of a prefix is of no use.
-    layers = config.compilation_config.static_forward_context.values()
-    if config.attention_config.use_non_causal or any("PrefixLM" in type(each).__name__ for each in layers):
+    if not is_causal(config, kv_cache_config):
         raise unsupported("non-causal attention")
     groups = block_groups(kv_cache_config)
     for group in groups:
@@ -66,12 +64,21 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
         for spec in group.specs:
             if type(spec).__name__ not in _WHOLE_HISTORIES:
                 raise unsupported(f"layers with a {type(spec).__name__}")
-            if getattr(spec, "non_causal", False):
-                raise unsupported("non-causal attention")
             if spec.tokens_per_state != 1:
                 raise unsupported(f"a compressed KV cache (tokens_per_state={spec.tokens_per_state})")
     if len(groups) != 1:
         raise unsupported(f"a model with {len(groups)} KV cache groups")
+
+
+def is_causal(config: Any, kv_cache_config: Any) -> bool:
+    """If not, a token's KV depends on the tokens after it, so that of a prefix is of no use."""
+    layers = config.compilation_config.static_forward_context.values()
+    specs = (spec for group in block_groups(kv_cache_config) for spec in group.specs)
+    return not (
+        config.attention_config.use_non_causal
+        or any("PrefixLM" in type(each).__name__ for each in layers)
+        or any(getattr(spec, "non_causal", False) for spec in specs)
+    )
 
 
 def model_facts(config: Any) -> Layout:

@@ -9,6 +9,7 @@ in the salt because workers register the name before the handshake.
 import contextlib
 import os
 import secrets
+import sys
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,7 +23,7 @@ from .._weights import digest_of, warn, wrap
 from ..lmcache import with_settings
 from ._adapters import Unidentified, adapter_state
 from ._changes import Changes
-from ._layout import model_facts, source_of, weights_of, weights_tag
+from ._layout import is_causal, model_facts, source_of, weights_of, weights_tag
 from ._versions import has_draft_kv
 
 _OF_THE_CACHE = """cache_dtype kv_cache_dtype_skip_layers kv_cache_layout kv_sharing_fast_prefill block_size
@@ -37,12 +38,13 @@ _OF_DRAFTS = ["method", "quantization"]
 class Identity(KVConnectorHandshakeMetadata):
     name: str
     weights: str
+    is_causal: bool
 
 
 class LanebreakLMCacheConnector(LMCacheMPConnector):
     """It takes the settings of `LMCacheMPConnector`."""
 
-    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None) -> None:
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter = self.scheduler_adapter if role == KVConnectorRole.SCHEDULER else self.worker_adapter
         # LMCache's name is the model's path, and then how context parallelism lays the KV out.
@@ -53,6 +55,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         self._weights = (
             secrets.token_hex(16) if role == KVConnectorRole.SCHEDULER else weights_of(vllm_config)
         )
+        self._is_causal = is_causal(vllm_config, kv_cache_config)
         self._changes = Changes(weights_tag(vllm_config))
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
@@ -84,7 +87,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def get_handshake_metadata(self) -> Identity:
         """Some models change their configuration as they are built, which a scheduler in another process misses."""
-        return Identity(self._adapter.model_name, self._weights)
+        return Identity(self._adapter.model_name, self._weights, self._is_causal)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
         ranks = {rank: getattr(metadata[rank], "lanebreak", metadata[rank]) for rank in sorted(metadata)}
@@ -92,6 +95,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         if not found or found.keys() != ranks.keys():
             return warn(self._source, "vLLM's handshake did not bring the digest of every rank")
         self._adapter.model_name = found[0, 0].name
+        self._is_causal &= all(each.is_causal for each in found.values())
         self._weights = digest_of([(rank, each.weights) for rank, each in found.items()])
 
     def _add_to_handshake(self, original: Any, connector: Any) -> Any:
@@ -102,6 +106,9 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         return metadata
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
+        # vLLM asks again once it has freed a request's blocks. LMCache forgets those only after a hit of its own.
+        if (tracker := self.request_trackers.get(request.request_id)) and tracker.allocated_block_ids:
+            tracker.num_lmcache_hit_tokens = tracker.num_lmcache_hit_tokens or 1
         tokens, is_later = super().get_num_new_matched_tokens(request, num_computed_tokens)
         if tokens and self._is_stale(self.request_trackers[request.request_id].cache_salt):
             return 0, False
@@ -153,13 +160,15 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:
             tracker.cache_salt = self._salt(request)
+            # Leaves vLLM's count of computed tokens to decide. LMCache's own includes hits that were never loaded.
+            tracker.num_scheduled_tokens = -sys.maxsize
         return tracker
 
     def _salt(self, request: Any) -> str:
         own: str = request.cache_salt or ""
         weights = self._weights_with(request.lora_request)
         # Tokens only stand in for embeddings.
-        if weights is None or request.prompt_embeds is not None:
+        if weights is None or request.prompt_embeds is not None or not self._is_causal:
             return _salt_of_nobody()
         self._adapters[weights] = request.lora_request
         return f"{weights}-{digest_of(own)}"

@@ -1,0 +1,25 @@
+# Tagged engines miscounted their updates
+
+Found as: an independent review, engines-5
+
+## How it showed
+
+A trainer had updated a prefill engine twice and its decoder once, with no request in between. They shared KV, and the tokens were neither's (P102).
+
+## Cause
+
+All alterations since the last request counted as one update, and those after an update that vLLM knew of as none.
+
+## Fix
+
+Each call of `load_weights` and each change of a parameter counts, unless it happens within an update that vLLM runs.
+
+## Test
+
+    scripts/test-python -k no_request_came_between
+
+`test_an_update_that_a_tagged_engine_was_told_of_counts_once` now loads within the update, as vLLM does, and not after it.
+
+## Cost
+
+Engines whose trainers split the same update differently stop sharing.
