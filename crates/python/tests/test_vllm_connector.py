@@ -266,6 +266,21 @@ def test_tagged_engines_count_updates_that_no_request_came_between(engine, engin
     assert updated(1) != updated(2) == updated(2)
 
 
+@pytest.mark.parametrize("tag", [None, "tag"])
+def test_a_worker_counts_its_own_updates(load, engines, tag):
+    def fact_after(updates):
+        engines.vllm(vllm_config(), module := model())
+        connector = object.__new__(load("_connector").LanebreakConnector)
+        connector._changes, connector._weights = load("_changes").Changes(tag), "digest"
+        connector._worker = connector._get_connector_metadata = connector._receiving_gpu = MagicMock()
+        for _ in range(updates):
+            module.load_weights([])
+        connector.start_load_kv(None)
+        return str(connector._worker.amend_layout.call_args)
+
+    assert len({fact_after(updates) for updates in [0, 0, 1, 1, 2]}) == (3 if tag else 4)
+
+
 def test_a_failed_load_is_recomputed_though_the_connector_has_only_a_copy_of_the_settings(engine):
     """So it is under `MultiConnector`."""
 

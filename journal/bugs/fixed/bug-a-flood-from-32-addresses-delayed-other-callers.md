@@ -29,4 +29,4 @@ Each cell is one run. In the second and last rows the flood shared the server's 
 
 ## Cost
 
-None was measured. A flood that looks just like a crowd, with a request or two from each of hundreds of addresses, is still served as one.
+None was measured. A flood that looks just like a crowd, with a request or two from each of hundreds of addresses, is still served as one. Nothing tells it from a crowd, and turns would shorten its delay at most threefold.

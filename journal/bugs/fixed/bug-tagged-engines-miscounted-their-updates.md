@@ -8,11 +8,11 @@ A trainer had updated a prefill engine twice and its decoder once, with no reque
 
 ## Cause
 
-All alterations since the last request counted as one update, and those after an update that vLLM knew of as none.
+All alterations since the last request counted as one update, and those after an update that vLLM knew of as none. A tagged worker in a process of its own counted nothing.
 
 ## Fix
 
-Each call of `load_weights` and each change of a parameter counts, unless it happens within an update that vLLM runs.
+Each call of `load_weights` and each change of a parameter counts, unless it happens within an update that vLLM runs. Workers compare counts of their own too.
 
 ## Test
 
@@ -22,4 +22,4 @@ Each call of `load_weights` and each change of a parameter counts, unless it hap
 
 ## Cost
 
-Engines whose trainers split the same update differently stop sharing.
+Engines whose trainers split the same update differently stop sharing. Under LMCache, a tagged engine that has been updated no longer finds even its own KV.

@@ -4,7 +4,7 @@ Found as: an independent review, doors-3 and loads-2
 
 Kind: Wrong answers
 
-Users see: If a call's peer and backup are two addresses of one server, and one address falls silent or the server is paused, the call can run there twice.
+Users see: If a call's peer and backup are two addresses of one server, and one address falls silent or the server is paused or restarts, the call can run there twice.
 
 ## Cause
 
@@ -14,6 +14,8 @@ The caller cannot tell whether the first request arrived. P35 asks that it send 
 
 [The first fix](../fixed/bug-a-hedged-call-ran-twice-on-a-server-with-two-addresses.md) never sent it. A cut then failed every call of 0.7 s, which had all succeeded before. A method with a backup is idempotent, so the second run is the lesser harm.
 Only the server could keep both, by an id in each leg and by sending one answer in two sessions. That was not built.
+Nor was sending the first leg's own packets to the second address. A server answers a session only from the address of its hello, so that an outsider's copy cannot move it.
+`lbgrpc` has such ids, but a server forgets them as it restarts.
 
 ## Test
 

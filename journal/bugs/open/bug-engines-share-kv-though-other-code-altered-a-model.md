@@ -17,7 +17,7 @@ The weights are hashed once, as they load, and nothing tells a connector of such
 ## What was tried
 
 Calls of `load_weights`, and the writes that PyTorch counts, [are now seen](../fixed/bug-engines-shared-kv-after-a-trainer-had-given-one-new-weights.md). Among the latter, those to experts are not, since engines move experts themselves.
-Under LMCache, a worker in a process of its own then stores nothing, but its scheduler goes on loading. With a `weights_tag`, such a worker does not look.
+Under LMCache, a worker in a process of its own then stores nothing, but its scheduler goes on loading.
 
 [The decision on weights](../../decisions/weights-as-loaded.md#what-no-connector-can-see) shows that no connector can see every write: one can be made and undone between any two looks.
 To sample the values would see a lasting one. It was not built: it would wait for the GPU at each step, and weights that are packed for a CPU cannot be read at all.

@@ -26,9 +26,7 @@ class Changes:
     def __init__(self, tag: str | None) -> None:
         self.era = ""
         """Empty for as long as the engine has the weights that it started with, and then its own."""
-        self.count = 0
-        """The same in engines that have had the same updates, and greater after each."""
-        self._tag, self._alterations = tag, Alterations()
+        self._tag, self._alterations, self._count = tag, Alterations(), 0
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
@@ -61,17 +59,16 @@ class Changes:
     def begin_era(self, why: str, changes: int = 1) -> None:
         if not self.era:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
-        self.era, self.count = secrets.token_hex(16), self.count + changes
+        self.era, self._count = secrets.token_hex(16), self._count + changes
 
     def look_for_alterations(self) -> None:
         if changes := self._alterations.count_new():
             self.begin_era("other code has altered its model", changes)
 
-    def has_unknown_weights(self) -> bool:
-        """For a worker, whose scheduler may be in another process. It cannot tell an update that a tag vouches for."""
-        if not (self._tag or self.era):
-            self.look_for_alterations()
-        return bool(self.era)
+    def so_far(self) -> str:
+        """Empty if there are none. A tag vouches that engines get the same ones, but not at the same moment."""
+        self.look_for_alterations()
+        return str(self._count or "") if self._tag else self.era
 
     def of_adapter(self, adapter: Any) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""

@@ -125,12 +125,8 @@ class LanebreakConnector(KVConnectorBase_V1):
         return Orders(self._scheduler.secret, self._scheduler.take_orders())
 
     def _weights_for(self, request: Any) -> str:
-        """A tag vouches that the engines get the same updates, but not at the same moment."""
-        self._changes.look_for_alterations()
-        adapter = self._changes.of_adapter(request.lora_request)
-        if adapter is None:
-            return secrets.token_hex(16)
-        return adapter + (str(self._changes.count or "") if weights_tag(self._config) else self._changes.era)
+        changes, adapter = self._changes.so_far(), self._changes.of_adapter(request.lora_request)
+        return secrets.token_hex(16) if adapter is None else adapter + changes
 
     # In each worker.
 
@@ -167,8 +163,9 @@ class LanebreakConnector(KVConnectorBase_V1):
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         assert self._worker
         step = self._get_connector_metadata()
-        if self._changes.has_unknown_weights():
-            self._worker.amend_layout(_WEIGHTS, f"altered-{self._changes.era}")
+        # Its scheduler may be in another process, and then sees no trainer.
+        if changes := self._changes.so_far():
+            self._worker.amend_layout(_WEIGHTS, f"{self._weights}, altered: {changes}")
         if self._receiving_gpu and any(isinstance(order, Load) for order in step.orders):
             self._receiving_gpu.follow_the_model()
         self._worker.obey(step.secret, step.orders)

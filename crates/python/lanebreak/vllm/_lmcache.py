@@ -148,7 +148,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def wait_for_save(self) -> None:
         """The step that has just run may have loaded an adapter anew."""
-        step, is_altered = self._get_connector_metadata(), self._changes.has_unknown_weights()
+        step, is_altered = self._get_connector_metadata(), self._changes.so_far()
         for store in _stores(step):
             path, state = step.lanebreak_adapters.get(store.cache_salt, (None, None))
             if is_altered or (path and _state_of(path) != state):

@@ -1,0 +1,19 @@
+# The memory of a burst of short messages stays with the process
+
+Found as: an independent review, ledger-5
+
+Kind: Restarts, failover and the rest
+
+Users see: After tens of thousands of short messages at once, an idle process can keep as much memory as they held. It uses that again, but the system does not get it back (P117).
+
+## Cause
+
+Their copies come from `malloc`. They are freed, and glibc keeps the pages.
+
+## What was tried
+
+Nothing was built. [Long messages have mappings of their own](../fixed/bug-an-idle-server-kept-its-small-buffers.md), but a mapping for each short one would use up the process's mappings. `malloc_trim` gives the pages back, but walks the program's whole heap with its locks held.
+
+## Test
+
+    scripts/test-python -k wide_step_of_short
