@@ -8,6 +8,7 @@ use lanebreak_proto::{RoleId, Time};
 
 use crate::express::{Lanes, dialled};
 use crate::names::Checker;
+use crate::roles::{OwnRole, Way};
 use crate::slot::Slot;
 
 pub(crate) struct Found {
@@ -29,10 +30,8 @@ pub(crate) enum RoleFrom {
 pub(crate) enum KeptRole {
     Nothing,
     /// It was a name or a service with no role, and its address is not known yet.
-    Roleless {
-        is_name: bool,
-    },
-    Role(RoleId),
+    Roleless(Way<'static>),
+    Role(OwnRole),
 }
 
 impl Found {
@@ -42,17 +41,18 @@ impl Found {
             is_backup,
             self.lookup.map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
         );
-        let is_by_name = matches!(self.role, RoleFrom::Name(_));
         let role = match self.role {
             RoleFrom::Address => return dialled(self.address),
-            RoleFrom::Name(name) => slot.kept_role().or_else(|| lanes.role_of(&*name)),
-            RoleFrom::Service(Some(role)) => Some(role),
+            RoleFrom::Name(name) => (slot.kept_role().or_else(|| lanes.role_of(&*name)))
+                .map_or_else(|| lanes.role_of_found(self.address, Way::Name(Some(&name))), OwnRole::Given),
+            RoleFrom::Service(Some(role)) => OwnRole::Given(role),
             RoleFrom::Service(None) => {
                 lanes.forget_departed(self.address);
                 slot.kept_role()
+                    .map_or_else(|| lanes.role_of_found(self.address, Way::Service), OwnRole::Given)
             }
         };
-        slot.set_role(is_backup, role.unwrap_or_else(|| lanes.role_of_found(self.address, is_by_name)));
+        slot.set_role(is_backup, role);
         dialled(self.address)
     }
 }

@@ -29,6 +29,7 @@ use crate::express::dialled;
 use crate::found::KeptRole;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
+use crate::roles::{OwnRole, Way};
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
@@ -80,22 +81,22 @@ impl Endpoint {
         let (mut endpoint, lanes) = (self.clone(), self.lanes());
         let (role, otherwise) = match (peer.to_peer(), self.role) {
             (Peer::Service(choice), _) => {
-                (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless { is_name: false })
+                (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless(Way::Service))
             }
             (_, KeptRole::Role(_)) => (None, self.role),
-            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless { is_name: true }),
-            (Peer::Address(address), KeptRole::Roleless { is_name }) => {
-                (Some(lanes.role_of_found(address, is_name)), self.role)
+            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless(Way::Name(None))),
+            (Peer::Address(address), KeptRole::Roleless(way)) => {
+                (None, KeptRole::Role(lanes.role_of_found(address, way)))
             }
             (Peer::Address(address), KeptRole::Nothing) => (lanes.role_of(address), self.role),
         };
-        endpoint.role = role.map_or(otherwise, KeptRole::Role);
+        endpoint.role = role.map(OwnRole::Given).map_or(otherwise, KeptRole::Role);
         endpoint
     }
 
     /// The role that [`in_role_of`](Self::in_role_of) has given it, if any.
     pub fn kept_role(&self) -> Option<RoleId> {
-        if let KeptRole::Role(role) = self.role { Some(role) } else { None }
+        if let KeptRole::Role(role) = self.role { role.id() } else { None }
     }
 
     /// A code for `claim` under each key that the endpoint holds now. Only a holder of that key can make it, so it lets a claim

@@ -24,6 +24,7 @@ use crate::CallError;
 use crate::callbacks::{self, Guarded};
 use crate::departure::Departure;
 use crate::names::Checker;
+use crate::roles::OwnRole;
 use crate::slow_steps::timeline::Timeline;
 use crate::watchdog::{Deadline, Watchdog};
 
@@ -73,11 +74,6 @@ pub(crate) struct Cell {
     kept_role: AtomicCell<OwnRole>,
     pub timeline: Timeline,
 }
-
-/// `None` leaves the role to the address.
-#[derive(Clone, Copy, Default)]
-#[repr(align(8))]
-struct OwnRole(Option<RoleId>);
 
 /// [`Time::NEVER`] for an address that was given as such, which any server may have.
 #[derive(Clone, Copy)]
@@ -236,16 +232,20 @@ impl Cell {
         }
     }
 
-    pub fn keep_role(&self, role: RoleId) {
-        self.roles.iter().chain([&self.kept_role]).for_each(|cell| cell.store(OwnRole(Some(role))));
+    pub fn keep_role(&self, role: OwnRole) {
+        self.roles.iter().chain([&self.kept_role]).for_each(|cell| cell.store(role));
     }
 
     pub fn kept_role(&self) -> Option<RoleId> {
-        self.kept_role.load().0
+        self.kept_role.load().id()
     }
 
-    pub fn set_role(&self, is_backup: bool, role: RoleId) {
-        self.roles[usize::from(is_backup)].store(OwnRole(Some(role)));
+    pub fn role(&self, is_backup: bool) -> OwnRole {
+        self.roles[usize::from(is_backup)].load()
+    }
+
+    pub fn set_role(&self, is_backup: bool, role: OwnRole) {
+        self.roles[usize::from(is_backup)].store(role);
     }
 
     pub fn take_checker(&self, is_backup: bool) -> Option<Checker> {
@@ -420,7 +420,16 @@ impl Ending {
     }
 
     pub fn role(&self, is_backup: bool) -> Option<RoleId> {
-        self.slot.roles[usize::from(is_backup)].load().0
+        self.slot.role(is_backup).id()
+    }
+
+    /// Takes the news that the server lacks the call's key. Returns whether the call goes on with the first key.
+    pub fn gives_up_role(&self, is_backup: bool) -> bool {
+        let is_presumed = matches!(self.slot.role(is_backup), OwnRole::Presumed(_));
+        if is_presumed {
+            self.slot.set_role(is_backup, OwnRole::Rejected);
+        }
+        is_presumed
     }
 
     pub fn slot(&self) -> &Slot {

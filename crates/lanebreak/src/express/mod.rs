@@ -165,6 +165,7 @@ impl ExpressLane {
             watermarks.iter().filter(|_| index >= each).for_each(|it| express.keep_watermarks(it));
             express.ask_before_sending(Ending::may_leave);
             express.ask_for_roles(Ending::role);
+            express.ask_after_rejects(Ending::gives_up_role);
             express.hold_for_lookups(Ending::looked_up_at);
             let state = State::new(
                 express,

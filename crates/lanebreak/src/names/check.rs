@@ -64,6 +64,11 @@ impl Check {
         Ok(found.give_to(&self.slot, self.is_backup, lanes))
     }
 
+    /// The moment at which the server's clock showed `time` less than when the session was opened, or a later one.
+    pub fn before_opening(&self, time: Duration) -> Instant {
+        self.opened_at().checked_sub(time - time / DRIFT_PARTS).unwrap_or(self.opened_at())
+    }
+
     fn opened_at(&self) -> Instant {
         self.partition.lanes().clock.instant(self.held.opened_at)
     }
@@ -96,7 +101,7 @@ impl Occupant {
     /// Takes note of the process that a call is held for.
     pub fn meet(&mut self, check: &Check) -> Arrival {
         let (Held { peer: address, incarnation, tenure, .. }, seen_at) = (check.held, check.opened_at());
-        let claimed = seen_at.checked_sub(tenure - tenure / DRIFT_PARTS).unwrap_or(seen_at);
+        let claimed = check.before_opening(tenure);
         let mut before = self.0.as_mut().filter(|known| known.arrival.address == address);
         if let Some(known) = before.take_if(|known| known.incarnation == incarnation) {
             (known.seen_at, known.arrival.since) =

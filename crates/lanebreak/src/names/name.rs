@@ -113,6 +113,7 @@ impl Name {
     ///
     /// A lookup that it `has_waited` for will do, if the server answered the first hello and was up by then. Else a first call would take two.
     fn check(self: Arc<Self>, mut check: Check, has_waited: bool) {
+        check.partition.lanes().meet_by_name(&self.text, &check);
         let rtt = check.held.prompt_rtt.filter(|_| has_waited);
         check.held.tenure += rtt.map_or(Duration::ZERO, |rtt| rtt + TENURE_STEP);
         let mut state = self.state();

@@ -8,9 +8,10 @@ use std::time::Instant;
 use lanebreak_proto::{Keys, RoleId};
 use rustc_hash::FxHashSet;
 
-use super::claims::{Addressee, Claimant, Claims};
+use super::claims::{Addressee, Claimant, Claims, OwnRole, Way};
 use crate::BindError;
 use crate::express::{Command, Lanes};
+use crate::names::Check;
 
 /// While this is kept, its endpoint [calls some peers as a role](crate::Endpoint::call_as).
 #[must_use = "the peers are called with the first key again once this is dropped"]
@@ -48,9 +49,13 @@ impl RoleGuard {
         self.change(|claims| claims.claim(self.claimant, peers));
     }
 
-    pub(crate) fn set_emptied(&self, is_emptied: bool) {
-        // The partitions need not know.
-        self.change(|claims| (claims.set_emptied(self.claimant, is_emptied), false).1);
+    /// Only calls by name heed this and [`Self::relist`], so the partitions need not know.
+    pub(crate) fn unlist(&self) {
+        self.change(|claims| (claims.unlist(self.claimant, Instant::now()), false).1);
+    }
+
+    pub(crate) fn relist(&self, peers: &[Addressee]) {
+        self.change(|claims| (claims.relist(self.claimant, peers), false).1);
     }
 
     /// Lets all of its peers lapse but the `members`. Returns when to do that again.
@@ -71,9 +76,18 @@ impl Lanes {
     }
 
     /// The role of a call whose name or service has none, and has led to `address`.
-    pub fn role_of_found(&self, address: SocketAddr, is_by_name: bool) -> RoleId {
-        let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, is_by_name));
-        self.keyring.has_claims().then(claimed).flatten().unwrap_or(RoleId::FIRST_KEY)
+    pub fn role_of_found(&self, address: SocketAddr, way: Way<'_>) -> OwnRole {
+        let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, way));
+        self.keyring.has_claims().then(claimed).flatten().unwrap_or(OwnRole::Given(RoleId::FIRST_KEY))
+    }
+
+    /// Learns from a held call by `name` whether its server is still the member that had the address.
+    pub fn meet_by_name(self: &Arc<Self>, name: &Arc<str>, check: &Check) {
+        if self.keyring.has_claims() {
+            let (shown, started_at) =
+                (check.slot.role(check.is_backup), check.before_opening(check.held.age));
+            self.change_claims(|claims| (claims.meet(check.held.peer, name, shown, started_at), false).1);
+        }
     }
 
     /// Learns that `peer` is a member of a service that has no role, so it must not be shown the key of one that it has left.

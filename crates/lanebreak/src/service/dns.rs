@@ -81,7 +81,7 @@ impl Follower {
         let found = found.map_err(Miss::from);
         let mut roles = service.roles();
         if matches!(found, Err(Miss::Denied(_))) {
-            roles.set_emptied(true);
+            roles.unlist();
         }
         roles.admit(found.iter().flatten().copied());
         service.write().end_lookup(found.as_ref().err());

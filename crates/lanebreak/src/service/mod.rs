@@ -224,11 +224,14 @@ impl Service {
 
     /// Takes what the source says. A source that is being rewritten or has half failed lists nobody, so that changes nothing.
     fn hear(&self, answer: Result<Vec<String>, String>) {
-        answer.iter().for_each(|names| self.roles().set_emptied(names.is_empty()));
         let complaint = match answer {
-            Ok(names) if names.is_empty() => Some("it lists no members".into()),
+            Ok(names) if names.is_empty() => {
+                self.roles().unlist();
+                Some("it lists no members".into())
+            }
             Ok(names) => {
                 self.replace(names);
+                self.roles().relist(|| self.addressees());
                 None
             }
             Err(why) => Some(why),

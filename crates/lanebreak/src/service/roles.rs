@@ -24,7 +24,9 @@ impl Roles {
     /// Returns each endpoint's role.
     pub fn add(&mut self, guard: RoleGuard) -> Vec<(Weak<Lanes>, RoleId)> {
         self.guards.retain(|known| known.lanes().strong_count() > 0 && !known.lanes().ptr_eq(guard.lanes()));
-        guard.set_emptied(self.is_emptied);
+        if self.is_emptied {
+            guard.unlist();
+        }
         self.guards.push(guard);
         self.guards.iter().map(|guard| (guard.lanes().clone(), guard.role())).collect()
     }
@@ -33,12 +35,21 @@ impl Roles {
     pub fn admit(&self, peers: impl IntoIterator<Item: Into<Addressee>>) {
         let peers = Vec::from_iter(peers.into_iter().map(Into::into));
         self.guards.iter().for_each(|guard| guard.add(&peers));
+        self.guards.iter().filter(|_| self.is_emptied).for_each(RoleGuard::unlist);
     }
 
-    /// Takes whether the source lists nobody.
-    pub fn set_emptied(&mut self, is_emptied: bool) {
-        self.is_emptied = is_emptied;
-        self.guards.iter().for_each(|guard| guard.set_emptied(is_emptied));
+    /// Learns that the source lists nobody.
+    pub fn unlist(&mut self) {
+        self.is_emptied = true;
+        self.guards.iter().for_each(RoleGuard::unlist);
+    }
+
+    /// Learns that it lists these `members`.
+    pub fn relist(&mut self, members: impl FnOnce() -> Vec<Addressee>) {
+        if std::mem::take(&mut self.is_emptied) {
+            let members = members();
+            self.guards.iter().for_each(|guard| guard.relist(&members));
+        }
     }
 
     /// Lets all addresses lapse but those of the `members`. Returns how long it is until the next does.

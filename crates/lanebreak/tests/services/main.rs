@@ -4,6 +4,7 @@ mod calls;
 mod dns;
 mod files;
 mod forks;
+mod former_members;
 mod keys;
 mod lookups;
 mod name_server;

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use lanebreak::{Endpoint, Handler, Key, Keys, Service, ToPeer};
 
-use crate::name_server::SystemFile;
 use crate::{eventually, silent_peer, who};
 
 /// It holds three roles' keys, and its method `who` answers with the caller's role.
@@ -115,19 +114,6 @@ fn an_address_that_was_given_a_role_keeps_it_whatever_roleless_service_leads_the
 }
 
 #[test]
-fn a_name_does_not_take_the_role_of_a_service_that_has_been_scaled_to_zero() {
-    lanebreak_test_support::in_own_network(|| {
-        let (hosts, caller, server) = (SystemFile::hosts("127.0.0.1 weights kv"), endpoint(), endpoint());
-        let [weights, kv] = ["weights", "kv"].map(|host| format!("{host}:{}", server.address().port()));
-        let weights = Service::dns(&weights).unwrap();
-        weights.call_as(&caller, "weights").unwrap();
-        hosts.write("127.0.0.1 kv");
-        eventually("the name has the first key", || who(&caller, &kv).unwrap() == "admin");
-        assert_eq!(weights.members().len(), 1);
-    });
-}
-
-#[test]
 fn another_name_of_a_member_that_has_just_left_keeps_its_role() {
     let (caller, server) = (endpoint(), endpoint());
     let (kv, name) =
@@ -138,9 +124,5 @@ fn another_name_of_a_member_that_has_just_left_keeps_its_role() {
         .map(|_| (std::thread::sleep(std::time::Duration::from_millis(5)), who(&caller, &name).unwrap()).1);
     let other = role.into_iter().find(|role| role != "kv");
     assert_eq!(who(&caller, server.address()).unwrap(), "kv");
-    lanebreak_test_support::expect_failure(
-        "bug-a-departed-member-is-shown-the-first-key-by-another-name",
-        "admin",
-        || assert_eq!(other, None),
-    );
+    assert_eq!(other, None);
 }

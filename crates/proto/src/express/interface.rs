@@ -161,6 +161,8 @@ pub struct Held {
     pub opened_at: Time,
     /// For how long the server had had its address by then, by its own word.
     pub tenure: Duration,
+    /// And for how long it had run, at least.
+    pub age: Duration,
     /// How long the session's first hello took, if that is the one which was answered.
     pub prompt_rtt: Option<Duration>,
 }

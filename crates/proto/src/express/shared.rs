@@ -32,6 +32,8 @@ pub(super) struct Shared<T> {
     pub looked_up_at: fn(&T, bool) -> Time,
     /// See [`Express::ask_for_roles`](super::Express::ask_for_roles).
     pub role_of: fn(&T, bool) -> Option<RoleId>,
+    /// See [`Express::ask_after_rejects`](super::Express::ask_after_rejects).
+    pub changes_role: fn(&T, bool) -> bool,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,
 }
@@ -50,6 +52,7 @@ impl<T> Shared<T> {
             socket_wait: Duration::ZERO,
             may_leave: |_| true,
             role_of: |_, _| None,
+            changes_role: |_, _| false,
             looked_up_at: |_, _| Time::NEVER,
         }
     }

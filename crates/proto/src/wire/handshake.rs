@@ -74,6 +74,11 @@ impl Welcome {
     pub fn tenure(&self) -> Duration {
         self.succession.tenure().unwrap_or(self.clock.since_last_wrap())
     }
+
+    /// The server has run for at least this long.
+    pub fn age(&self) -> Duration {
+        self.tenure().max(self.clock.since_last_wrap())
+    }
 }
 
 /// What a server knows of the hello's previous session, and what its own successor will know of this one (rule S8).

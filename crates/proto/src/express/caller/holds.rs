@@ -30,6 +30,7 @@ impl<T> Caller<T> {
             incarnation: session.incarnation,
             opened_at: session.opened_at,
             tenure: session.tenure,
+            age: session.age,
             prompt_rtt: session.prompt_rtt,
         }));
         let peer = call.peer;
