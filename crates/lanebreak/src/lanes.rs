@@ -35,9 +35,6 @@ impl Lanes {
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].address, Clock::start());
         settings.config.ports = [address, bulk_address(address)].map(|lane| lane.port());
-        if !address.ip().is_loopback() {
-            settings.config.first_ips = lanebreak_udp::own_ips();
-        }
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;

@@ -18,8 +18,6 @@ const MAX_PARTITIONS: usize = 1 << Route::BITS;
 pub struct Config {
     /// The addresses at which callers reach this endpoint through a relay (rule S7).
     pub aliases: Vec<SocketAddr>,
-    /// The IP addresses that its host had at time zero (rule S10).
-    pub first_ips: Vec<IpAddr>,
     /// The ports at which the express lane and the bulk lane listen, or zeros if the driver does not say.
     pub ports: [u16; 2],
     /// Which of the endpoint's express partitions of one kind this is: under 16.
@@ -46,7 +44,6 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             aliases: Vec::new(),
-            first_ips: Vec::new(),
             ports: [0; 2],
             partition: 0,
             partitions: 1,

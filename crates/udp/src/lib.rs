@@ -26,6 +26,7 @@ mod send;
 mod send_errors;
 mod socket;
 mod sys;
+mod tenures;
 mod unshared;
 mod wait;
 
@@ -35,7 +36,7 @@ pub use ecn::Ecn;
 pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use lasting_file::LastingFile;
-pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, own_ips, source_toward};
+pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, source_toward};
 pub use listener::defer_accept;
 pub use memory::{MemoryNetwork, MemorySocket};
 pub use own_descriptors::read_without_descriptors;
@@ -48,6 +49,7 @@ pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tigh
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
+pub use tenures::Tenures;
 pub use unshared::{Unshared, outside_fork};
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;

@@ -50,8 +50,8 @@ pub fn link_of(local: IpAddr) -> Option<Link> {
 }
 
 /// The addresses that the host's interfaces have now.
-pub fn own_ips() -> Vec<IpAddr> {
-    assigned_addresses().map(|assigned| assigned.ip).collect()
+pub(crate) fn own_ips() -> impl Iterator<Item = IpAddr> {
+    assigned_addresses().map(|assigned| assigned.ip)
 }
 
 /// The name of the interface that has been given the address `local`.

@@ -4,13 +4,15 @@ Found as: an independent review, what is left of once-1, hedges-3, tenants-1, te
 
 Kind: Wrong answers
 
-Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down or takes over half of a call's time, if a floating address passes to a server that had it at its start, or to one of 44806875.
+Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down or takes over half of a call's time, if a route passes to a standby that has had the address all along, and the caller has no session with the server before.
 
 ## Cause
 
 The name is [looked up again](../../decisions/an-address-is-trusted-for-a-process.md), and the resolver says that the new process is the one meant. A restart in place looks just the same, and P161 says that it costs no error.
 
-For a floating address (second-4), a server's tenure is believed when no lookup can tell. `names/check.rs` compares it with when the predecessor's session opened, and not with its last answer. That has had no attempt, and has no test.
+No rule can tell the two apart. In both, the resolver gives the same answer, and a process that the caller has never met welcomes it with the right key. Nothing else reaches the caller, since a server does not know its names.
+
+A standby that has an address on an interface cannot know when the routers began to send it there. [The other floating addresses](../fixed/bug-a-floating-address-led-to-a-stranger.md) are mended.
 
 ## What was tried
 

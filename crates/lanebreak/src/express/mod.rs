@@ -155,6 +155,8 @@ impl ExpressLane {
         let (each, hellos) = (ports.len() / 2, ports.pop().expect("the last is for hellos"));
         let (reserve, identity) = (Reserve::default(), Key::generate());
         let watermarks = crate::watermarks::take_over(hellos.address);
+        // A server that may not follow its host's addresses states no tenure, and serves all the same.
+        let tenures = lanebreak_udp::Tenures::follow().ok().map(Arc::new);
         let partition = |(index, port)| {
             let config =
                 Config { partition: (index % each) as u8, partitions: each, ..settings.config.clone() };
@@ -166,6 +168,9 @@ impl ExpressLane {
             express.ask_before_sending(Ending::may_leave);
             express.ask_for_roles(Ending::role);
             express.ask_after_rejects(Ending::gives_up_role);
+            if let Some(tenures) = tenures.clone() {
+                express.ask_for_tenures(move |ip| tenures.of(ip));
+            }
             express.hold_for_lookups(Ending::looked_up_at);
             let state = State::new(
                 express,

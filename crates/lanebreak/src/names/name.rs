@@ -115,7 +115,9 @@ impl Name {
     fn check(self: Arc<Self>, mut check: Check, has_waited: bool) {
         check.partition.lanes().meet_by_name(&self.text, &check);
         let rtt = check.held.prompt_rtt.filter(|_| has_waited);
-        check.held.tenure += rtt.map_or(Duration::ZERO, |rtt| rtt + TENURE_STEP);
+        if let Some(rtt) = rtt {
+            check.held.tenure = check.held.age + rtt + TENURE_STEP;
+        }
         let mut state = self.state();
         let arrival = state.occupant.meet(&check);
         let is_confirmed =

@@ -187,7 +187,7 @@ fn a_live_member_whose_address_came_late_outlasts_a_denial_of_its_name() {
         let result = who(&caller().fail_fast(), service.any());
         assert_eq!(who(&caller(), "10.9.9.9:7400").unwrap(), "kv");
         lanebreak_test_support::expect_failure(
-            "bug-a-server-at-a-late-address-needs-a-quick-resolver",
+            "bug-a-failing-resolver-shuts-out-a-server-that-may-be-new",
             "not executed",
             || assert_eq!(result.unwrap(), "kv"),
         );

@@ -3,6 +3,7 @@
 mod calls;
 mod dns;
 mod files;
+mod floating_addresses;
 mod forks;
 mod former_members;
 mod keys;

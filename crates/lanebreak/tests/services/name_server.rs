@@ -44,6 +44,8 @@ pub enum Reply {
     Alias(&'static str),
     Code(ResponseCode),
     Silence,
+    /// This address, and from then on a failure.
+    Once(Ipv4Addr),
 }
 
 impl Reply {
@@ -114,7 +116,11 @@ impl NameServer {
                 Reply::Addresses(addresses) if kind == RecordType::A => {
                     message.answers.extend(addresses.into_iter().map(|ip| record(RData::A(ip.into()))));
                 }
-                Reply::Addresses(_) => {}
+                Reply::Once(ip) if kind == RecordType::A => {
+                    message.answers.push(record(RData::A(ip.into())));
+                    self.by_name.lock().unwrap().insert(name.to_ascii(), Reply::Code(ResponseCode::ServFail));
+                }
+                Reply::Addresses(_) | Reply::Once(_) => {}
                 Reply::Alias(target) => {
                     let target = Name::from_ascii(format!("{target}.")).unwrap();
                     message.answers.push(record(RData::CNAME(CNAME(target.clone()))));

@@ -58,7 +58,7 @@ fn close(server: &Endpoint, caller: &Endpoint) {
     caller.ping(caller.address(), "").wait().unwrap();
 }
 
-fn assert_unresolved(caller: &Endpoint, peer: impl Target) {
+pub fn assert_unresolved(caller: &Endpoint, peer: impl Target) {
     let error = who(&caller.fail_fast(), peer).unwrap_err();
     assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Unresolved(_))), "{error}");
 }
@@ -210,6 +210,23 @@ fn a_server_that_restarts_while_the_name_server_fails_is_called_as_soon_as_that_
         [&listed, &found].into_iter().for_each(|member| assert_unresolved(&caller, member));
         names.list([2]);
         assert_eq!(answers(), ["new"; 3]);
+    });
+}
+
+#[test]
+fn the_last_answer_serves_for_a_server_that_restarts_in_place_while_the_name_server_fails() {
+    in_own_network(|| {
+        let (names, old) = (NameServer::start(300), server_at("127.0.0.2:7400", "old"));
+        names.list([2]);
+        let ways = ThreeWays::new();
+        assert!(ways.all_reach("old"));
+        *names.addresses.lock().unwrap() = None;
+        assert!(ways.all_reach("old"));
+        close(&old, &ways.1);
+        let _new = server_at("127.0.0.2:7400", "new");
+        expect_failure("bug-a-failing-resolver-shuts-out-a-server-that-may-be-new", "NotExecuted", || {
+            assert_eq!(ways.answers().map(Result::unwrap), ["new"; 3]);
+        });
     });
 }
 

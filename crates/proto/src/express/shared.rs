@@ -2,6 +2,7 @@
 //! bulk lane.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(super) struct Shared<T> {
     pub role_of: fn(&T, bool) -> Option<RoleId>,
     /// See [`Express::ask_after_rejects`](super::Express::ask_after_rejects).
     pub changes_role: fn(&T, bool) -> bool,
+    /// See [`Express::ask_for_tenures`](super::Express::ask_for_tenures).
+    pub tenure_of: Box<dyn Fn(IpAddr) -> Duration + Send>,
     /// How long packets wait in our socket, while it has a backlog.
     pub socket_wait: Duration,
 }
@@ -52,6 +55,7 @@ impl<T> Shared<T> {
             socket_wait: Duration::ZERO,
             may_leave: |_| true,
             role_of: |_, _| None,
+            tenure_of: Box::new(|_| Duration::ZERO),
             changes_role: |_, _| false,
             looked_up_at: |_, _| Time::NEVER,
         }

@@ -70,12 +70,15 @@ pub(crate) struct Welcome {
 }
 
 impl Welcome {
-    /// The server has had the address for at least this long, by its own word (rule S10). A clock starts with its server.
+    /// The server has had the address for at least this long, by its own word (rule S10).
+    ///
+    /// One that states a watermark instead has the host of the last server there, so its clock stands in.
     pub fn tenure(&self) -> Duration {
-        self.succession.tenure().unwrap_or(self.clock.since_last_wrap())
+        let by_clock = self.succession.watermark().map(|_| self.clock.since_last_wrap());
+        self.succession.tenure().or(by_clock).unwrap_or_default()
     }
 
-    /// The server has run for at least this long.
+    /// The server has run for at least this long, since a clock starts with its server.
     pub fn age(&self) -> Duration {
         self.tenure().max(self.clock.since_last_wrap())
     }

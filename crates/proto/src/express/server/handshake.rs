@@ -63,12 +63,13 @@ impl Server {
             None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
-        // Any other address may have floated here just now.
-        let ip = to.ip().to_canonical();
-        let is_our_own =
-            hello.server == to.into() && (ip.is_loopback() || shared.config.first_ips.contains(&ip));
-        let (channel, tenure) =
-            (&self.sessions[&id].channel, if is_our_own { now - Time(0) } else { Duration::ZERO });
+        let tenure = match to.ip().to_canonical() {
+            // An alias may have been pointed here just now.
+            _ if hello.server != to.into() => Duration::ZERO,
+            ip if ip.is_loopback() => now - Time(0),
+            ip => (shared.tenure_of)(ip),
+        };
+        let channel = &self.sessions[&id].channel;
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
             sent_at: hello.sent_at,
