@@ -6,6 +6,7 @@ use cap_std::fs::{Dir, MetadataExt};
 
 use crate::locality::{has_only_local_locks, is_on_a_local_disk};
 use crate::message::Ticket;
+use crate::pusher::Pusher;
 
 /// Stands for the mount on a local disk. Only one kernel at a time uses that, whatever its host is called.
 const DISK: &str = "disk";
@@ -35,7 +36,15 @@ pub(crate) fn new_id(folder: &Dir) -> io::Result<String> {
     let mount =
         if is_on_a_local_disk(folder) { DISK.into() } else { format!("{:x}", folder.dir_metadata()?.dev()) };
     let first = if mount != DISK && has_only_local_locks(folder) { LOCAL } else { '0' };
-    Ok(format!("{host}.{boot}.{mount}.{first}{:015x}", Ticket::random().0 >> 4))
+    let random = format!("{}{:016x}", Pusher::current().digits(), Ticket::random().0);
+    Ok(format!("{host}.{boot}.{mount}.{first}{random:.15}"))
+}
+
+/// Whether the [current pusher](Pusher::current) may learn what the draft `id` holds.
+pub(crate) fn may_be_read(id: &str) -> bool {
+    parts(id)
+        .and_then(|[.., random]| random.get(1..))
+        .is_some_and(|it| it.starts_with(&Pusher::current().digits()))
 }
 
 /// Who made the draft `id`, as seen by the maker of `own_id`. It is `None` if `id` is not a draft's name.

@@ -27,6 +27,7 @@ use crate::handle::Controls;
 use crate::headway::{Caller, Headway};
 use crate::home::Home;
 use crate::message::{Header, IN_FULL, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
+use crate::pace::Pace;
 use crate::ping::{PING_AFTER, Watch};
 use crate::route::{Location, Route, check_required_name};
 use crate::waiting::{MAX_WAIT, STALLED_AFTER};
@@ -45,6 +46,9 @@ const MAX_ATTEMPTS: usize = 16;
 const MAX_UNSETTLED: usize = 8;
 /// A name that leaves out the address that has just answered so often gives only some of its addresses at a time.
 const MAX_MOVES: usize = 2;
+
+/// Of a folder's manifest, in one call. Every endpoint has room for this.
+pub(crate) const MAX_PART_BYTES: usize = 256 << 10;
 
 /// A call under way.
 pub(crate) type Pending = Pin<Box<dyn Future<Output = Result<Bytes, CallError>>>>;
@@ -225,20 +229,43 @@ impl<'a> Link<'a> {
     }
 
     pub fn ask_of(&mut self, method: &str, request: &[u8]) -> Result<Bytes, AttemptError> {
-        if self.located_at.is_none() {
-            self.locate()?;
-        }
         loop {
-            match self.finish(Box::pin(self.endpoint.call(self.peer, method, request.to_vec())))? {
+            match self.ask_once(method, request.to_vec())? {
                 Reply::Answer(answer) => return Ok(answer),
-                Reply::Later(pause) => {
-                    // Both the request and its answer are short, so a refusal shows that the path is no obstacle.
-                    self.headway.lost_since = None;
-                    self.pause(pause)?
-                }
+                // Both the request and its answer are short, so a refusal shows that the path is no obstacle.
+                Reply::Later(_) => self.headway.lost_since = None,
                 Reply::Lost => {}
             }
         }
+    }
+
+    /// The same for a call that moves a part of something long. Each `request` is told how many bytes to move.
+    pub fn ask_at_pace(
+        &mut self,
+        pace: &mut Pace,
+        method: &str,
+        request: impl Fn(usize) -> Vec<u8>,
+    ) -> Result<Bytes, AttemptError> {
+        loop {
+            let (bytes, began) = (pace.piece_bytes().min(MAX_PART_BYTES as u64), Instant::now());
+            if let Reply::Answer(answer) = self.ask_once(method, request(bytes as usize))? {
+                return self.pause(pace.moved(bytes, began.elapsed())).map(|()| answer);
+            }
+            pace.failed(bytes);
+            pace.back_off(bytes, began.elapsed());
+        }
+    }
+
+    /// It waits for as long as a refusal says.
+    fn ask_once(&mut self, method: &str, request: Vec<u8>) -> Result<Reply, AttemptError> {
+        if self.located_at.is_none() {
+            self.locate()?;
+        }
+        let reply = self.finish(Box::pin(self.endpoint.call(self.peer, method, request)))?;
+        if let Reply::Later(pause) = reply {
+            self.pause(pause)?;
+        }
+        Ok(reply)
     }
 
     pub fn find(&mut self) -> Result<Offer, AttemptError> {

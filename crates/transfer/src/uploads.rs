@@ -10,6 +10,7 @@ use crate::commit::Decision;
 use crate::error::ServerError;
 use crate::fence::Admission;
 use crate::message::{NameHash, Ticket};
+use crate::pusher::Pusher;
 use crate::quota::Permit;
 use crate::sweeper::{FORGET_AFTER, SWEEP_EVERY, Swept};
 use crate::{Draft, lock, try_lock};
@@ -40,6 +41,8 @@ pub(crate) struct Entry {
 pub(crate) struct Upload {
     pub admission: Option<Admission>,
     pub ticket: Ticket,
+    /// Who opened the draft.
+    pub pusher: Pusher,
     pub state: State,
 }
 

@@ -16,7 +16,8 @@ use crate::TransferError;
 use crate::error::AttemptError;
 use crate::ground::Ground;
 use crate::headway::Headway;
-use crate::link::Link;
+use crate::link::{Link, MAX_PART_BYTES};
+use crate::pace::Pace;
 use crate::source::SETTLING_TIME;
 
 /// As in a [`Listing`].
@@ -154,10 +155,15 @@ impl Origin {
 }
 
 fn fetch_manifest(link: &mut Link<'_>, id: ManifestId, bytes: usize) -> Result<Arc<Manifest>, AttemptError> {
-    let mut encoded = Vec::new();
-    for offset in (0..bytes.min(MAX_ENCODED_BYTES)).step_by(wire::MANIFEST_PART_BYTES) {
-        let part = link.ask_of(wire::MANIFEST, &wire::encode(&(id, offset)))?;
-        encoded.extend_from_slice(&part[..part.len().min(wire::MANIFEST_PART_BYTES)]);
+    let (mut encoded, mut pace) = (Vec::new(), Pace::new());
+    while encoded.len() < bytes.min(MAX_ENCODED_BYTES) {
+        let part = link.ask_at_pace(&mut pace, wire::MANIFEST, |bytes| {
+            wire::encode(&(id, encoded.len(), bytes)).into()
+        })?;
+        if part.is_empty() {
+            break;
+        }
+        encoded.extend_from_slice(&part[..part.len().min(MAX_PART_BYTES)]);
     }
     match Manifest::decode(encoded.into()) {
         Ok(manifest) if manifest.id == id => Ok(manifest.into()),

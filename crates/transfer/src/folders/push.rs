@@ -18,7 +18,7 @@ use super::parallel::{self, Stop};
 use super::survey::{Survey, SurveyError};
 use super::tree::Tree;
 use super::window::Window;
-use super::wire::{self, MANIFEST_PART_BYTES, PUSH, Push, Stage};
+use super::wire::{self, PUSH, Push, Stage};
 use crate::buffers::Buffers;
 use crate::descriptors::patiently;
 use crate::error::AttemptError;
@@ -26,7 +26,7 @@ use crate::headway::Headway;
 use crate::home::Tether;
 use crate::link::Link;
 use crate::message::Ticket;
-use crate::pace::Backoff;
+use crate::pace::{Backoff, Pace};
 use crate::place::working_directory;
 use crate::withdrawal::LastCommit;
 use crate::{Progress, TransferError, lock};
@@ -137,9 +137,8 @@ fn attempt(
 ) -> Result<(), AttemptError> {
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
     let (name, manifest_bytes) = (link.name.trim_end_matches('/'), manifest.encoded.len());
-    let ask = |link: &mut Link<'_>, push: Push<'_>, data: &[u8]| {
-        wire::ask(link, PUSH, &[&*wire::encode(&(ticket, push)), data].concat())
-    };
+    let ask = |link: &mut Link<'_>| wire::ask(link, PUSH, &wire::encode(&(ticket, Push::Status)));
+    let mut pace = Pace::new();
     let (mut stage, mut first_held, (headway, backoff, begun)) =
         (Stage::Manifest(0), None, Default::default());
     let flow = Mutex::new(Flow { headway, window: Window::new(PIECES_AT_ONCE), backoff, begun });
@@ -151,11 +150,11 @@ fn attempt(
         stage = match stage {
             Stage::Manifest(offset) => {
                 let rest = manifest.encoded.get(offset..).unwrap_or_default();
-                let stage = ask(
-                    link,
-                    Push::Manifest { name, manifest_bytes, offset },
-                    &rest[..rest.len().min(MANIFEST_PART_BYTES)],
-                );
+                let header = wire::encode(&(ticket, Push::Manifest { name, manifest_bytes, offset }));
+                let request = |bytes| [&header, &rest[..rest.len().min(bytes)]].concat();
+                let stage = link
+                    .ask_at_pace(&mut pace, PUSH, request)
+                    .and_then(|answer| wire::decode_answer(link, &answer));
                 if offset == 0 {
                     link.vouch_for(stage).and_then(|stage| tether.check(link).map(|_| stage))?
                 } else {
@@ -164,12 +163,12 @@ fn attempt(
             }
             Stage::Working => {
                 lock(&flow).headway.on_wait(link.caller())?;
-                ask(link, Push::Status, &[])?
+                ask(link)?
             }
             Stage::Wants { parts, held_bytes } => {
                 note(held_bytes);
                 link.at_disk(|link| put(link, (ticket, tree, manifest), &parts, &flow))??;
-                ask(link, Push::Status, &[])?
+                ask(link)?
             }
             Stage::Synced => {
                 confirm(link)?;

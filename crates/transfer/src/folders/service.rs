@@ -7,8 +7,9 @@ use lanebreak::{Handler, Request};
 use super::catalog::Catalog;
 use super::holder::{self, for_pullers};
 use super::intake::Intake;
-use super::wire::{self, JOIN, LIST, MANIFEST, MANIFEST_PART_BYTES, OF_THE_SOURCE};
+use super::wire::{self, JOIN, LIST, MANIFEST, OF_THE_SOURCE};
 use crate::error::ServerError;
+use crate::link::MAX_PART_BYTES;
 use crate::quota::Quota;
 use crate::service::{PUSH, answering};
 
@@ -36,10 +37,11 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
     };
     let described = catalog.clone();
     let manifest = move |request: &Request| {
-        let ((id, offset), _) = wire::decode(request.body())?;
+        let ((id, offset), rest) = wire::decode(request.body())?;
+        let bytes = wire::decode(rest).map_or(MAX_PART_BYTES, |(bytes, _)| MAX_PART_BYTES.min(bytes));
         let encoded = described.find(id).ok_or(ServerError::Stale)?.holder.manifest.encoded.clone();
         let start = encoded.len().min(offset);
-        Ok(encoded.slice(start..encoded.len().min(start + MANIFEST_PART_BYTES)))
+        Ok(encoded.slice(start..encoded.len().min(start + bytes)))
     };
     let joined = catalog.clone();
     let join = move |request: &Request| {

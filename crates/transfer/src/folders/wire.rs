@@ -15,15 +15,13 @@ pub(super) use crate::message::{decode, encode};
 
 /// A [`List`] in, and a [`Listing`] and any [`Details`] out.
 pub const LIST: &str = "lanebreak.folder.list";
-/// A manifest's id and an offset in, and up to [`MANIFEST_PART_BYTES`] of the manifest out.
+/// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
 /// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out, and then perhaps whether
 /// the folder seems to have changed.
 pub const JOIN: &str = "lanebreak.folder.join";
 /// A push's ticket and a [`Push`] in, and its [`Stage`] out.
 pub const PUSH: &str = "lanebreak.folder.push";
-
-pub const MANIFEST_PART_BYTES: usize = 256 << 10;
 
 /// How pieces are had from one kind of host.
 #[derive(Clone, Copy)]

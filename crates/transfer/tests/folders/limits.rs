@@ -109,3 +109,15 @@ fn a_push_goes_on_from_the_slice_that_was_lost() {
     assert!(server.has("copy", &contents(&client.path("model"))));
     assert!(lengths.try_iter().sum::<usize>() < MIB * 3 / 2, "the first two were sent again");
 }
+
+#[test]
+fn a_manifest_gets_through_a_link_that_takes_longer_than_a_call_over_it() {
+    let (client, server) = (Host::client(), Host::server(builder().link_gbps(0.0008)));
+    (0..1_500).for_each(|number| write(client.path(&format!("model/{number:0200}")), 0));
+    let limit = Duration::from_secs(100);
+    let mut push = client.push(&server, "model", "model");
+    lanebreak::block_for(std::pin::Pin::new(&mut push), limit).expect("the push is still running").unwrap();
+    let mut pull = client.pull(&server, "model", "copy");
+    lanebreak::block_for(std::pin::Pin::new(&mut pull), limit).expect("the pull is still running").unwrap();
+    assert!(client.has("copy", &contents(&client.path("model"))));
+}

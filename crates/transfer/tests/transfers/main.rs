@@ -18,6 +18,7 @@ mod remote_file;
 mod restarts;
 mod rights;
 mod rivals;
+mod roles;
 mod shared_folders;
 mod turns;
 
