@@ -9,14 +9,17 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use cap_std::fs::Dir;
 use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::if_any;
 use crate::locality::{FUSE, Mount, kind_of, mount_of};
-use crate::root::Root;
+use crate::root::{Root, real_path};
 use crate::source::hash_of;
 
+pub(crate) const UNMOUNTED: &str =
+    "a volume on its path is no longer mounted, or is another; if that is intended, start again";
 const EXT4: u32 = 0xef53;
 /// These go with their container, so a new one is no sign that the old one is late.
 const TMPFS_AND_OVERLAY: [u32; 2] = [0x0102_1994, 0x794c_7630];
@@ -38,9 +41,18 @@ pub(crate) struct Ground {
 impl Ground {
     /// Of the last folder on `path` that exists, and of any folders `within` that.
     pub fn of(root: &Root, path: &Path, within: &[PathBuf]) -> io::Result<Self> {
-        let served = root.folder()?;
+        Self::below(root.folder()?, path, within).map(|ground| Self { run: root.run, ..ground })
+    }
+
+    /// Of a folder that this process pulls into.
+    pub fn of_local(folder: &Dir) -> io::Result<Self> {
+        let path = hash_of(real_path(folder).ok());
+        Self::below(folder, "".as_ref(), &[]).map(|ground| Self { path, ..ground })
+    }
+
+    fn below(base: &Dir, path: &Path, within: &[PathBuf]) -> io::Result<Self> {
         let open =
-            |path: &Path| if_any(served.open_dir(Path::new(".").join(path)).map(|it| it.into_std_file()));
+            |path: &Path| if_any(base.open_dir(Path::new(".").join(path)).map(|it| it.into_std_file()));
         let (mut mounts, mut last, mut inner) = (BTreeSet::new(), None, BTreeSet::new());
         for path in path.ancestors() {
             let Some(folder) = open(path)? else { continue };
@@ -57,7 +69,7 @@ impl Ground {
         let (folder, volume) = last.ok_or(io::ErrorKind::NotFound)?;
         let with_inner = |id| lasting_hash(inner.iter().copied().chain(id));
         Ok(Self {
-            run: root.run,
+            run: 0,
             path: hash_of(path),
             mounted: hash_of(&mounts),
             mounts: mounts.len(),

@@ -233,7 +233,8 @@ impl<T: Send + 'static> Job<T> {
         if matches!(result, Err(TransferError::Silent { .. })) {
             self.controls.silences.fetch_add(1, SeqCst);
         }
-        self.controls.outage.on_end_of_run(result.as_ref().err());
+        let done_bytes = self.controls.progress().done_bytes;
+        let result = self.controls.outage.on_end_of_run(result, done_bytes);
         let result = result.map_err(|error| match error {
             TransferError::Cancelled if self.controls.commits_not_withdrawn.load(SeqCst) > 0 => {
                 let peer = self.route.last().map(|last| last.peer);

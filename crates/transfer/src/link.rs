@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
+use crate::attempts::Attempts;
 use crate::commit::Decision;
 use crate::divided::Window;
 use crate::drains::Drains;
@@ -30,7 +31,7 @@ use crate::message::{Header, IN_FULL, MAX_NAME_BYTES, METHOD, Offer, Ticket, Ver
 use crate::pace::Pace;
 use crate::ping::{PING_AFTER, Watch};
 use crate::route::{Location, Route, check_required_name};
-use crate::waiting::{MAX_WAIT, STALLED_AFTER};
+use crate::waiting::MAX_WAIT;
 use crate::watchdog::{Duty, Watchdog};
 use crate::{TransferError, lock};
 
@@ -39,9 +40,6 @@ use crate::{TransferError, lock};
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// How long to wait when the peer gives no hint.
 pub(crate) const PAUSE: Duration = Duration::from_millis(50);
-/// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
-/// [`STALLED_AFTER`] too.
-const MAX_ATTEMPTS: usize = 16;
 /// A pull ends after so many versions that have not settled. A file that grows would take each attempt further, for ever.
 const MAX_UNSETTLED: usize = 8;
 /// A name that leaves out the address that has just answered so often gives only some of its addresses at a time.
@@ -87,8 +85,7 @@ pub(crate) struct Link<'a> {
     pub watchdog: Option<Arc<Watchdog>>,
     pub watch: Watch,
     headway: Headway,
-    /// When an attempt last got further than any before it.
-    furthest_at: Instant,
+    attempts: Attempts,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
     drains: Drains,
@@ -129,7 +126,7 @@ impl<'a> Link<'a> {
             waker,
             watchdog: None,
             headway: Headway::default(),
-            furthest_at: Instant::now(),
+            attempts: Attempts::default(),
             storeless_since: None,
             drains: Drains::default(),
         })
@@ -141,9 +138,9 @@ impl<'a> Link<'a> {
         in_vain: TransferError,
         mut attempt: impl FnMut(&mut Self) -> Result<T, AttemptError>,
     ) -> Result<T, TransferError> {
-        let (mut furthest_bytes, mut attempts, mut shortage) = (0, 0, None);
-        while attempts < MAX_ATTEMPTS || self.furthest_at.elapsed() < STALLED_AFTER {
-            let paused = if attempts < MAX_ATTEMPTS { Ok(()) } else { self.pause(PAUSE) };
+        let mut shortage = None;
+        while !self.attempts.are_spent() {
+            let paused = if self.attempts.are_many() { self.pause(PAUSE) } else { Ok(()) };
             match paused.and_then(|()| attempt(self)) {
                 Ok(output) => return Ok(output),
                 Err(AttemptError::Failed(error)) => return Err(error),
@@ -153,11 +150,7 @@ impl<'a> Link<'a> {
                 }
                 Err(AttemptError::Short(error)) => shortage = Some(error),
             }
-            attempts += 1;
-            let done_bytes = self.controls.progress().done_bytes;
-            if done_bytes > furthest_bytes {
-                (furthest_bytes, attempts, self.furthest_at) = (done_bytes, 0, Instant::now());
-            }
+            self.attempts.on_failure(self.controls.progress().done_bytes);
         }
         Err(shortage.map_or(in_vain, TransferError::Local))
     }
@@ -381,10 +374,7 @@ impl<'a> Link<'a> {
     }
 
     pub fn unmounted(&self) -> AttemptError {
-        self.refused(
-            "a volume on its path is no longer mounted, or is another; if that is intended, start again"
-                .into(),
-        )
+        self.refused(crate::ground::UNMOUNTED.into())
     }
 
     /// Sleeps until `poll` is ready, while it watches the peer and the application.

@@ -3,8 +3,10 @@ use std::net::UdpSocket;
 use lanebreak::{Handler, Key};
 
 use super::*;
+use crate::attempts::MAX_ATTEMPTS;
 use crate::drains::{LONGEST_GAP_IN_A_DRAIN, MAX_DRAINS, RESTART_GRACE};
 use crate::ping::PING_TIMEOUT;
+use crate::waiting::STALLED_AFTER;
 
 fn endpoint(key: &Key) -> Endpoint {
     Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap()
@@ -97,7 +99,7 @@ fn attempts(done_bytes: impl Fn(u64) -> u64, each_takes: Duration) -> u64 {
     let result = link.persist(TransferError::Changed, |link| {
         attempts += 1;
         link.controls.progress().done_bytes = done_bytes(attempts);
-        link.furthest_at -= each_takes;
+        link.attempts.furthest_at -= each_takes;
         if attempts < 100 { Err(AttemptError::Stale) } else { Ok(()) }
     });
     assert_eq!(result.is_ok(), attempts == 100);
@@ -144,7 +146,7 @@ fn a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are()
 fn attempts_that_fail_for_want_of_descriptors_end_with_that_error() {
     let (endpoint, controls) = (endpoint(&Key::generate()), Controls::default());
     let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
-    link.furthest_at -= STALLED_AFTER;
+    link.attempts.furthest_at -= STALLED_AFTER;
     let shortage = || AttemptError::of_draft(io::Error::from_raw_os_error(libc::EMFILE));
     let error = link.persist(TransferError::Changed, |_| Err::<(), _>(shortage())).unwrap_err();
     assert!(error.to_string().contains("Too many open files"), "{error}");

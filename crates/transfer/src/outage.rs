@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use crate::attempts::Attempts;
 use crate::{TransferError, lock};
 
 #[derive(Default)]
@@ -17,6 +18,8 @@ pub(crate) struct Outage {
     /// Whether a ping has been answered in this run, or refused.
     pub was_heard: Arc<AtomicBool>,
     has_ever_been_there: AtomicBool,
+    /// The outages that have ended.
+    returns: Mutex<Attempts>,
     /// From the end of the first run of the present outage to the end of the last.
     span: Mutex<Option<Range<Instant>>>,
 }
@@ -27,15 +30,37 @@ impl Outage {
         self.was_served.store(true, SeqCst);
     }
 
-    pub fn on_end_of_run(&self, error: Option<&TransferError>) {
+    /// Gives the run's result. A peer that has often come back in vain is no longer just away.
+    pub fn on_end_of_run<T>(
+        &self,
+        result: Result<T, TransferError>,
+        done_bytes: u64,
+    ) -> Result<T, TransferError> {
         // A peer that stays drained is heard for ever.
         let was_heard =
-            self.was_heard.swap(false, SeqCst) && matches!(error, Some(TransferError::Silent { .. }));
+            self.was_heard.swap(false, SeqCst) && matches!(result, Err(TransferError::Silent { .. }));
         let was_there = self.was_served.swap(false, SeqCst) || was_heard;
         self.has_ever_been_there.fetch_or(was_there, SeqCst);
+        let result = result.map_err(|error| match error {
+            TransferError::Silent { peer } if was_there && self.is_in_vain(done_bytes) => {
+                TransferError::Restarting { peer }
+            }
+            error => error,
+        });
         let (mut span, now) = (lock(&self.span), Instant::now());
         let began = span.take().filter(|_| !was_there).map_or(now, |span| span.start);
-        *span = error.is_some_and(TransferError::is_an_outage).then_some(began..now);
+        *span = result.as_ref().is_err_and(TransferError::is_an_outage).then_some(began..now);
+        result
+    }
+
+    fn is_in_vain(&self, done_bytes: u64) -> bool {
+        let mut returns = lock(&self.returns);
+        returns.on_failure(done_bytes);
+        let are_spent = returns.are_spent();
+        if are_spent {
+            *returns = Attempts::default();
+        }
+        are_spent
     }
 
     pub fn length(&self) -> Option<Duration> {

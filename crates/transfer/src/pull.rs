@@ -31,6 +31,10 @@ pub(crate) fn run<D: Destination>(
         unsettled_files.extend(object.unsettled.map(|it| it.file));
         unsettled_files.dedup();
         let unsettled = object.unsettled.filter(|_| unsettled_files.len() <= MAX_UNSETTLED_FILES);
+        if unsettled.is_some() {
+            // After this, a write through a map shows.
+            link.ask(&link.header(Verb::HashObject, object.ticket, 0..object.bytes.min(1)))?;
+        }
         let settles_at = unsettled.map(|it| Instant::now() + it.time_left.min(SETTLING_TIME));
         let draft = loop {
             let destination = &mut *destination;

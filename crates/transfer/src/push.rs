@@ -20,6 +20,7 @@ const MAX_READINGS: usize = 8;
 
 pub(crate) struct Push {
     source: Source,
+    settles_at: Option<Instant>,
     claim: Option<Claim>,
     /// The versions that its commits were to make. Only a role that may not compare objects needs them.
     sealed: Vec<Version>,
@@ -31,6 +32,7 @@ impl Push {
     pub fn new(source: Source) -> Self {
         Self {
             source,
+            settles_at: None,
             claim: None,
             sealed: Vec::new(),
             last_commit: LastCommit::default(),
@@ -50,6 +52,10 @@ impl Push {
                 draft => draft?,
             };
             let may_pull = self.tether.check(link)?.is_none_or(|home| home.may_pull);
+            if self.settles_at.is_none() && self.source.settles_at().is_some() {
+                link.at_disk(|_| self.source.hash(&(0..self.source.length.min(1))))??;
+                self.settles_at = self.source.settles_at();
+            }
             let fill =
                 || FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
             pass::run(link, fill(), self.source.length, draft.bytes)?;
@@ -60,7 +66,7 @@ impl Push {
                 // No piece has shown whether the file has changed.
                 self.source.hash(&(0..0))?;
             }
-            if let Some(at) = self.source.settles_at() {
+            if let Some(at) = self.settles_at {
                 link.pause(at.saturating_duration_since(Instant::now()))?;
                 link.at_disk(|_| self.source.check_unwritten())??;
             }

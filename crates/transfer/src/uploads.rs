@@ -55,6 +55,8 @@ pub(crate) enum State {
         length: u64,
         _permit: Permit,
     },
+    /// The disk is full. The draft is closed, so that it can make way, and every piece on its way is told why.
+    Full(ServerError),
     /// Kept so that a commit whose response was lost can be asked for again.
     Committed(Result<(), ServerError>),
 }

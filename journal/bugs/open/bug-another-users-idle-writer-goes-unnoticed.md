@@ -18,7 +18,7 @@ So an idle writer's file looks just like a finished one.
 ## What was tried
 
 [Such a file must now be left alone for five seconds](../fixed/bug-a-half-written-file-of-another-user-was-confirmed.md). Any such time can be outlasted, and refusing all these files would refuse the usual case.
-The wait is shorter by as much as a file server's clock is behind, and does not see writes that another host still has in its cache. A pull whose object has been replaced twice does not wait for the third.
+The wait is shorter by as much as a file server's clock is behind, and does not see writes that another host still has in its cache. Nor does it see writes through a map to pages that have stayed dirty for over 35 s. A pull whose object has been replaced twice does not wait for the third.
 
 ## Why no fix is possible
 

@@ -49,7 +49,7 @@ pub struct Draft {
 impl Draft {
     /// Makes a draft with all that an earlier attempt left and, if `may_reuse`, that the drafts and folders beside it have.
     pub fn open(place: Place, manifest: Arc<Manifest>, may_reuse: bool, stop: Stop<'_>) -> io::Result<Self> {
-        let parent = place.fresh_folder()?;
+        let parent = place.folder_for_a_draft()?;
         if is_taken(&place, &parent)? {
             return Self::in_place(place, parent, manifest, may_reuse, stop);
         }

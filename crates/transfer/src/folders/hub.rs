@@ -5,13 +5,13 @@
 //! and only to a file. So nothing of that store is given away but the model's own blobs.
 
 use std::io;
-use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use cap_std::fs::{Dir, File, OpenOptions};
 
 use super::tree::Tree;
 use crate::descriptors::if_any;
+use crate::root::real_path;
 
 pub const SNAPSHOTS: &str = "snapshots";
 const BLOBS: &str = "blobs";
@@ -48,8 +48,4 @@ pub fn open_shared_blob(
     };
     let blob = shared.open_with(name, options)?;
     Ok(blob.metadata()?.is_file().then_some(blob))
-}
-
-fn real_path(folder: &Dir) -> io::Result<PathBuf> {
-    std::fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()))
 }

@@ -140,6 +140,9 @@ impl Origin {
             let details = wire::decode::<Details>(rest).unwrap_or_default().0;
             if self.server != Some(details.server) {
                 self.server = Some(link.vouch_for(Ok(details.server))?);
+                if survey.is_some() {
+                    return Err(AttemptError::Stale);
+                }
             }
             self.resolved =
                 if let Listing::Ready { name, .. } = &listing { name.clone() } else { details.name.clone() };

@@ -143,10 +143,6 @@ impl Tree {
                     false => keeps_leases.store(false, Relaxed),
                 }
             }
-            if let Some(at) = source.settles_at() {
-                let mut latest = lock(&settles_at);
-                *latest = latest.max(Some(at));
-            }
             lock(&versions)[task] = (source.ticket(), source.has_own_times());
             let Some(hashes) = hashes else { return Ok(()) };
             for (number, block) in blocks {
@@ -154,6 +150,10 @@ impl Tree {
                     .hash(&(block.offset..block.offset + u64::from(block.length)))
                     .map_err(naming(path))?;
                 lock(hashes)[*number].copy_from_slice(&hash);
+            }
+            if let Some(at) = source.settles_at() {
+                let mut latest = lock(&settles_at);
+                *latest = latest.max(Some(at));
             }
             Ok(())
         })?;

@@ -206,3 +206,18 @@ fn a_pull_asks_a_draining_source_as_often_as_a_files_pull_does() {
     let result = lanebreak::block_for(std::pin::Pin::new(&mut pull), Duration::from_secs(20));
     assert!(result.expect("it is still waiting").unwrap_err().to_string().contains("shutting down"));
 }
+
+#[test]
+fn a_pull_ends_if_its_server_always_restarts_before_its_survey_has_ended() {
+    let (client, server) = (Host::client(), Host::server(builder()));
+    let runs = std::sync::atomic::AtomicU64::new(0);
+    let pending = move |_| {
+        let details = (runs.fetch_add(1, std::sync::atomic::Ordering::SeqCst), [0_u8; 6]);
+        std::thread::sleep(Duration::from_millis(100));
+        Ok(postcard::to_vec(&([0_u8, 1], details)).unwrap().into())
+    };
+    server.endpoint.handle("lanebreak.folder.list", lanebreak::Handler::blocking(pending));
+    let mut pull = client.pull(&server, "model", "copy");
+    let result = lanebreak::block_for(std::pin::Pin::new(&mut pull), Duration::from_secs(60));
+    assert!(matches!(result, Some(Err(TransferError::Changed))), "{result:?}");
+}

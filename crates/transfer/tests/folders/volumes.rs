@@ -234,3 +234,28 @@ fn an_image_with_the_last_ones_inodes_lengths_and_times_is_a_new_version() {
         }
     });
 }
+
+#[test]
+fn no_pull_goes_on_without_the_volume_that_it_was_writing_to() {
+    fn fails_without<T: Send + 'static>(client: &Host, mut pull: Transfer<T>) {
+        has_begun(&pull);
+        pull.cancel();
+        assert!(pull.wait().is_err() && sh(client.root.path(), "umount -l models"));
+        pull.resume();
+        assert!(pull.wait().is_err_and(|error| error.to_string().contains("no longer mounted")));
+        assert!(sh(client.root.path(), "mount --bind volume models"));
+        pull.resume();
+        finish(pull).unwrap();
+    }
+    in_own_network(|| {
+        let (client, server) = (Host::client(), Host::slow_server());
+        write(server.path("file"), 24 * MIB);
+        assert!(sh(client.root.path(), "mkdir volume models && mount --bind volume models"));
+        fails_without(&client, client.pull(&server, "model", "models/copy"));
+        fails_without(
+            &client,
+            client.endpoint.pull_to_file(server.endpoint.address(), "file", client.path("models/file")),
+        );
+        assert_eq!(names(&client.path("volume")), ["copy", "file"]);
+    });
+}

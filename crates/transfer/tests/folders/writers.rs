@@ -18,7 +18,7 @@ fn with_another_users_writer(test: impl FnOnce(&Host, &fs::File)) {
         let root = TempDir::new_in("/var/tmp").unwrap();
         fs::set_permissions(&root, fs::Permissions::from_mode(0o777)).unwrap();
         fs::create_dir(root.path().join("model")).unwrap();
-        let writer = fs::File::create(root.path().join("model/shard")).unwrap();
+        let writer = fs::File::create_new(root.path().join("model/shard")).unwrap();
         (0..200).for_each(|number| write(root.path().join(format!("spare-{number}")), 0));
         let spares = fs::read_dir(&root).unwrap().map(|entry| entry.unwrap().path());
         spares.for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(0o777)).unwrap());
@@ -135,5 +135,22 @@ fn a_puller_from_before_files_had_to_settle_is_still_told_to_read_twice() {
         let offer =
             server.endpoint.call(server.endpoint.address(), "lanebreak.transfer", find).wait().unwrap();
         assert_eq!(offer[16..], [1]);
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_writer_through_a_map_shows_though_its_pages_were_dirty_long_before() {
+    with_another_users_writer(|server, writer| {
+        writer.set_len(8).unwrap();
+        // SAFETY: nobody shortens the file.
+        let mut map = unsafe { memmap2::MmapMut::map_mut(writer) }.unwrap();
+        map.copy_from_slice(b"one ....");
+        std::thread::sleep(SETTLING_TIME);
+        let copies = copies(server, || {
+            std::thread::sleep(SETTLING_TIME / 10);
+            map.copy_from_slice(b"one more");
+        });
+        assert_eq!(copies, ["one more"; 2]);
     });
 }

@@ -109,6 +109,30 @@ fn idle_drafts_of_other_names_make_way_on_a_full_disk_and_open_ones_do_not() {
 }
 
 #[test]
+fn the_draft_of_a_push_that_has_filled_the_disk_makes_way_at_once() {
+    in_own_network(|| {
+        let Some(disk) = Disk::new(SMALL) else { return };
+        let (server, client) = (serve(Folder::open(disk.path()).unwrap()), bind(builder()));
+        let error = client.push(server.address(), "big", object(20 * MB, 1)).wait().unwrap_err();
+        assert!(error.to_string().contains("No space"), "{error}");
+        client.push(server.address(), "small", object(4 * MB, 2)).wait().unwrap();
+    });
+}
+
+#[test]
+fn the_draft_of_a_cancelled_push_is_idle_at_once() {
+    let there = TempDir::new().unwrap();
+    let server = serve(folder(&there));
+    let mut push = bind(builder().link_gbps(0.01)).push(server.address(), "a", object(20 * MB, 1));
+    eventually("the push moves", || push.progress().done_bytes > 0);
+    push.cancel();
+    push.wait().unwrap_err();
+    expect_failure("bug-a-cancelled-push-keeps-its-room-for-half-a-minute", "WouldBlock", || {
+        folder(&there).draft("a", 1).map(drop).unwrap()
+    });
+}
+
+#[test]
 fn a_replacement_has_its_rights_on_a_disk_without_a_journal() {
     in_own_network(|| {
         let Some(disk) = Disk::new(&format!("{SMALL} -b 1024 -O ^has_journal")) else { return };

@@ -312,3 +312,19 @@ fn a_push_that_is_resumed_moves_on_to_another_server_of_the_same_folder() {
         assert!(fs::read(there.path().join("a")).unwrap() == object(LENGTH, 1));
     });
 }
+
+#[test]
+fn a_push_that_is_resumed_after_each_of_many_crashes_ends_if_it_gets_no_further() {
+    let (client, address) = (bind(builder()), own_address());
+    let mut push = None;
+    let error = (1..=20).find_map(|crashes| {
+        let gate = Gate::shut();
+        let server = builder().serve(gate.before(store())).bind(address).unwrap();
+        eventually("the server is heard", || client.ping(address, "").wait().is_ok());
+        let push = push.get_or_insert_with(|| client.push(address, "a", "new"));
+        push.resume();
+        crash(server, &gate);
+        push.wait().err().filter(|_| push.outage().is_none()).map(|error| (crashes, error))
+    });
+    assert!(matches!(error, Some((16.., TransferError::Restarting { .. }))), "{error:?}");
+}
