@@ -3,6 +3,7 @@
 //! That panic is caught, but the application's hook hears it and may end the process. So no runtime is tried where a panic
 //! aborts, nor in a process that has no such driver at all. A runtime that has failed is not tried again.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,13 +19,20 @@ use crate::per_process::PerProcess;
 /// So many runtimes without a driver are remembered.
 const MAX_RUNTIMES: usize = 256;
 
+thread_local!(static HAS_NONE: Cell<bool> = const { Cell::new(false) });
+
+/// Says that no runtime is to be tried on this thread.
+pub fn this_thread_has_no_io_driver() {
+    HAS_NONE.set(true);
+}
+
 /// The result of `register`, which is run inside `runtime`. If `has_io`, the application has said that there is a driver.
 pub(crate) fn try_with<T>(runtime: &Handle, has_io: bool, register: impl FnOnce() -> T) -> Option<T> {
     try_if(runtime, || has_io || cfg!(panic = "unwind") && process_may_have_one(), register)
 }
 
 fn try_if<T>(runtime: &Handle, is_safe: impl FnOnce() -> bool, register: impl FnOnce() -> T) -> Option<T> {
-    if failed().contains(&runtime.id()) {
+    if HAS_NONE.get() || failed().contains(&runtime.id()) {
         return None;
     }
     let _entered = runtime.enter();

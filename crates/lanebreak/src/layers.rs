@@ -27,6 +27,8 @@ pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 use crate::express::dialled;
 use crate::found::KeptRole;
+#[cfg(feature = "tokio")]
+pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
 use crate::roles::{OwnRole, Way};

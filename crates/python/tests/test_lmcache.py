@@ -58,6 +58,7 @@ class LMCacheMPConnector:
 
     def request_finished(self, request, block_ids):
         """Its workers then report the request as sent, even if they are still loading it."""
+        assert request.request_id in self.request_trackers or not request.kv_transfer_params
         return True, None
 
     def update_connector_output(self, connector_output):
@@ -392,3 +393,8 @@ def test_requests_share_nothing_if_a_prompt_is_attended_both_ways(engine):
     ]:
         scheduler = engine(tag="tag", **settings)
         assert salt_of(scheduler) != salt_of(scheduler)
+
+
+def test_a_request_for_statistics_may_end_before_it_is_scheduled(engine):
+    request = Unset(request_id="r", kv_transfer_params={"cached_token_stats": True})
+    assert engine().request_finished(request, []) == (True, None)

@@ -1,6 +1,7 @@
 //! A task that does not outlive its owner, and what becomes of tasks when their runtime shuts down.
 
 use futures_util::FutureExt;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::task::coop::unconstrained;
 
@@ -17,6 +18,10 @@ pub struct Task<T>(JoinHandle<T>);
 impl<T: Send + 'static> Task<T> {
     pub fn spawn(future: impl Future<Output = T> + Send + 'static) -> Self {
         Self(tokio::spawn(future))
+    }
+
+    pub fn spawn_on(runtime: &Handle, future: impl Future<Output = T> + Send + 'static) -> Self {
+        Self(runtime.spawn(future))
     }
 
     /// `None` if its runtime has shut down.

@@ -99,7 +99,7 @@ impl Rights {
         let facts = folder.filter(|it| matches!(acl_of(it), Ok(None))).and_then(|it| it.metadata().ok());
         match facts {
             Some(facts) if facts.mode() & 0o111 == 0o111 => {}
-            Some(facts) if facts.uid() == self.owner => {
+            Some(facts) if facts.uid() == self.owner && is_one("uid", self.owner) => {
                 let keeps_group =
                     facts.gid() == self.group && facts.mode() & 0o010 != 0 && self.acl.is_none();
                 (self.mode, self.acl) = (self.mode & if keeps_group { 0o770 } else { 0o700 }, None);
@@ -113,8 +113,8 @@ impl Rights {
     pub fn give_to(&self, file: &File) -> io::Result<()> {
         let set_mode = |mode| was_made(file.set_permissions(Permissions::from_mode(mode)));
         set_mode(self.mode & 0o700)?;
-        let has_group =
-            file.metadata()?.gid() == self.group || was_made(fchown(file, None, Some(self.group)))?;
+        let has_group = is_one_group(self.group)
+            && (file.metadata()?.gid() == self.group || was_made(fchown(file, None, Some(self.group)))?);
         let mode = if has_group { self.mode } else { for_another_group(self.mode) };
         match &self.acl {
             Some((SMB_ACL, acl)) if attribute(file, SMB_ACL)?.is_some_and(|(_, own)| own == *acl) => {}
@@ -130,7 +130,7 @@ impl Rights {
                 }
             }
         }
-        was_made(fchown(file, Some(self.owner), None))?;
+        was_made(fchown(file, is_one("uid", self.owner).then_some(self.owner), None))?;
         if file.metadata()?.mode() & 0o044 & !mode == 0 {
             return Ok(());
         }
@@ -138,6 +138,17 @@ impl Rights {
             "its file system would let more users read the new file than the old one; remove that first",
         ))
     }
+}
+
+pub(crate) fn is_one_group(id: u32) -> bool {
+    is_one("gid", id)
+}
+
+/// In a user namespace, one number stands for all the users or groups that it does not map.
+fn is_one(kind: &str, id: u32) -> bool {
+    let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
+    id != read(format!("/proc/sys/kernel/overflow{kind}")).trim().parse().unwrap_or(65_534)
+        || read(format!("/proc/self/{kind}_map")).split_whitespace().eq(["0", "0", "4294967295"])
 }
 
 /// In another group, a user may change from the group's class to the others', or back. So each keeps what both had.

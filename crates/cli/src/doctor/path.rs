@@ -71,7 +71,7 @@ pub fn mtu(patient: &Patient<'_>) -> anyhow::Result<(Finding, usize)> {
     }
     let Inspection { ours, theirs } = inspect(&endpoint, peer, ping)?;
     let headers = if peer.ip().to_canonical().is_ipv4() { 28 } else { 48 };
-    let used = ours.bulk.largest_payload.min(theirs.bulk.largest_payload) as usize + headers;
+    let used = MIN_MTU.max(ours.bulk.largest_payload.min(theirs.bulk.largest_payload) as usize + headers);
     let text = format!("Packets of {used} bytes pass both ways.");
     let lowered = format!(
         "{text} A hop drops larger ones in silence, which costs each new session some milliseconds. Use --mtu {used}, or \

@@ -119,6 +119,9 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def request_finished(self, request: Any, block_ids: list[int]) -> Any:
+        # LMCache needs one for `cached_token_stats`, even if the request was never scheduled.
+        if request.request_id not in self.request_trackers:
+            super()._get_or_create_request_tracker(request)
         will_report, params = super().request_finished(request, block_ids)
         if will_report and request.request_id in self._loading:
             self._cut_short.add(request.request_id)

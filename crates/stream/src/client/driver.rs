@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep};
 
 use super::contact::Contact;
 use super::pace::Pace;
-use super::{Client, Opened, pinger, retry_after};
+use super::{Client, Opened, aside, pinger, retry_after};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
-use crate::task::is_shutting_down;
+use crate::task::{Task, is_shutting_down};
 use crate::timing::{Deadline, HOLD, clients_silence};
 use crate::wire::{self, Ask, Chunk, Wanted};
 
@@ -44,7 +44,7 @@ impl Driver {
 
     /// Runs until the responses have ended, or their reader has gone.
     pub fn spawn(self, unsent: Option<Receiver>, responses: Pipe) {
-        let responses = Ender(responses);
+        let (pings, responses) = (self.ping_when_idle(responses.clone()), Ender(responses));
         let silence = clients_silence(self.stream.client.is_patient);
         tokio::spawn(async move {
             let (responses, unsent) = (&{ responses }.0, unsent.as_ref().map(|requests| &requests.pipe));
@@ -56,7 +56,7 @@ impl Driver {
                 () = cut_short(unsent) => Failure::Unknown(Doubt::BrokenOff),
                 Err(failure) = self.push_all(unsent) => failure,
                 Err(failure) = self.pull_all(responses) => failure,
-                failure = self.ping_when_idle() => failure,
+                failure = pings.join() => failure.unwrap_or(Failure::Unknown(Doubt::Closed)),
                 () = self.contact.heard.not_for(silence) => Failure::Unknown(Doubt::TimedOut),
             };
             responses.add([], Some(Err(self.stream.error(self.reason_for(failure)))));
@@ -140,8 +140,15 @@ impl Driver {
         }
     }
 
-    async fn ping_when_idle(&self) -> Failure {
-        pinger::ping_for(&self.stream.client, self.stream.id, &self.contact).await
+    fn ping_when_idle(&self, responses: Pipe) -> Task<Failure> {
+        let (client, id, contact) = (self.stream.client.clone(), self.stream.id, self.contact.clone());
+        Task::spawn_on(&aside::runtime(), async move {
+            tokio::select! {
+                biased;
+                () = responses.closed() => Failure::Unknown(Doubt::Closed),
+                failure = pinger::ping_for(&client, id, &contact) => failure,
+            }
+        })
     }
 
     /// Makes one call.

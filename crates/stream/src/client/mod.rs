@@ -1,5 +1,6 @@
 //! The client's end: the first call of a stream, which is the only one whose outcome is that of the stream.
 
+mod aside;
 mod contact;
 mod driver;
 mod pace;
@@ -16,12 +17,13 @@ use lanebreak::{
     Call, CallError, Choice, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Method, Outcome, Peer, Refusal,
     Status, ToPeer,
 };
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use self::driver::Driver;
 use self::pace::STALL_LIMIT;
 use crate::pipe::Pipe;
-use crate::task::{Task, is_shutting_down};
+use crate::task::is_shutting_down;
 use crate::timing::{Deadline, PING_AFTER, SILENCE};
 use crate::wire::{Ask, Chunk, End, Malformed, StreamId};
 use crate::{Receiver, channel};
@@ -148,7 +150,8 @@ impl Client {
         let (call, closed) = (stream.open(first), stream.error(Failure::Unknown(Doubt::Closed)));
         let name = if let Target::Name(name) = &self.peer { Some(name.clone()) } else { None };
         // On a task, so that the stream is kept alive whether or not this future is polled.
-        let opening = Task::spawn(async move {
+        let runtime = Handle::current();
+        let opening = aside::spawn_with_help(async move {
             let mut answer = stream.first_answer(call).await?;
             while let (Some(error), Some(spare)) = (refusal(&answer), &mut spare)
                 && opened_at.elapsed() < MAX_TIMEOUT
@@ -166,6 +169,7 @@ impl Client {
             let responses = Pipe::default();
             responses.write(answer);
             if !stream.ended {
+                let _entered = runtime.enter();
                 Driver::new(stream, deadline).spawn(unsent, responses.clone());
             }
             Ok(Receiver::new(responses))

@@ -1,4 +1,4 @@
-//! One task pings for all the streams that a thread has opened to one server, over a hundred in a call.
+//! One task pings for all the streams that an endpoint has opened to one server, over a hundred in a call.
 //!
 //! Streams need pings when their application is not reading, or when their other calls are late. A call for each would then
 //! make those later still. And a task for each would wait its turn behind them all, several times for every ping.
@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::future::pending;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -30,8 +29,8 @@ const REST_FOR_A_STREAM: Duration = Duration::from_micros(2);
 /// The longest such rest, by which a ping may be late.
 const MAX_REST: Duration = Duration::from_millis(30);
 
-/// A runtime, a thread, a server, the role in which it is called, and whether the streams are patient.
-type Route = (runtime::Id, ThreadId, Option<SocketAddr>, Method, Option<lanebreak::layers::RoleId>, bool);
+/// A runtime, a server, the role in which it is called, and whether the streams are patient.
+type Route = (runtime::Id, Option<SocketAddr>, Method, Option<lanebreak::layers::RoleId>, bool);
 
 /// Those of one endpoint.
 type Pingers = Mutex<HashMap<Route, Weak<Pinger>>>;
@@ -83,7 +82,6 @@ impl Pinger {
     fn of(client: &Client) -> Arc<Self> {
         let route = (
             Handle::current().id(),
-            thread::current().id(),
             client.peer.address(),
             client.method,
             client.endpoint.kept_role(),

@@ -185,3 +185,23 @@ async fn a_long_call_may_wait_behind_a_handler_that_blocks_the_only_thread() {
         || assert_eq!(second.expect("both ends lived"), "done"),
     );
 }
+
+#[test]
+fn a_stream_lives_while_its_clients_runtime_does_not_run() {
+    let (servers, mut clients) =
+        (tokio::runtime::Runtime::new().unwrap(), tokio::runtime::Builder::new_current_thread());
+    let clients = clients.enable_all().build().unwrap();
+    let server = Server::new(async |mut stream: Exchange| {
+        sleep(Duration::from_secs(1)).await;
+        Ok(stream.responses.send("done").await?)
+    });
+    let serving = servers.block_on(async { builder().handle("talk", server.handler()).bind("127.0.0.1:0") });
+    let (serving, calling) = (serving.unwrap(), builder().bind("127.0.0.1:0").unwrap());
+    let client = Client::new(&calling, serving.address(), "talk");
+    clients.block_on(async {
+        let mut open = client.stream("").await.unwrap();
+        let (opening, ()) = tokio::join!(client.call(""), async { std::thread::sleep(2 * LONG) });
+        assert_eq!(open.recv().await.expect("it was open").unwrap(), "done");
+        assert_eq!(opening.expect("its `Open` had left"), "done");
+    });
+}

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
-use lanebreak_test_support::{in_own_process, skip};
+use lanebreak_test_support::{forked_child_finishes, in_own_process, skip};
 use rustix::fs::XattrFlags;
 
 use crate::*;
@@ -171,4 +171,26 @@ fn a_replacement_whose_disk_fails_to_store_its_rights_is_not_committed() {
         std::thread::spawn(commit).join().unwrap().unwrap_err();
         assert_eq!(fs::read(path).unwrap(), b"old");
     }
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn two_groups_that_a_user_namespace_cannot_name_are_not_taken_for_one() {
+    in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, 0o640);
+        if chown(&path, None, Some(OTHER)).and_then(|()| chown(&there, None, Some(OTHER + 1))).is_err() {
+            return skip("it needs root");
+        }
+        fs::set_permissions(&there, Permissions::from_mode(0o2755)).unwrap();
+        assert!(forked_child_finishes(|| {
+            // SAFETY: it takes no pointer.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWUSER) }, 0);
+            for (file, text) in [("uid_map", "0 0 1"), ("setgroups", "deny"), ("gid_map", "0 0 1")] {
+                fs::write(Path::new("/proc/self").join(file), text).unwrap();
+            }
+            written(&folder(&there), "a", b"new").commit().unwrap();
+        }));
+        assert_eq!(mode_of(&path), 0o600);
+    });
 }

@@ -104,6 +104,7 @@ fn a_hop_that_clears_dscp_is_found_in_both_directions() {
 fn a_hop_with_a_small_mtu_is_measured() {
     let said = through_bad_hop(1_420, 2, 0);
     assert!((1_408..=1_420).any(|mtu| said.contains(&format!("Use --mtu {mtu},"))), "{said}");
+    assert_says(&through_bad_hop(576, 2, 0), "Use --mtu 576,");
 }
 
 #[test]
