@@ -151,6 +151,10 @@ impl File {
         Self { place: Place::local(&path), path, draft: None }
     }
 
+    pub fn note_ground(&self) {
+        self.place.iter().for_each(Place::note_ground);
+    }
+
     /// Gives up the draft's lock.
     pub fn close(&mut self) {
         self.draft = None;

@@ -32,7 +32,9 @@ pub(crate) fn wait_out_tick(file: impl AsFd, seconds: i64, nanoseconds: i64) {
 pub(crate) fn unwritten_for(file: &std::fs::Metadata) -> Duration {
     let unchanged_for = age(file.ctime(), file.ctime_nsec()).unwrap_or_default();
     // Some file systems keep no time of change.
-    age(file.mtime(), file.mtime_nsec()).map_or(unchanged_for, |age| age.min(unchanged_for))
+    let age = age(file.mtime(), file.mtime_nsec()).map_or(unchanged_for, |age| age.min(unchanged_for));
+    // It may have been rounded down, on FAT by two seconds.
+    age.saturating_sub(Duration::from_secs(if file.ctime_nsec() == 0 { 2 } else { 0 }))
 }
 
 fn age(seconds: i64, nanoseconds: i64) -> Option<Duration> {

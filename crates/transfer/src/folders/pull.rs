@@ -41,6 +41,7 @@ impl Pull {
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<Share, TransferError> {
+        link.at_disk(|_| self.place.iter().for_each(Place::note_ground))?;
         // The source may still be away, and other pullers may have the rest.
         let mut resumed = self.origin.last().filter(|_| self.draft.is_some() && self.acquaintances.are_any());
         let result = link.persist(TransferError::Changed, |link| {

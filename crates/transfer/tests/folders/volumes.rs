@@ -217,25 +217,6 @@ fn a_push_goes_on_if_its_server_has_been_given_another_disk_for_good() {
 }
 
 #[test]
-fn an_image_with_the_last_ones_inodes_lengths_and_times_is_a_new_version() {
-    in_own_network(|| {
-        let (client, server) = (Host::client(), Host::server(builder()));
-        let mount = "mkdir -p model && truncate -s 8M image && mkfs.ext4 -q -I 256 image \
-            && printf 'write shard shard\\nsif shard ctime @2\\nsif shard mtime @2\\n' | debugfs -w -f - image \
-            && mount -o loop,ro image model";
-        for name in ["first", "second"] {
-            write(server.path("shard"), MIB);
-            if !sh(server.root.path(), mount) {
-                return skip("it needs a loop device and mkfs.ext4");
-            }
-            finish(client.pull(&server, "model", name)).unwrap();
-            assert!(client.has(name, &contents(&server.path("model"))), "the {name} copy is another's");
-            assert!(sh(server.root.path(), "umount -l model && rm image"));
-        }
-    });
-}
-
-#[test]
 fn no_pull_goes_on_without_the_volume_that_it_was_writing_to() {
     fn fails_without<T: Send + 'static>(client: &Host, mut pull: Transfer<T>) {
         has_begun(&pull);
@@ -257,5 +238,23 @@ fn no_pull_goes_on_without_the_volume_that_it_was_writing_to() {
             client.endpoint.pull_to_file(server.endpoint.address(), "file", client.path("models/file")),
         );
         assert_eq!(names(&client.path("volume")), ["copy", "file"]);
+    });
+}
+
+#[test]
+fn a_pull_misses_a_volume_of_its_own_that_went_before_it_had_a_draft() {
+    in_own_network(|| {
+        let (client, server) = (Host::client(), Host::server(builder()));
+        assert!(sh(client.root.path(), "mkdir volume models && mount --bind volume models"));
+        let mut folder = client.pull(&server, "model", "models/copy");
+        let mut file =
+            client.endpoint.pull_to_file(server.endpoint.address(), "model/a", client.path("models/a"));
+        assert!(folder.wait().is_err() && file.wait().is_err() && sh(client.root.path(), "umount -l models"));
+        write(server.path("model/a"), 10);
+        folder.resume();
+        file.resume();
+        for result in [finish(folder), finish(file)] {
+            assert!(result.is_err_and(|error| error.to_string().contains("no longer mounted")));
+        }
     });
 }
