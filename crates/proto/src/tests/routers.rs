@@ -330,3 +330,16 @@ fn a_first_call_that_waits_behind_a_nat_is_not_executed_if_its_server_dies() {
     assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
     assert!(network.executed.is_empty());
 }
+
+/// A caller's own ports are replaced too, in any long outage (rule P6).
+#[test]
+fn marks_are_given_up_though_the_callers_ports_have_changed() {
+    let (mut network, router) = behind(Router { translates: true, port_offset: 1_000, ..Router::default() });
+    network.echo(0, 1, 10);
+    *router.borrow_mut() = Router { translates: true, port_offset: 2_000, ..Router::default() };
+    network.script =
+        Box::new(move |packet| if packet.dscp == 0 { router.borrow_mut().pass(packet) } else { vec![] });
+    assert!(round_trips(&mut network, 10) * ROUND_TRIP < 700 * MS);
+    network.echo(0, 1, LONG);
+    assert_eq!(network.hosts[0].express.counters().mtu_lowered, 0);
+}

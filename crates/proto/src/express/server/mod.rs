@@ -176,7 +176,7 @@ impl Server {
         Ok(())
     }
 
-    /// Mirrors a test to the session's validated address (rule T3). Until there is one, only a short test is answered.
+    /// Mirrors a test to the session's validated host (rule T3). Until there is one, only a short test is answered.
     pub fn handle_test<T>(
         &self,
         (from, to, waited): (SocketAddr, SocketAddr, Duration),
@@ -193,7 +193,11 @@ impl Server {
             return Ok(());
         }
         let (from, to) = if channel.is_validated() {
-            (channel.local, channel.destination())
+            // The validated port may have gone, and only this answer can lead to terms on which another is validated.
+            (
+                channel.local,
+                if from.ip() == channel.destination().ip() { from } else { channel.destination() },
+            )
         } else {
             (Some(to.ip()), from)
         };
