@@ -1,10 +1,10 @@
 # A `fork` could hang in a program with an allocator of its own
 
-Found as: a lead of an independent review, in relays
+Found as: an independent review, engines-10, and a lead of relays
 
 ## How it showed
 
-An allocator that locks itself during `fork`, as jemalloc does, had registered its handlers after the library's. One thread forked while another opened an endpoint, and both hung. It was shown with a stand-in for such an allocator.
+An allocator that locks itself during `fork`, as jemalloc does, had registered its handlers after the library's. One thread forked while another opened an endpoint, and both hung. With a static jemalloc, 2 of 314 processes did. The test has a stand-in, with which it always shows.
 
 ## Cause
 
