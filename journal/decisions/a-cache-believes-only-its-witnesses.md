@@ -70,7 +70,7 @@ Rules 1 to 5 were built first, and then the sixth. The other designs were not.
 
 Services are checked with no excuse, and so are fixed lists that share a server. Only a fixed list of names that shares none has one, for history 1.
 The model does not combine clients that disagree with cuts that leave them no server in common, which is history 3. Its stores are instantaneous.
-The excuses that are told of below are now only that list's, and the one for lineages is gone. That brought out [one bug](../bugs/fixed/bug-a-vacant-seat-was-filled-without-a-wait.md), and a seed for [an open one](../bugs/open/bug-cache-clients-that-share-no-server-keep-old-values.md), for which the long walks leave out fixed lists that disagree.
+The excuses that are told of below are now only that list's, and the one for lineages is only that of the ignored walks of fixed lists that disagree. That brought out [one bug](../bugs/fixed/bug-a-vacant-seat-was-filled-without-a-wait.md), and a seed for [an open one](../bugs/open/bug-cache-clients-that-share-no-server-keep-old-values.md).
 
 Each of rules 1, 2, 4 and 5, and the reader's floor, was taken out in turn, and the model found a stale hit each time. The audit's scene `witnesses` checks real processes, and broke P270 20 times on the epochs.
 

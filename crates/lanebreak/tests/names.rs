@@ -5,6 +5,7 @@
 //! | Name | |
 //! |---|---|
 //! | `hang-*.test` | fails after 10 s, as with a name server that is down |
+//! | `stuck-*.test` | never ends |
 //! | `two.test` | 127.0.0.2 and 127.0.0.1 |
 //! | `twice.test` | 127.0.0.2, the same again, and 127.0.0.1 |
 //! | `once-hangs*.test`, `once-fails*.test`, `once-denied*.test` | 127.0.0.1 the first time. Then it hangs, fails at once, or has no such name |
@@ -70,7 +71,12 @@ unsafe extern "C" fn getaddrinfo(
             let mut asked = ASKED.lock().unwrap();
             name.starts_with(prefix) && (asked.contains(&name.to_string()), asked.push(name.to_string())).0
         };
-        if name.starts_with("hang-") || is_again("once-hangs") {
+        if name.starts_with("stuck-") {
+            HANGING.fetch_add(1, SeqCst);
+            loop {
+                thread::park();
+            }
+        } else if name.starts_with("hang-") || is_again("once-hangs") {
             HANGING.fetch_add(1, SeqCst);
             thread::sleep(Duration::from_secs(10));
             libc::EAI_AGAIN
@@ -263,9 +269,10 @@ fn a_good_name_does_not_wait_while_every_lookup_hangs() {
     const MAX_LOOKUPS: usize = 4_096;
     lanebreak_test_support::in_own_process(|| {
         let (server, client) = (bind(builder()), bind(builder()).with_timeout(ms(500)));
-        let hang = |nth| client.with_timeout(ms(1_900)).send(format!("hang-{nth}.test:7400"), "note", "");
+        let hang = |nth| client.with_timeout(ms(1_900)).send(format!("stuck-{nth}.test:7400"), "note", "");
         (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
-        eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
+        // A busy machine takes many seconds to start so many threads.
+        (1..=MAX_LOOKUPS).for_each(|count| eventually("one more hangs", || HANGING.load(SeqCst) >= count));
         lanebreak_test_support::expect_failure(
             "bug-a-new-name-waits-while-4096-lookups-hang",
             "took too long",

@@ -14,8 +14,13 @@ The client compared only the lists at two rounds' starts, and so attested that A
 
 A longer list counts as growth only after exactly one change.
 
+The same mistake was in two more places, by reading. A member's address was looked at only as a round began, so a name could be pointed away and back unseen. It is now looked at with the members.
+And a client read its clock after the members, so a pause between the two made it attest a time that it had not seen.
+Changes between two looks do no harm: those are under a lease apart, and no key is changed elsewhere within a handover.
+
 ## Test
 
+The model has the whole history, as `members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_stale_hit`.
     cargo test -p lanebreak-cache --lib pass_for_growth
 
 ## Cost

@@ -12,14 +12,14 @@ A client stores on the members {A}, and stays open with them. Another stores on 
 
 ## Cause
 
-Nothing that A or its client sees differs from a healthy cache in use. A rule that missed here would always miss.
+Nothing that A or its client sees differs from a healthy cache in use. A rule that missed here would always miss. The writer cannot tell A either, since neither it nor any server that it reaches has heard of A.
 
 ## What was tried
 
 [Rule 6](../../decisions/a-cache-believes-only-its-witnesses.md) cures every history in which a service's clients have the same members. The other rules cure those in which they disagree but share a server.
 Rule 6 would cure fixed lists too. But it would empty every such cache whenever its clients restart, and to keep KV across that is what the engines use it for. P270 speaks only of services.
 
-Two beginnings that share a server look just like [two caches with one reused address](../fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md), which must not be joined. The model meets that in 6 of 30,000 walks with lists of addresses.
+Two beginnings that share a server look just like [two caches with one reused address](../fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md), which must not be joined. The model meets that in 6 of 30,000 walks with lists of addresses, and in none of as many with lists of names.
 
 ## Test
 

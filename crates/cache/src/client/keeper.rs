@@ -103,15 +103,20 @@ impl Keeper {
     fn run(&self) {
         let (mut survey, mut messenger) = (self.servers.survey(), Messenger::new(self.endpoint.clone()));
         let (mut next_heartbeat, mut last_seen) = (Duration::MAX, self.servers.now());
-        let mut keep_vigil = |survey: &mut Survey| {
-            let before = std::mem::replace(&mut last_seen, self.servers.now());
+        // It ends with a look at the members that follows one at the clock, so that a pause between the two hides no change.
+        let mut keep_vigil = |survey: &mut Survey| loop {
+            let listed = Vec::from_iter(last_seen.iter().map(|remote| self.servers.listed(remote)));
             let now = self.now();
-            survey.keep_vigil(Arc::ptr_eq(&before, &last_seen), now);
-            (now, last_seen.clone())
+            let before = std::mem::replace(&mut last_seen, self.servers.now());
+            if Arc::ptr_eq(&before, &last_seen) {
+                survey.keep_vigil(true, now);
+                survey.note_moves(&listed, now);
+                break (now, before, listed);
+            }
+            survey.keep_vigil(false, self.now());
         };
         while let Some(waiting) = self.wait(next_heartbeat) {
-            let (began, remotes) = keep_vigil(&mut survey);
-            let listed = Vec::from_iter(remotes.iter().map(|remote| self.servers.listed(remote)));
+            let (began, remotes, listed) = keep_vigil(&mut survey);
             let is_awaited = |member| waiting.iter().any(|(demand, _)| demand.awaited == Some(member));
             let awaited = Vec::from_iter(listed.iter().filter(|it| is_awaited(it.member)));
             awaited.iter().flat_map(|it| it.addresses.first()).for_each(|&address| messenger.expect(address));
@@ -130,7 +135,7 @@ impl Keeper {
                 step = match step {
                     Step::Ask(queries) => {
                         let replies = messenger.ask(queries, is_hasty, || drop(keep_vigil(&mut survey)));
-                        let (now, _) = keep_vigil(&mut survey);
+                        let (now, ..) = keep_vigil(&mut survey);
                         survey.hear(&mut round, replies, now)
                     }
                     Step::Done(agreement) => break Arc::new(agreement),

@@ -96,6 +96,18 @@ impl Vigil {
         self.ends = now + LEASE;
     }
 
+    /// A name may be pointed elsewhere and back within one round.
+    pub(super) fn note_moves(&mut self, listed: &[Listed], now: Duration) {
+        for Listed { member, addresses, .. } in listed {
+            let address = addresses.first().copied();
+            self.addresses
+                .get_mut(member)
+                .filter(|known| known.0 != address)
+                .into_iter()
+                .for_each(|it| *it = (address, now));
+        }
+    }
+
     pub(super) fn note_addresses(&mut self, listed: &[Listed], now: Duration) {
         let stayed = listed.iter().filter(|it| self.addresses.contains_key(&it.member)).count();
         let has_grown = stayed == self.addresses.len() && stayed < listed.len();
@@ -103,15 +115,11 @@ impl Vigil {
         if std::mem::take(&mut self.changes) > u32::from(has_grown) {
             self.shrunk_at = self.changed_at;
         }
+        self.note_moves(listed, now);
         let noted = listed.iter().map(|it| {
-            let address = it.addresses.first().copied();
             (
                 it.member,
-                self.addresses
-                    .get(&it.member)
-                    .copied()
-                    .filter(|it| it.0 == address)
-                    .unwrap_or((address, now)),
+                self.addresses.get(&it.member).copied().unwrap_or((it.addresses.first().copied(), now)),
             )
         });
         self.addresses = noted.collect();

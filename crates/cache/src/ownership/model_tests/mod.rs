@@ -14,10 +14,6 @@ use super::{HEARTBEAT, LEASE};
 
 const SOURCES: [Source; 3] = [Source::Service, Source::Names, Source::Addresses];
 
-/// Those that show an open bug.
-const OPEN_WALKS: [(u64, Source, bool); 2] =
-    [(3_535, Source::Addresses, true), (97_272, Source::Names, false)];
-
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     /// Paused or cut off, for one phase.
@@ -155,11 +151,16 @@ fn no_short_history_gives_a_stale_hit() {
 ///
 /// If it `is_anchored`, clients also hear of changes at any time or never, but server 1 is always a member that all can reach.
 fn walk(seed: u64, source: Source, is_anchored: bool) -> Result<usize, String> {
+    walk_excusing(seed, source, is_anchored, false)
+}
+
+fn walk_excusing(seed: u64, source: Source, is_anchored: bool, lineages: bool) -> Result<usize, String> {
     const CLIENTS: usize = 4;
     let mut random = Rng::with_seed(seed);
     let rosters = Vec::from_iter(rosters().into_iter().filter(|it| it[1].is_some() || !is_anchored));
     let (mut world, mut hits) = (World::new(source, CLIENTS, rosters[random.usize(..rosters.len())]), 0);
     world.has_excuse = source != Source::Service && !is_anchored;
+    world.excuses_lineages = lineages;
     // In some walks faults are rare, and in others they are most of what happens.
     let kinds_of_step = [24, 40, 100][random.usize(..3)];
     for _ in 0..600 {
@@ -224,7 +225,7 @@ fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String
 }
 
 fn check_walks(seeds: std::ops::Range<u64>, source: Source, is_anchored: bool) {
-    let hits = seeds.clone().filter(|&seed| !OPEN_WALKS.contains(&(seed, source, is_anchored))).map(|seed| {
+    let hits = seeds.clone().map(|seed| {
         walk(seed, source, is_anchored).unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"))
     });
     assert!(hits.sum::<usize>() > 100 * seeds.count(), "it is safe only because it misses");
@@ -252,11 +253,15 @@ fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
 
 #[test]
 fn fixed_lists_that_count_as_two_caches_get_no_stale_hit() {
-    for (seed, source, is_anchored) in OPEN_WALKS {
-        let (result, bug) =
-            (walk(seed, source, is_anchored), "bug-cache-clients-that-share-no-server-keep-old-values");
-        lanebreak_test_support::expect_failure(bug, "a stale value", || _ = result.unwrap());
-    }
+    let result = walk(3_535, Source::Addresses, true);
+    walk_excusing(3_535, Source::Addresses, true, true).unwrap();
+    let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
+    lanebreak_test_support::expect_failure(bug, "a stale value", || _ = result.unwrap());
+}
+
+#[test]
+fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale_hit() {
+    walk(97_272, Source::Names, false).unwrap();
 }
 
 #[test]
@@ -266,6 +271,11 @@ fn many_more_long_histories_give_no_stale_hit() {
     [Source::Service, Source::Names]
         .into_iter()
         .for_each(|source| check_walks(2_000..100_000, source, false));
+    for (source, seed) in (2_000..100_000).flat_map(|seed| [(Source::Names, seed), (Source::Addresses, seed)])
+    {
+        walk_excusing(seed, source, true, true)
+            .unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"));
+    }
 }
 
 #[test]
@@ -308,13 +318,33 @@ fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() 
 
 #[test]
 fn a_client_that_cannot_reach_a_server_fails_no_others_stores() {
-    let mut world = World::new(Source::Names, 3, [Some(0), Some(1), None]);
+    for source in SOURCES {
+        let mut world = World::new(source, 3, [Some(0), Some(1), None]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients[0].cut[1] = true;
+        for beat in 0..12 {
+            world.now += HEARTBEAT;
+            world.round(0, false);
+            assert_eq!(world.write_all(1), KEY_COUNT, "{source:?}, beat {beat}");
+        }
+    }
+}
+
+#[test]
+fn members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_stale_hit() {
+    let mut world = World::new(Source::Service, 3, [Some(0), None, None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
-    world.clients[0].cut[1] = true;
-    for _ in 0..12 {
-        world.now += HEARTBEAT;
-        world.round(0, false);
-        assert_eq!(world.write_all(1), KEY_COUNT);
+    assert!(world.step(0, false, |_| 0));
+    world.clients.iter_mut().for_each(|client| client.follow([None, Some(1), None]));
+    for _ in 0..6 {
+        world.round(1, true);
+        world.wait(HEARTBEAT, &[0, 1]);
+    }
+    assert_eq!(world.write_all(1), KEY_COUNT);
+    world.clients.iter_mut().for_each(|client| client.follow([Some(0), None, Some(2)]));
+    for client in [0, 0, 2] {
+        world.round(client, true);
+        assert_eq!(world.read_all(client), Ok(0));
     }
 }
 

@@ -56,6 +56,8 @@ struct Value {
     guardians: [Option<Run>; SERVERS],
     /// Whom the client that replaced it had reached.
     told: Told,
+    /// That client was of another lineage, and had not reached this server.
+    is_replaced_by_another_cache: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -123,6 +125,8 @@ pub struct World {
     source: Source,
     /// A stale hit does not count if its writer could tell nobody who knew of its server.
     pub has_excuse: bool,
+    /// Nor does it if its writer counted as another cache's.
+    pub excuses_lineages: bool,
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -143,6 +147,7 @@ impl World {
             servers: std::array::from_fn(|run| Server::new(run as u64 + 1, Duration::ZERO)),
             source,
             has_excuse: false,
+            excuses_lineages: false,
             runs: SERVERS as u64,
             versions: [0; _],
         }
@@ -243,6 +248,7 @@ impl World {
         let Server { ledger, values, .. } = &self.servers[index];
         let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(&KEYS[key], it.stamp);
         let could_know = |value: Value| match value.told {
+            _ if self.excuses_lineages && value.is_replaced_by_another_cache => false,
             _ if !self.has_excuse => true,
             Told::Guardian => true,
             Told::Estranged(run) => self.reached(client).contains(&run),
@@ -273,11 +279,13 @@ impl World {
         let replies = self.servers.each_mut().map(|it| it.answer(Query::default(), false, self.now));
         let views = replies.each_ref().map(|it| (it.status.version.run, it.record.as_ref().unwrap().view()));
         let ours = views[index].1.unwrap();
-        for (server, (_, view)) in self.servers.iter_mut().zip(views) {
+        for (server, (run, view)) in self.servers.iter_mut().zip(views) {
             let Some(value) = server.values[key].as_mut().filter(|it| it.version == self.versions[key])
             else {
                 continue;
             };
+            value.is_replaced_by_another_cache =
+                view.unwrap().lineage != ours.lineage && !reached.contains(&run);
             value.told = if view
                 .unwrap()
                 .runs()
@@ -298,6 +306,7 @@ impl World {
             stamp: Stamp(server.stamp),
             guardians,
             told: Told::Nobody,
+            is_replaced_by_another_cache: false,
         });
         true
     }

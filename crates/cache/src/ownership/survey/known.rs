@@ -110,7 +110,7 @@ impl Known {
         let is_about_us = |view: &&View| {
             seats(view, self.run())
                 || view.is_part_of(clients_view)
-                || self.view().is_some_and(|it| it.members().eq(view.members()))
+                || self.view().is_some_and(|it| view.is_part_of(it))
         };
         let ours = Vec::from_iter(theirs().filter(is_about_us).chain(self.view()).map(|view| view.lineage));
         let latest = |count| {

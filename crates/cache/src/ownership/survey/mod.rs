@@ -92,6 +92,11 @@ impl Survey {
         self.vigil.keep(has_same_members, now);
     }
 
+    /// Takes the members' addresses as they are amid a round.
+    pub fn note_moves(&mut self, listed: &[Listed], now: Duration) {
+        self.vigil.note_moves(listed, now);
+    }
+
     pub fn begin(&mut self, listed: Vec<Listed>, wants_claim: bool, now: Duration) -> (Round, Step) {
         self.vigil.note_addresses(&listed, now);
         let mut parties = self.parties.clone();
