@@ -46,6 +46,7 @@ pub(crate) struct Flows {
     chunk_at: AtomicU64,
     /// Set by the scheduler.
     is_crowded: AtomicBool,
+    is_link_full: AtomicBool,
     least_round_trip_ns: AtomicU64,
     /// At a server: a router gives the caller other ports than its own, and may change them.
     is_translated: bool,
@@ -95,6 +96,7 @@ impl Flows {
             chunk_at: 0.into(),
             least_round_trip_ns: u64::MAX.into(),
             is_crowded: false.into(),
+            is_link_full: false.into(),
             holds_back: false.into(),
             by_path: by_path.into(),
         }
@@ -127,6 +129,15 @@ impl Flows {
 
     pub fn set_crowded(&self, is_crowded: bool) {
         self.is_crowded.store(is_crowded, Relaxed);
+    }
+
+    /// Whether the network was then bringing this host all that it could.
+    pub fn is_link_full(&self) -> bool {
+        self.is_link_full.load(Relaxed)
+    }
+
+    pub fn set_link_full(&self, is_full: bool) {
+        self.is_link_full.store(is_full, Relaxed);
     }
 
     /// Whether this server was asking its callers to hold pushes back, when one of this session last began (rule R8).

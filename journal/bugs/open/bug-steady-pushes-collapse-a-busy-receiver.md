@@ -4,7 +4,7 @@ Found as: pages-4
 
 Kind: Calls that fail though their load fits
 
-Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten failed when last measured, where TCP failed none. Cores that a hypervisor or other programs take away do the same. While a server is crowded, even by one burst that fits, its callers' later requests of over 8 KB wait behind their earlier ones, and can be refused.
+Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten failed when last measured, where TCP failed none. Cores that a hypervisor or other programs take away do the same.
 
 ## How it showed
 
@@ -120,10 +120,4 @@ So the narrower rule was not kept either. Of 875 simulated loads none gained err
 
 ## Review of the backpressure
 
-An independent review found three loads whose calls it fails, and that failed none before. None has a test or an attempt yet. The backpressure stays, since the collapse was worse.
-
-| Find | Load | Result |
-|---|---|---|
-| pushes-1 | One step of 1,500 pushes of 500 KB, and a request of 20 KB every 20 ms with a timeout of 0.3 s | Over half of the small ones fail. `limit` and `out` fall together, so nothing leaves, and `socket_wait` goes stale |
-| pushes-2 | A passing backlog at a server with `link_gbps` of 1, on a busy machine | 495 to 837 of 6,000 pushes are shed, and up to 515 of another caller's |
-| pushes-3 | A caller's own overload of pushes | A quarter to a third of its small requests are refused, since all wait in one queue by age |
+An independent review found three loads whose calls it failed, and that had failed none before: [two beside a crowd](../fixed/bug-a-crowd-of-pushes-shut-out-smaller-requests.md), and [one at a full link](../fixed/bug-a-backlog-at-a-full-link-was-taken-for-a-crowd.md).

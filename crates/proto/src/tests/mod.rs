@@ -15,6 +15,8 @@ mod churn;
 #[cfg(test)]
 mod copies;
 #[cfg(test)]
+mod crowds;
+#[cfg(test)]
 mod deadlines;
 mod departures;
 #[cfg(test)]

@@ -76,6 +76,8 @@ pub struct Host {
     pub ahead: Duration,
     /// If not, every packet seems to have come to the wildcard.
     pub knows_its_address: bool,
+    /// Express packets have spent this much of their lateness in its socket.
+    pub socket_wait: Duration,
     port_idle_at: Time,
 }
 
@@ -174,6 +176,7 @@ impl Network {
             cannot_send: false,
             ahead: Duration::ZERO,
             knows_its_address: true,
+            socket_wait: Duration::ZERO,
             port_idle_at: Time(0),
         }
     }
@@ -302,7 +305,7 @@ impl Network {
                 let (now, Addresses { from, to }) = (self.now + host.ahead, packet.addresses());
                 let to = if host.knows_its_address { to } else { ([0; 4], to.port()).into() };
                 match packet.to.port() {
-                    7400 => host.express.handle_packet(now, from, to, &packet.bytes),
+                    7400 => host.express.handle_stale_packet(now, host.socket_wait, from, to, &packet.bytes),
                     7401 => host.bulk.handle_packet(now, Addresses { from, to }, &packet.bytes, false),
                     _ => {}
                 }

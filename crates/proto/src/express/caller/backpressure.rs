@@ -4,12 +4,13 @@
 //! them half of all its work. A host that lacks the cores for its messages would spend them all on that, and move no bytes. So
 //! while their receiver has a standing crowd, further calls wait here, unsent. They leave in batches, which share packets.
 //!
-//! A peer has a window for each leg. Our own scheduler tells of a crowd of responses, and the peer's echoes of one of requests.
+//! A peer has a window for each [`Kind`] of call. Our own scheduler tells of a crowd of responses, and the peer's echoes of one of requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::flight::Flight;
 use super::peers::PeerKey;
@@ -32,6 +33,9 @@ const CROWD_WAIT: Duration = Duration::from_millis(40);
 const BATCH_PARTS: usize = 4;
 /// A push earns its window so many places if it has waited for all of its time. So a server's callers wait about equally long.
 const SENIORITY: f32 = 0.75;
+/// A push that its server has whole so soon has passed any crowd, unless so many of its kind are out that they are one.
+const PROMPT: Duration = Duration::from_millis(50);
+const FEW_PUSHES: usize = 256;
 /// So many methods are remembered.
 const METHODS: usize = 16;
 /// The order in which a call passes the windows.
@@ -40,12 +44,34 @@ const LEGS: [Leg; 2] = [Leg::Response, Leg::Request];
 #[derive(Default)]
 pub(super) struct Backpressure {
     /// Of the peers that have such calls out or waiting.
-    windows: FxHashMap<WindowKey, Window>,
+    windows: BTreeMap<WindowKey, Window>,
     /// Methods that have had long responses, each with the deadline of its latest call that had a short one.
     methods: [Option<(u32, Time)>; METHODS],
 }
 
-type WindowKey = (PeerKey, Leg);
+type WindowKey = (PeerKey, Kind);
+
+/// Calls that wait in one queue. A server takes a much shorter or more urgent request first, so that has a queue of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Pull,
+    /// Requests whose lengths have the same logarithm to base 4, and their timeouts to base 2.
+    Push(u8, u8),
+}
+
+impl Kind {
+    fn of_push(bytes: usize, timeout: Duration) -> Self {
+        Self::Push(bytes.ilog(4) as u8, timeout.as_millis().max(1).ilog2() as u8)
+    }
+
+    fn leg(self) -> Leg {
+        if self == Self::Pull { Leg::Response } else { Leg::Request }
+    }
+}
+
+fn windows_of(peer: PeerKey) -> RangeInclusive<WindowKey> {
+    (peer, Kind::Pull)..=(peer, Kind::Push(u8::MAX, u8::MAX))
+}
 
 #[derive(Default)]
 struct Window {
@@ -86,13 +112,12 @@ impl Backpressure {
 
     /// The pulls and then the pushes that wait for a peer, each oldest first.
     pub fn queued(&self, peer: PeerKey) -> impl DoubleEndedIterator<Item = CallHandle> {
-        let windows = LEGS.into_iter().filter_map(move |leg| self.windows.get(&(peer, leg)));
-        windows.flat_map(|window| &window.queue).copied()
+        self.windows.range(windows_of(peer)).flat_map(|(_, window)| &window.queue).copied()
     }
 
     /// Takes a peer's echo for a push.
-    pub fn on_echo(&mut self, peer: PeerKey, echo: Echo) {
-        self.windows.entry((peer, Leg::Request)).and_modify(|it| it.server_is_crowded = echo.is_crowded);
+    pub fn on_echo(&mut self, peer: PeerKey, kind: Kind, echo: Echo) {
+        self.windows.entry((peer, kind)).and_modify(|it| it.server_is_crowded = echo.is_crowded);
     }
 
     /// It goes by a call's buffer, or else by its method. One short response counts for more than any number of long ones,
@@ -122,8 +147,8 @@ impl<T> Caller<T> {
         Some(self.session_with(peer)?.channel.flows.get()?)
     }
 
-    fn is_crowded(&self, key @ (peer, leg): WindowKey) -> bool {
-        match leg {
+    fn is_crowded(&self, key @ (peer, kind): WindowKey) -> bool {
+        match kind.leg() {
             Leg::Request => self.backpressure.windows.get(&key).is_some_and(|it| it.server_is_crowded),
             Leg::Response => self.flows_with(peer).is_some_and(Flows::is_crowded),
         }
@@ -131,27 +156,28 @@ impl<T> Caller<T> {
 
     /// Queues a call if it is a pull or a push that has to wait, and returns whether it did.
     pub(super) fn hold_back(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
-        LEGS.into_iter()
-            .any(|leg| self.needs_room(now, handle, leg, shared) && self.enter(now, handle, leg, shared))
+        LEGS.into_iter().any(|leg| {
+            self.next_window(now, handle, leg, shared)
+                .is_some_and(|kind| self.enter(now, handle, kind, shared))
+        })
     }
 
-    /// Whether a call has yet to pass the window of a `leg`. One that has no session comes again after its handshake.
-    fn needs_room(&self, now: Time, handle: CallHandle, leg: Leg, shared: &Shared<T>) -> bool {
+    /// The window that a call has yet to pass for a `leg`. One that has no session comes again after its handshake.
+    fn next_window(&self, now: Time, handle: CallHandle, leg: Leg, shared: &Shared<T>) -> Option<Kind> {
         let call = &self.calls[handle];
-        let Stage::Unsent(Unsent { request: Some(request), .. }) = &call.stage else { return false };
+        let Stage::Unsent(Unsent { request: Some(request), timeout, .. }) = &call.stage else { return None };
         let bytes = request.body.len();
         match leg {
-            _ if call.is_counted[leg as usize] || call.slot.is_held() => false,
-            Leg::Request => {
-                self.session_with(call.peer).is_some_and(|it| it.channel.theirs.head_bytes(bytes) < bytes)
-            }
-            Leg::Response => self.backpressure.is_pull(now, request, &shared.config),
+            _ if call.counts_as[leg as usize].is_some() || call.slot.is_held() => None,
+            Leg::Request => (self.session_with(call.peer)?.channel.theirs.head_bytes(bytes) < bytes)
+                .then(|| Kind::of_push(bytes, *timeout)),
+            Leg::Response => self.backpressure.is_pull(now, request, &shared.config).then_some(Kind::Pull),
         }
     }
 
     /// Counts a call against a window, or else queues it there and returns true.
-    fn enter(&mut self, now: Time, handle: CallHandle, leg: Leg, shared: &mut Shared<T>) -> bool {
-        let key @ (peer, _) = (self.calls[handle].peer, leg);
+    fn enter(&mut self, now: Time, handle: CallHandle, kind: Kind, shared: &mut Shared<T>) -> bool {
+        let (key @ (peer, _), leg) = ((self.calls[handle].peer, kind), kind.leg());
         if leg == Leg::Response
             && !self.backpressure.windows.contains_key(&key)
             && let Some(flows) = self.flows_with(peer)
@@ -178,7 +204,7 @@ impl<T> Caller<T> {
             self.set_timer(handle);
         } else {
             (window.out, window.waited) = (window.out + 1, 0.0);
-            self.calls[handle].is_counted[leg as usize] = true;
+            self.calls[handle].counts_as[leg as usize] = Some(kind);
         }
         waits
     }
@@ -189,32 +215,36 @@ impl<T> Caller<T> {
         if let Some(flight) = flight.filter(|flight| is_ok || flight.has_long_response()) {
             self.backpressure.on_response(flight.method, flight.has_long_response(), call.deadline);
         }
-        self.leave_windows(call.peer, call.is_counted, || flight.map(Flight::timing).unwrap_or_default());
+        self.leave_windows(call.peer, call.counts_as, false, || {
+            flight.map(Flight::timing).unwrap_or_default()
+        });
     }
 
     /// Takes a call whose server has all of its request. It is no part of a crowd while its handler runs.
-    pub(super) fn end_push(&mut self, handle: CallHandle) {
-        let Call { peer, is_counted, stage: Stage::Sent(flight), .. } = &mut self.calls[handle] else {
+    pub(super) fn end_push(&mut self, now: Time, handle: CallHandle) {
+        let Call { peer, counts_as, stage: Stage::Sent(flight), .. } = &mut self.calls[handle] else {
             return;
         };
-        let legs = [std::mem::take(&mut is_counted[Leg::Request as usize]), false];
-        let (peer, timing) = (*peer, flight.timing());
-        self.leave_windows(peer, legs, || timing);
+        let kinds = [counts_as[Leg::Request as usize].take(), None];
+        let (peer, timing, was_prompt) = (*peer, flight.timing(), flight.age(now) < PROMPT);
+        self.leave_windows(peer, kinds, was_prompt, || timing);
     }
 
-    /// No other call replaces this one while there is a crowd, and two do otherwise, as in slow start.
+    /// No other call replaces one that has waited in a crowd, and two do otherwise, as in slow start.
     pub(super) fn leave_windows(
         &mut self,
         peer: PeerKey,
-        is_counted: [bool; 2],
+        kinds: [Option<Kind>; 2],
+        was_prompt: bool,
         timing: impl Fn() -> Timing,
     ) {
-        for leg in LEGS.into_iter().filter(|&leg| is_counted[leg as usize]) {
-            let is_crowded = self.is_crowded((peer, leg));
-            let Some(window) = self.backpressure.windows.get_mut(&(peer, leg)) else { continue };
+        for kind in kinds.into_iter().flatten() {
+            let is_crowded = self.is_crowded((peer, kind));
+            let Some(window) = self.backpressure.windows.get_mut(&(peer, kind)) else { continue };
             window.out -= 1;
+            let is_crowded = is_crowded && !(was_prompt && window.out < FEW_PUSHES);
             let timing = timing();
-            let least = least_window(leg, timing.served);
+            let least = least_window(kind.leg(), timing.served);
             window.earned += SENIORITY * window.waited;
             let kept = window.earned as usize;
             window.earned = window.earned.fract();
@@ -225,17 +255,20 @@ impl<T> Caller<T> {
             if !window.queue.is_empty() {
                 self.unblocked.push(peer);
             } else if window.out == 0 {
-                self.backpressure.windows.remove(&(peer, leg));
+                self.backpressure.windows.remove(&(peer, kind));
             }
         }
     }
 
     /// Lets a batch of a peer's calls go on where there is room, and sheds those that would hardly end in time.
     pub(super) fn release_held_back(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
-        LEGS.into_iter().for_each(|leg| self.release_batch(now, (peer, leg), shared));
+        let keys = self.backpressure.windows.range(windows_of(peer)).map(|(&key, _)| key);
+        for key in SmallVec::<[_; 4]>::from_iter(keys) {
+            self.release_batch(now, key, shared);
+        }
     }
 
-    fn release_batch(&mut self, now: Time, key @ (_, leg): WindowKey, shared: &mut Shared<T>) {
+    fn release_batch(&mut self, now: Time, key @ (_, kind): WindowKey, shared: &mut Shared<T>) {
         let has_room =
             |window: &Window, parts| window.limit.is_none_or(|limit| window.out + limit / parts < limit);
         let mut parts = BATCH_PARTS;
@@ -253,8 +286,8 @@ impl<T> Caller<T> {
             if call.deadline - now < (2 * (now - window.left_at)).min(call.timeout() / 3) {
                 self.end(handle, Err(SHED), shared);
             } else {
-                (window.out, call.is_counted[leg as usize]) = (window.out + 1, true);
-                if leg == Leg::Request {
+                (window.out, call.counts_as[kind.leg() as usize]) = (window.out + 1, Some(kind));
+                if kind != Kind::Pull {
                     window.waited = 1.0 - (call.deadline - now).div_duration_f32(call.timeout()).min(1.0);
                 }
                 self.admit(now, now, handle, false, shared);

@@ -66,8 +66,8 @@ impl<T> Caller<T> {
         if old == new {
             return;
         }
-        let is_counted = std::mem::take(&mut self.calls[handle].is_counted);
-        self.leave_windows(old, is_counted, Default::default);
+        let kinds = std::mem::take(&mut self.calls[handle].counts_as);
+        self.leave_windows(old, kinds, false, Default::default);
         let call = &mut self.calls[handle];
         call.peer = new;
         if let Stage::Unsent(unsent) = &mut call.stage {

@@ -1,11 +1,11 @@
 //! Policy: whether a server has more long requests than cores for them, so that callers should hold theirs back (rule R8).
 //!
 //! A request that waits for the link is harmless. One that waits for a core takes the time, in polls, plans and fairness
-//! grants, that the others need. So a crowd is a long queue at a host that is behind.
+//! grants, that the others need. So a crowd is a long queue at a host that is behind, and whose link is not full.
 
 use std::time::Duration;
 
-use crate::flows::CROWD_STANDS_AFTER;
+use crate::flows::{CROWD_STANDS_AFTER, Flows};
 use crate::units::Time;
 
 /// A queue is long if it has more requests than have left it within this time, by Little's law.
@@ -30,6 +30,7 @@ pub(super) struct Crowd {
     socket_wait: Duration,
     /// The scheduler has found the host behind since the queue was last nearly empty.
     lacks_cores: bool,
+    is_link_full: bool,
     /// When a request last came while there was no crowd, and when one last met a crowd that stood.
     clear_at: Time,
     stood_at: Option<Time>,
@@ -37,10 +38,11 @@ pub(super) struct Crowd {
 
 impl Crowd {
     /// A request enters the bulk lane. Its head has `waited` in the socket.
-    pub fn enter(&mut self, now: Time, waited: Duration, scheduler_is_crowded: bool) {
+    pub fn enter(&mut self, now: Time, waited: Duration, flows: &Flows) {
+        self.is_link_full = flows.is_link_full();
         self.waiting += 1;
         self.socket_wait = (self.socket_wait * (MEMORY_HEADS - 1) + waited) / MEMORY_HEADS;
-        self.lacks_cores = (self.lacks_cores || scheduler_is_crowded) && self.waiting > FEW_REQUESTS;
+        self.lacks_cores = (self.lacks_cores || flows.is_crowded()) && self.waiting > FEW_REQUESTS;
         if self.stands(now) {
             self.stood_at = Some(now);
         } else if !self.is_crowded() {
@@ -72,5 +74,6 @@ impl Crowd {
     fn is_crowded(&self) -> bool {
         self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
             && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
+            && !self.is_link_full
     }
 }

@@ -1,0 +1,116 @@
+//! Backpressure on pushes, at a server whose thread is late (rule R8).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::network::*;
+use crate::crypto::Purpose;
+use crate::wire::frame::{Echo, Frame};
+use crate::wire::handshake::Welcome;
+use crate::wire::{Sealed, SessionHeader, kind};
+use crate::*;
+
+const SINK: Method = Method(3);
+
+/// Host 0 has a port of 1 Gbit/s, which it may know of, and reads each express packet a millisecond late.
+fn late_server(knows_its_link: bool) -> Network {
+    let mut network = Network::with(3, Config::default());
+    network.port_rate = Rate::from_gbps(1.0);
+    network.config.link = knows_its_link.then_some(network.port_rate);
+    network.restart(0);
+    network.hosts[0].socket_wait = MS;
+    network.script = Box::new(|packet| if packet.to == address(0) { vec![MS] } else { on_time() });
+    network
+}
+
+fn push(network: &mut Network, from: usize, body: &Bytes, timeout: Duration) -> usize {
+    network.start(from, NewCall { timeout, ..network.new_call(0, SINK, body.clone()) }).0
+}
+
+/// Runs, and keeps no packet or request.
+fn pass(network: &mut Network, time: Duration) {
+    network.run(time);
+    (network.sent, network.executed) = Default::default();
+}
+
+fn failed(network: &mut Network, calls: Vec<usize>) -> usize {
+    calls.into_iter().filter(|&call| network.finish(call).is_err()).count()
+}
+
+fn held(network: &Network, host: usize) -> u64 {
+    network.hosts[host].express.counters().pushes_held
+}
+
+#[test]
+fn a_burst_of_pushes_holds_back_no_shorter_or_more_urgent_request() {
+    let large = payload(100_000);
+    for other in [payload(20_000), large.clone()] {
+        let mut network = late_server(false);
+        let mut calls = Vec::from_iter((0..1_000).map(|_| push(&mut network, 1, &large, MAX_TIMEOUT)));
+        for _ in 0..40 {
+            pass(&mut network, 25 * MS);
+            calls.push(push(&mut network, 1, &other, 300 * MS));
+        }
+        assert_eq!(failed(&mut network, calls), 0, "of {} bytes", other.len());
+        network.assert_nothing_is_left();
+    }
+}
+
+#[test]
+fn a_callers_overload_of_pushes_fails_none_of_its_shorter_requests() {
+    let (mut network, large, small) = (late_server(false), payload(100_000), payload(20_000));
+    let (mut flood, mut others) = (Vec::new(), Vec::new());
+    for _ in 0..200 {
+        flood.extend((0..60).map(|_| push(&mut network, 1, &large, MAX_TIMEOUT)));
+        others.extend((0..2).map(|_| push(&mut network, 1, &small, MAX_TIMEOUT)));
+        pass(&mut network, 20 * MS);
+    }
+    assert!(held(&network, 1) > 0 && failed(&mut network, flood) > 0, "CONTROL: it is no overload");
+    assert_eq!(failed(&mut network, others), 0);
+    network.assert_nothing_is_left();
+}
+
+/// The two callers offer a third more than the link carries, until it is over a second behind.
+#[test]
+fn a_backlog_at_a_full_link_is_no_crowd() {
+    let (mut network, large, small) = (late_server(true), payload(100_000), payload(12_000));
+    let mut calls = Vec::new();
+    for _ in 0..4_800 {
+        calls.extend([push(&mut network, 1, &large, MAX_TIMEOUT), push(&mut network, 2, &small, 500 * MS)]);
+        pass(&mut network, 667 * US);
+    }
+    assert_eq!((failed(&mut network, calls), held(&network, 1) + held(&network, 2)), (0, 0));
+}
+
+/// All the echoes that host 0 has sent in its first session.
+fn echoes(network: &Network) -> Vec<Echo> {
+    let of_kind = |kind| network.sent.iter().map(|packet| &packet.bytes).filter(move |it| it[0] == kind);
+    let welcome = Sealed::<Welcome>::parse(of_kind(kind::WELCOME).next().unwrap()).unwrap().header;
+    let (keys, nonce, session) = (Keys::from(key(1)), &welcome.preamble.nonce, welcome.session.get());
+    let secret = keys.first().secret(address(0).into(), nonce, &welcome.incarnation, session);
+    let (cipher, mut echoes) = (secret.cipher(Purpose::FromServer(0)), Vec::new());
+    for bytes in of_kind(kind::FROM_SERVER) {
+        let Sealed { header, body, trailer } = Sealed::<SessionHeader>::parse(bytes).unwrap();
+        let (number, mut frames) = (Path::unpack(header.number.get()).1, body.to_vec());
+        assert!(cipher.open(number, &bytes[..size_of::<SessionHeader>()], body, trailer, &mut frames));
+        let mut rest = &frames[..];
+        while let Some((frame, _)) = Frame::read(&mut rest).unwrap() {
+            echoes.extend(frame.says.echo());
+        }
+    }
+    echoes
+}
+
+/// Rules W3 and W11. Any other caller would read the bit as part of a time.
+#[test]
+fn only_a_caller_that_offers_the_feature_is_told_of_a_crowd() {
+    for (bits, is_told) in [(8, true), (0, false)] {
+        let (mut network, page) = (late_server(false), payload(20_000));
+        network.config.features = Features::from_bits(bits);
+        network.restart(1);
+        let calls = Vec::from_iter((0..3_000).map(|_| push(&mut network, 1, &page, MAX_TIMEOUT)));
+        assert_eq!(failed(&mut network, calls), 0);
+        assert_eq!(echoes(&network).iter().any(|echo| echo.is_crowded), is_told, "features {bits}");
+    }
+}
