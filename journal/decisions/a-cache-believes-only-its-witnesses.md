@@ -16,7 +16,7 @@ A *view* lists the members' names, and the process that has each. Views have no 
 3. **Hear.** A client uses a server only within a lease (1 s) of checking that it has heard of every view that the others have entered.
 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a member, it hides what it holds until each witness has been heard.
 5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s), which is a *handover*.
-6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever since, with no break of a lease. It changes a key only once they have seen that for a handover on end.
+6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever since, with no break of a lease. It changes a key only once they have seen that for a handover on end. Here both times are [a heartbeat longer](../bugs/fixed/bug-a-pause-of-under-a-second-emptied-a-services-cache.md).
 
 Rule 6 alone is enough while a service's clients have the same members. Before a key of A's is changed on B, the service has given it to B for a handover. Nobody attested it at A meanwhile, so A's spell has a break, and no client believes the older value.
 A client attests for all the time in which it has run with the same members, so a pause or cut of a server costs no value. The server only keeps the record, and each client sets its own floor by it, so no lookup removes anything.
@@ -101,4 +101,4 @@ Measured from Python on four shared cores, once each, so the times are rough.
 - A client has one more thread. Its work at each heartbeat grows with the square of the servers.
 - A fixed list now takes part too. A batch that needs a round may wait once for another server's silence: 0.25 s with a list of addresses, and otherwise `timeout`.
 - Clients need servers of this version, and say so. Older clients with a fixed list work as before, but those with a service miss until they are upgraded. Serving both would mean keeping the epochs, old values and all.
-- Histories 1 and 2 lose values that were kept before. Under a service, the first change after a second with no client waits 1.25 s, which the table does not include.
+- Histories 1 and 2 lose values that were kept before. Under a service, the first change after a second with no client waits 1.5 s, which the table does not include.

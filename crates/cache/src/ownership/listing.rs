@@ -10,7 +10,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Term;
-use super::{LEASE, Listed, Member, Stamp};
+use super::{HANDOVER, HEARTBEAT, LEASE, Listed, Member, Stamp};
+
+/// A pause of a lease may begin a heartbeat after a client's last word.
+const ATTESTED_FOR: Duration = LEASE.saturating_add(HEARTBEAT);
+/// So this rule's handover is as much longer.
+pub(super) const SETTLES_AFTER: Duration = HANDOVER.saturating_add(HEARTBEAT);
 
 /// A client's word that its members have given a server all the keys that it may hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,7 +55,7 @@ impl Listing {
         stamp: Stamp,
         now: Duration,
     ) {
-        let (began, ends) = (now.saturating_sub(has_lasted), as_of.min(now) + LEASE);
+        let (began, ends) = (now.saturating_sub(has_lasted), as_of.min(now) + ATTESTED_FOR);
         if ends <= self.began {
             return;
         }
@@ -93,7 +98,7 @@ impl Vigil {
         if !has_same_members {
             (self.changed_at, self.changes) = (now, self.changes.saturating_add(1));
         }
-        self.ends = now + LEASE;
+        self.ends = now + ATTESTED_FOR;
     }
 
     /// A name may be pointed elsewhere and back within one round.

@@ -349,6 +349,16 @@ fn members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_sta
 }
 
 #[test]
+fn a_pause_of_under_a_lease_costs_no_value_wherever_it_begins() {
+    for next in [0, 1] {
+        let mut world = World::new(Source::Service, 3, [Some(0), Some(1), None]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.now += HEARTBEAT + LEASE * 99 / 100;
+        assert_eq!(world.read_all(next), Ok(KEY_COUNT));
+    }
+}
+
+#[test]
 fn no_order_of_silences_costs_a_value_while_the_members_stay() {
     for (seed, source) in (0..3_000).zip(SOURCES.into_iter().cycle()) {
         let (mut random, mut world) =

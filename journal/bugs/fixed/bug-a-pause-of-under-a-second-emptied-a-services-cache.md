@@ -1,0 +1,23 @@
+# A pause of under a second emptied a service's cache
+
+Found as: an independent review, engines-9. [Rule 6](../../decisions/a-cache-believes-only-its-witnesses.md) had made it
+
+## How it showed
+
+The only client was paused for 0.85 s. After three pauses of eight, all 120 values missed (P69). The guide allows that only after a second.
+
+## Cause
+
+The second was counted from the last heartbeat, which may be a quarter of a second before the pause.
+
+## Fix
+
+An attestation lasts for a lease and a heartbeat (`ownership/listing.rs`), and a key that has moved waits as much longer.
+
+## Test
+
+`a_pause_of_under_a_lease_costs_no_value_wherever_it_begins` in `crates/cache/src/ownership/model_tests`.
+
+## Cost
+
+Under a service, a key's first store after it has moved waits 1.5 s, where it waited 1.25 s. So does a new cache's.
