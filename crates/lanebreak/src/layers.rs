@@ -96,6 +96,17 @@ impl Endpoint {
         endpoint
     }
 
+    /// Like [`in_role_of`](Self::in_role_of), for calls that go only to `peer` and must all have one role there. If that is the first
+    /// key's, they keep it when a key of another role becomes the first, for as long as the endpoint still holds the old one.
+    #[must_use]
+    pub fn in_lasting_role_of(&self, peer: std::net::SocketAddr) -> Self {
+        let mut endpoint = self.in_role_of(peer);
+        if endpoint.kept_role().is_none_or(|role| role == RoleId::FIRST_KEY) {
+            endpoint.role = KeptRole::Role(OwnRole::Given(self.lanes().keyring.first_role()));
+        }
+        endpoint
+    }
+
     /// The role that [`in_role_of`](Self::in_role_of) has given it, if any.
     pub fn kept_role(&self) -> Option<RoleId> {
         if let KeptRole::Role(role) = self.role { role.id() } else { None }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use lanebreak_proto::{KeyId, Keys};
+use lanebreak_proto::{KeyId, Keys, RoleId};
 use rustc_hash::FxHashMap;
 
 use super::claims::{Claimant, Claims};
@@ -46,6 +46,10 @@ impl Keyring {
 
     pub fn keys(&self) -> Keys {
         self.held().keys.clone()
+    }
+
+    pub fn first_role(&self) -> RoleId {
+        self.held().keys.first_role()
     }
 
     /// Returns what the partitions must be given.

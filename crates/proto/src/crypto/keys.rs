@@ -86,6 +86,12 @@ pub struct RoleId(pub u32);
 impl RoleId {
     /// A call with this shows the first key, whichever role its address has.
     pub const FIRST_KEY: Self = Self(u32::MAX);
+    /// No place is so high. The bits below the next are those of a key's fingerprint.
+    const OF_A_KEY: u32 = 1 << 31;
+
+    fn of_key(KeyId(fingerprint): KeyId) -> Self {
+        Self(Self::OF_A_KEY | fingerprint >> 2)
+    }
 }
 
 /// The keys that an endpoint holds. It calls with the first, and accepts callers with any.
@@ -214,10 +220,32 @@ impl Keys {
         self.roles_by_peer.get(&peer).copied()
     }
 
+    /// A role that calls with the first key. But if a key of another role comes before the present one, it stays with the
+    /// present one for as long as that is held.
+    #[doc(hidden)]
+    pub fn first_role(&self) -> RoleId {
+        RoleId::of_key(self.first.id)
+    }
+
+    /// Whether `role` is only a way to say "the first key".
+    pub(crate) fn stands_for_first(&self, role: RoleId) -> bool {
+        role.0 >= RoleId::OF_A_KEY && self.former_first(role).is_none()
+    }
+
+    fn former_first(&self, role: RoleId) -> Option<&Credential> {
+        let may_be_another = role != RoleId::FIRST_KEY && role != self.first_role();
+        let former =
+            may_be_another.then(|| self.by_id.values().find(|it| RoleId::of_key(it.id) == role))??;
+        (former.role != self.first.role).then_some(former)
+    }
+
     /// A role's first key. One that has lost its last key calls with a key that nobody holds.
     pub(crate) fn to_call(&self, role: Option<RoleId>) -> &Credential {
         static NOBODYS: LazyLock<Credential> = LazyLock::new(|| Credential::new(None, Key::generate()));
         let Some(RoleId(place)) = role else { return self.first() };
+        if place >= RoleId::OF_A_KEY {
+            return self.former_first(RoleId(place)).unwrap_or(self.first());
+        }
         self.by_role.get(place as usize).and_then(Option::as_deref).unwrap_or_else(|| &NOBODYS)
     }
 

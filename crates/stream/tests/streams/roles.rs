@@ -1,8 +1,7 @@
 //! A stream keeps the role that it was opened in.
 
-use lanebreak::{Doubt, Endpoint, Failure, Key, Keys, Service};
+use lanebreak::{Endpoint, Key, Keys, Outcome, Service};
 use lanebreak_stream::{Client, Exchange, Server, channel};
-use lanebreak_test_support::expect_failure;
 
 fn echo() -> Server {
     Server::new(async |Exchange { mut requests, mut responses, .. }| {
@@ -45,13 +44,34 @@ async fn a_stream_outlasts_its_callers_move_from_a_key_without_a_role_to_one_wit
     let (client, (mut requests, receiver)) = (Client::new(&caller, server.address(), "echo"), channel());
     let mut responses = client.open(receiver).await.unwrap();
     caller.set_keys(both);
+    for _ in 0..3 {
+        requests.send("item").await.unwrap();
+        assert_eq!(responses.recv().await, Ok(Some("item".into())));
+        assert_eq!(client.call("new").await.unwrap(), "new");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_of_the_first_key_follows_its_rotation_outlasts_call_as_and_ends_with_its_role() {
+    let keys = |numbers: &[u8]| {
+        Keys::named(numbers.iter().map(|&it| (if it < 3 { "old" } else { "new" }, Key::from([it; 32]))))
+            .unwrap()
+    };
+    let server = Endpoint::builder().keys(keys(&[1, 2, 3])).handle("echo", echo().handler());
+    let [server, caller] =
+        [server, Endpoint::builder().keys(keys(&[1]))].map(|it| it.bind("127.0.0.1:0").unwrap());
+    let (mut requests, receiver) = channel();
+    let mut responses = Client::new(&caller, server.address(), "echo").open(receiver).await.unwrap();
+    caller.set_keys(keys(&[2, 3]));
+    let _guard = caller.call_as("new", [server.address()]).unwrap();
+    for _ in 0..3 {
+        requests.send("item").await.unwrap();
+        assert_eq!(responses.recv().await, Ok(Some("item".into())));
+    }
+    server.set_keys(keys(&[3]));
+    caller.set_keys(keys(&[3]));
     let _ = requests.send("item").await;
-    let item = responses.recv().await.map_err(|error| error.failure);
-    assert!(matches!(item, Ok(Some(_)) | Err(Failure::Unknown(Doubt::SessionLost))), "{item:?}");
-    assert_eq!(client.call("new").await.unwrap(), "new");
-    expect_failure("bug-a-stream-ends-when-its-caller-changes-its-role", "SessionLost", || {
-        assert_eq!(item, Ok(Some("item".into())));
-    });
+    assert_eq!(responses.recv().await.unwrap_err().outcome(), Outcome::Unknown);
 }
 
 #[tokio::test]
