@@ -27,6 +27,10 @@ But a caller whose clock has stood still, as in a paused virtual machine, sends 
 `a_clock_that_has_stood_still_costs_no_call` and `a_call_has_all_of_its_time_though_its_callers_clock_has_just_stood_still` both fail with it. It was not kept.
 So no rule that looks only at the request can be right in both cases. A fix needs a further exchange with the caller, or a clock that goes on through a pause.
 
+That further exchange was built next. A server neither ran nor recorded a first copy whose two bounds lay over 100 ms apart, and asked for it again, as rule D4 does for one that seems late.
+It fails calls that succeed now: `a_call_that_has_just_the_time_for_a_long_path_succeeds` failed, since the way back alone makes that gap. The held request of the test below never ran at all, as no second copy gets through there.
+And in a lasting queue the second copy would be held as long as the first. It was committed and undone.
+
 These were not built:
 
 - To stop handlers by the stated deadline too. It is far too early if the server's clock was held up on its way, so calls that can succeed would fail.
