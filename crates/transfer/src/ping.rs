@@ -138,10 +138,15 @@ impl State {
         }
         let mut ended = Vec::new();
         self.pings.retain_mut(|(sent_at, call)| {
-            let Poll::Ready(result) = Pin::new(call).poll(&mut Context::from_waker(waker)) else {
+            let Poll::Ready(result) = Pin::new(&mut *call).poll(&mut Context::from_waker(waker)) else {
                 return true;
             };
-            ended.push((*sent_at, result.err().map(|error| error.failure)));
+            // One that left late had waited for a handshake, which the peer has answered.
+            let left_late = call.left_at().is_some_and(|at| at > *sent_at + LONGEST_GAP);
+            let failure = result.err().map(|error| error.failure);
+            if !(left_late && failure.as_ref().is_some_and(is_silence)) {
+                ended.push((*sent_at, failure));
+            }
             false
         });
         for (sent_at, failure) in ended {

@@ -85,3 +85,36 @@ fn a_child_that_was_forked_while_a_transfer_began_may_watch_its_own_peers() {
         assert!(forked_child_finishes(watch), "the child hung");
     });
 }
+
+/// Carries one caller's express lane to `server`, and holds each answer for `delay`.
+fn relay_slowly(relay: UdpSocket, server: SocketAddr, delay: Duration) {
+    relay.set_read_timeout(Some(3 * PING_TIMEOUT)).unwrap();
+    let (relay, mut packet, mut caller) = (Arc::new(relay), [0; 2_000], server);
+    std::thread::spawn(move || {
+        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+            if from == server {
+                let relay = relay.clone();
+                std::thread::spawn(move || {
+                    sleep(delay);
+                    relay.send_to(&packet[..length], caller)
+                });
+            } else {
+                caller = from;
+                _ = relay.send_to(&packet[..length], server);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_ping_that_has_spent_half_of_its_time_on_a_handshake_proves_no_silence() {
+    let (relay, client) = (UdpSocket::bind("127.0.0.1:0").unwrap(), endpoint());
+    let peer = relay.local_addr().unwrap();
+    let server = Endpoint::builder().keys(Key::from([7; 32])).alias(peer).bind("127.0.0.1:0").unwrap();
+    relay_slowly(relay, server.address(), Duration::from_millis(900));
+    let (watch, began) = (Watch::new(&client, peer), Instant::now());
+    while began.elapsed() < 3 * PING_TIMEOUT {
+        watch.check(&client, Waker::noop()).unwrap();
+        sleep(PING_AFTER / 10);
+    }
+}
