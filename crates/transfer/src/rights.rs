@@ -9,8 +9,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use cap_std::fs::Dir;
-use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
+use rustix::fs::{Access, AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use crate::descriptors::is_shortage;
 use crate::name_cache::refresh_path;
@@ -53,7 +54,18 @@ impl Rights {
             let file = place.follow(folder, flags)?;
             let facts = fresh_metadata(&file)?;
             let acl = acl_of(&file)?;
-            let rights = Self { owner: facts.uid(), group: facts.gid(), mode: facts.mode() & 0o777, acl };
+            let mut rights =
+                Self { mode: facts.mode() & 0o777, acl, ..Self::private(facts.uid(), facts.gid(), 0) };
+            // Root's powers reach only a file whose owner is mapped, and for writing its group too.
+            if rights.owner == UNCHANGED && rustix::fs::fcntl_setfl(&file, OFlags::NOATIME).is_ok() {
+                rights.owner = facts.uid();
+            }
+            let takes_powers = facts.uid() != geteuid().as_raw() && rights.mode & 0o022 == 0;
+            let may_write =
+                || rustix::fs::accessat(folder, &place.name, Access::WRITE_OK, AtFlags::EACCESS).is_ok();
+            if rights.group == UNCHANGED && takes_powers && may_write() {
+                rights.group = facts.gid();
+            }
             if folder.symlink_metadata(&place.name)?.is_symlink() {
                 rights.through_link(folder, &place.name)
             } else {
@@ -70,7 +82,8 @@ impl Rights {
     }
 
     fn private(owner: u32, group: u32, mode: u32) -> Self {
-        Self { owner, group, mode: mode & 0o700, acl: None }
+        let known = |kind, id| if is_one(kind, id) { id } else { UNCHANGED };
+        Self { owner: known("uid", owner), group: known("gid", group), mode: mode & 0o700, acl: None }
     }
 
     /// A replacement lies where the link was, so its own rights must shut out whom the folders on the link's way did.
@@ -99,7 +112,7 @@ impl Rights {
         let facts = folder.filter(|it| matches!(acl_of(it), Ok(None))).and_then(|it| it.metadata().ok());
         match facts {
             Some(facts) if facts.mode() & 0o111 == 0o111 => {}
-            Some(facts) if facts.uid() == self.owner && is_one("uid", self.owner) => {
+            Some(facts) if facts.uid() == self.owner => {
                 let keeps_group =
                     facts.gid() == self.group && facts.mode() & 0o010 != 0 && self.acl.is_none();
                 (self.mode, self.acl) = (self.mode & if keeps_group { 0o770 } else { 0o700 }, None);
@@ -113,7 +126,7 @@ impl Rights {
     pub fn give_to(&self, file: &File) -> io::Result<()> {
         let set_mode = |mode| was_made(file.set_permissions(Permissions::from_mode(mode)));
         set_mode(self.mode & 0o700)?;
-        let has_group = is_one_group(self.group)
+        let has_group = self.group != UNCHANGED
             && (file.metadata()?.gid() == self.group || was_made(fchown(file, None, Some(self.group)))?);
         let mode = if has_group { self.mode } else { for_another_group(self.mode) };
         match &self.acl {
@@ -130,7 +143,7 @@ impl Rights {
                 }
             }
         }
-        was_made(fchown(file, is_one("uid", self.owner).then_some(self.owner), None))?;
+        was_made(fchown(file, Some(self.owner), None))?;
         if file.metadata()?.mode() & 0o044 & !mode == 0 {
             return Ok(());
         }

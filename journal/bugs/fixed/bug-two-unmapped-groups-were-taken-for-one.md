@@ -20,4 +20,8 @@ That number names nobody, unless the namespace maps all of them. A replacement t
 
 ## Cost
 
-In such a namespace, a file that really is `nogroup`'s loses that group's own rights.
+In such a namespace, a file that really is `nogroup`'s loses that group's own rights, unless the receiver is root there and only the file's owner, another user, may write it.
+
+## Review
+
+An independent review found that a container's root then took `nobody`'s files away from it (volumes-9). Root's powers reach only files whose numbers are mapped, so it now tries them on the old file. The test is `nobody_keeps_its_file_in_a_user_namespace_that_maps_it`.

@@ -1,7 +1,10 @@
 //! A replacement is never more readable than what it replaces, and neither is its draft.
 
 use std::fs::{self, Permissions};
+use std::io::Read;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::process::{Command, Stdio};
 
 use lanebreak_test_support::{forked_child_finishes, in_own_process, skip};
 use rustix::fs::XattrFlags;
@@ -192,5 +195,32 @@ fn two_groups_that_a_user_namespace_cannot_name_are_not_taken_for_one() {
             written(&folder(&there), "a", b"new").commit().unwrap();
         }));
         assert_eq!(mode_of(&path), 0o600);
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn nobody_keeps_its_file_in_a_user_namespace_that_maps_it() {
+    in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        let path = file_with_mode(&there, 0o640);
+        if chown(&path, Some(NOBODY), Some(NOBODY)).is_err() {
+            return skip("it needs root");
+        }
+        let mut holder = Command::new("unshare");
+        holder.args(["--user", "sh", "-c", "echo && cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut holder = holder.spawn().unwrap();
+        holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let of_holder = |name: &str| format!("/proc/{}/{name}", holder.id());
+        ["uid_map", "gid_map"].iter().for_each(|map| fs::write(of_holder(map), "0 0 65536").unwrap());
+        let namespace = fs::File::open(of_holder("ns/user")).unwrap();
+        holder.wait().unwrap();
+        assert!(forked_child_finishes(|| {
+            // SAFETY: it takes no pointer.
+            assert_eq!(unsafe { libc::setns(namespace.as_raw_fd(), libc::CLONE_NEWUSER) }, 0);
+            written(&folder(&there), "a", b"new").commit().unwrap();
+        }));
+        let facts = fs::metadata(&path).unwrap();
+        assert_eq!((facts.uid(), facts.gid(), mode_of(&path)), (NOBODY, NOBODY, 0o640));
     });
 }
