@@ -33,6 +33,7 @@ impl Node {
             backup: None,
             fail_fast: false,
             movable: false,
+            doubts_backup: false,
             urgent: false,
             into: None,
         };

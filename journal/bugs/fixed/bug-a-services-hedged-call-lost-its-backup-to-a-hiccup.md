@@ -22,3 +22,8 @@ An avoided member is the backup if no other can be. A leg waits out a silence fo
 ## Cost
 
 A leg to a dead member is kept until the other leg is answered, as it is for a pair of addresses.
+
+## Review
+
+An independent review had two endpoints share a service (threads-6). One sent a leg to a member that only the other had found dead, so the call ended *unknown* and could not move on.
+A leg to an avoided member now waits for a handshake. The test is `no_leg_leaves_for_an_avoided_backup_until_that_has_answered`.

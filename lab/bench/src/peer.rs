@@ -71,6 +71,7 @@ impl Peer {
             backup: None,
             fail_fast: false,
             movable: false,
+            doubts_backup: false,
             urgent: false,
             into: None,
         };

@@ -86,7 +86,7 @@ impl Attempt {
     }
 
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
-        let (Destination { member, peer, backup, load, is_last_resort }, lanes) =
+        let (Destination { member, peer, backup, is_backup_avoided, load, is_last_resort }, lanes) =
             (destination, self.partition.lanes());
         let peer = peer.give_to(ending.slot(), false, lanes);
         let Some((peer, ending)) = lanes.address_call(peer, ending) else { return Progress::Ended };
@@ -102,6 +102,7 @@ impl Attempt {
             into,
             body: self.call.body.clone(),
             movable: !is_last_resort,
+            doubts_backup: is_backup_avoided,
             ..self.call
         };
         if !is_last_resort {

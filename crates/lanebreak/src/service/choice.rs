@@ -45,6 +45,7 @@ pub(super) struct Destination {
     pub member: usize,
     pub peer: Found,
     pub backup: Option<Found>,
+    pub is_backup_avoided: bool,
     pub load: Option<Arc<()>>,
     /// The member is misconfigured, but there is no other. The call finds out whether that still holds.
     pub is_last_resort: bool,
@@ -167,14 +168,23 @@ impl Choice {
                         .map(|it| it.for_caller(caller))
                         .filter(|&it| other != index && Some(it) != shunned)
                 };
+                let mut is_backup_avoided = false;
                 let second = || {
                     let usable = self.first(members, |other| other != index && address(other).is_some());
+                    is_backup_avoided = usable.is_none();
                     let other = usable.or_else(|| self.first(members, |other| known(other).is_some()))?;
                     Some(self.service.found(members, other, known(other)?, caller))
                 };
                 let backup = self.has_backup.then(second).flatten();
                 let load = matches!(self.rule, Rule::Any | Rule::Named(_)).then(|| member.load.clone());
-                Ok(Destination { member: index, peer, backup, load, is_last_resort: first.is_none() })
+                Ok(Destination {
+                    member: index,
+                    peer,
+                    backup,
+                    is_backup_avoided,
+                    load,
+                    is_last_resort: first.is_none(),
+                })
             }
         }
     }

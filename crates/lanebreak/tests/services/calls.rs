@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanebreak::{Bytes, Doubt, Endpoint, Failure, Handler, Key, Keys, Outcome, Refusal, Service};
+use lanebreak::{Bytes, CallError, Doubt, Endpoint, Failure, Handler, Key, Keys, Outcome, Refusal, Service};
 use lanebreak_test_support::in_own_network;
 
 use crate::{builder, caller, eventually, key_of, server, server_at, silent_peer, who};
@@ -81,6 +81,31 @@ fn a_member_that_is_avoided_as_a_call_begins_is_still_its_backup() {
         let _successor = server_at(backup.address(), "new");
         assert_eq!(call.wait().unwrap(), "new");
     });
+}
+
+#[test]
+fn no_leg_leaves_for_an_avoided_backup_until_that_has_answered() {
+    let (relay, alias) = silent_peer();
+    let (caller, owner) = (caller(), server("owner"));
+    let backup = builder().alias(alias).bind("127.0.0.1:0").unwrap();
+    let service = Service::new([owner.address(), alias]).unwrap();
+    let choice = service.by_key(key_of(&service, owner.address()));
+    // Only the handshake passes.
+    let (connected, mut packet) = (caller.connect(alias), [0; 2_000]);
+    relay.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+    std::thread::scope(|scope| {
+        let waiter = scope.spawn(|| connected.wait().unwrap());
+        let mut from = alias;
+        while !waiter.is_finished() {
+            let Ok((length, source)) = relay.recv_from(&mut packet) else { continue };
+            from = if source == backup.address() { from } else { source };
+            relay.send_to(&packet[..length], if source == from { backup.address() } else { from }).unwrap();
+        }
+    });
+    let other = crate::caller();
+    choice.avoid(&other, &CallError::new(Some(alias), Failure::NotExecuted(Refusal::Unreachable)));
+    let error = caller.call(choice.with_backup(), "absent", "").wait().unwrap_err();
+    assert_eq!(error.outcome(), Outcome::NotExecuted, "{error}");
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct NewCall {
     pub fail_fast: bool,
     /// The same, but from a tenth of a second of silence on, since the caller can send it elsewhere (rule F2).
     pub movable: bool,
+    /// Its backup may be dead, so that leg waits for a handshake.
+    pub doubts_backup: bool,
     /// Pass the congestion window and its backlog, as a ping does (rule R6).
     pub urgent: bool,
     /// The handler to run.
@@ -47,9 +49,22 @@ pub struct NewCall {
 impl NewCall {
     /// A plain call, with the longest timeout.
     pub fn new(peer: SocketAddr, method: Method, body: Payload, issued: Time) -> Self {
-        let (backup, fail_fast, movable, urgent, one_way, into) = Default::default();
+        let (backup, fail_fast, movable, doubts_backup, urgent, one_way, into) = Default::default();
         let timeout = crate::MAX_TIMEOUT;
-        Self { peer, backup, fail_fast, movable, urgent, method, body, issued, timeout, one_way, into }
+        Self {
+            peer,
+            backup,
+            fail_fast,
+            movable,
+            doubts_backup,
+            urgent,
+            method,
+            body,
+            issued,
+            timeout,
+            one_way,
+            into,
+        }
     }
 
     /// Such a call passes every window and limit, or a backlog would hide a dead peer, and make a live one seem dead.

@@ -205,6 +205,7 @@ impl Network {
             backup: None,
             fail_fast: false,
             movable: false,
+            doubts_backup: false,
             urgent: false,
             into: None,
         }

@@ -100,6 +100,7 @@ impl Application {
                 backup: script.workload.trace[row].backup.map(address_of),
                 fail_fast: script.options.fail_fast,
                 movable: false,
+                doubts_backup: false,
                 urgent: false,
                 into: None,
             };
