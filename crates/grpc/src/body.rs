@@ -120,7 +120,7 @@ pub struct Incoming {
 impl Incoming {
     pub fn new(items: Receiver, status_of: fn(CallError) -> Status) -> Self {
         // Only a head is longer than a piece.
-        let items = items.with_max_item_bytes(wire::MAX_HEAD_BYTES);
+        let items = items.with_max_item_bytes(wire::MAX_ENCODED_BYTES);
         Self { items, status_of, max_trailer_bytes: wire::MAX_HEAD_BYTES, has_ended: false }
     }
 

@@ -512,14 +512,16 @@ def test_a_retry_policy_outlasts_an_orderly_restart_of_the_inlet() -> None:
     run(test)
 
 
-@pytest.mark.xfail(
+FORBIDDEN = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="bug-the-proxies-fail-odd-calls-that-grpcio-carries"
 )
+
+
 @pytest.mark.parametrize(
     ("method", "header", "trailer"),
     [
-        ("/Generic/trail", "upgrade", b"plain 1"),
-        ("/Generic/trail", "plain", b"upgrade 1"),
+        pytest.param("/Generic/trail", "upgrade", b"plain 1", marks=FORBIDDEN),
+        pytest.param("/Generic/trail", "plain", b"upgrade 1", marks=FORBIDDEN),
         ("/Generic/trail", "plain", b"long-bin 900000"),
     ],
 )

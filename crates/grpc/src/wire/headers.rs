@@ -9,7 +9,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue};
 
-use super::{MAX_HEAD_BYTES, Malformed};
+use super::{MAX_ENCODED_BYTES, Malformed};
 
 const SPELT_OUT: u8 = 254;
 const NO_MORE: u8 = 255;
@@ -32,6 +32,15 @@ pub fn list_bytes(headers: &HeaderMap) -> usize {
     headers.iter().map(|(name, value)| field_bytes(name, value)).sum()
 }
 
+/// The same with binary values counted as an application has them, and not in Base64.
+pub fn decoded_bytes(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| decoded_field_bytes(name, value)).sum()
+}
+
+fn decoded_field_bytes(name: &HeaderName, value: &HeaderValue) -> usize {
+    field_bytes(name, value) - if name.as_str().ends_with("-bin") { value.len().div_ceil(4) } else { 0 }
+}
+
 fn field_bytes(name: &HeaderName, value: &HeaderValue) -> usize {
     name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES
 }
@@ -49,7 +58,7 @@ pub fn put(out: &mut Vec<u8>, headers: &HeaderMap) {
     out.put_u8(NO_MORE);
 }
 
-/// Fails as soon as their [`list_bytes`] exceed `room_bytes`, since one byte can make a whole header.
+/// Fails as soon as their [`decoded_bytes`] exceed `room_bytes`, since one byte can make a whole header.
 pub fn get(bytes: &mut Bytes, mut room_bytes: usize) -> Result<HeaderMap, Malformed> {
     let mut headers = HeaderMap::new();
     loop {
@@ -61,7 +70,7 @@ pub fn get(bytes: &mut Bytes, mut room_bytes: usize) -> Result<HeaderMap, Malfor
             ),
             index => COMMON.get(usize::from(index)).ok_or(Malformed)?.clone(),
         };
-        room_bytes = room_bytes.checked_sub(field_bytes(&name, &value)).ok_or(Malformed)?;
+        room_bytes = room_bytes.checked_sub(decoded_field_bytes(&name, &value)).ok_or(Malformed)?;
         headers.try_append(name, value).or(Err(Malformed))?;
     }
 }
@@ -84,7 +93,7 @@ pub fn get_text(bytes: &mut Bytes) -> Result<Bytes, Malformed> {
         length |= usize::from(byte & 0x7f) << shift;
         if byte < 0x80 {
             let text = Bytes::copy_from_slice(
-                bytes[..bytes.len().min(MAX_HEAD_BYTES)].get(..length).ok_or(Malformed)?,
+                bytes[..bytes.len().min(MAX_ENCODED_BYTES)].get(..length).ok_or(Malformed)?,
             );
             bytes.advance(length);
             return Ok(text);

@@ -19,11 +19,13 @@ use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, StatusCode, Uri};
 use tonic::Status;
 
-pub use self::headers::{FIELD_OVERHEAD_BYTES, list_bytes};
+pub use self::headers::{FIELD_OVERHEAD_BYTES, decoded_bytes};
 
-/// The longest head or trailers, as HTTP/2 counts them. That is never less than their length in this format. It is far
-/// more than gRPC's own libraries take by default, since they are to judge what is too long.
+/// The longest head or trailers, in [`decoded_bytes`]. It is far more than gRPC's own libraries take by default, since they
+/// are to judge what is too long.
 pub const MAX_HEAD_BYTES: usize = 1 << 20;
+/// The most that those take in this format, or as HTTP/2 counts them. Both have binary values in Base64.
+pub const MAX_ENCODED_BYTES: usize = MAX_HEAD_BYTES.div_ceil(3) * 4;
 /// Enough for the headers of most calls.
 const USUAL_HEAD_BYTES: usize = 128;
 

@@ -8,6 +8,7 @@ mod deadlines;
 mod draining;
 mod isolation;
 mod memory;
+mod metadata;
 mod outcomes;
 mod raw;
 mod retries;

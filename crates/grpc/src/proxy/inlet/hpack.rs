@@ -8,6 +8,7 @@
 //! each for at least as long as the client's does. Entries are counted from the newest, so that changes no index.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
@@ -251,26 +252,54 @@ pub fn put_literal(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
     }
 }
 
-/// The name of a pseudo-header: as an index, as a plain string and as a Huffman-coded one.
+/// The name of a field: as an index, as a plain string and as a Huffman-coded one.
 type Spellings = &'static [&'static [u8]];
 pub const AUTHORITY: Spellings = &[b"\x01", b"\0\x0a:authority", b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f"];
 pub const PATH: Spellings = &[b"\x04", b"\x05", b"\0\x05:path", b"\0\x84\xb9\x58\xd3\x3f"];
+/// RFC 9113, section 8.2.2.
+const FORBIDDEN: [(&str, Spellings); 5] = [
+    ("connection", &[b"\0\x0aconnection", b"\0\x87\x21\xea\xa8\xa4\x49\x8f\x57"]),
+    ("keep-alive", &[b"\0\x0akeep-alive", b"\0\x88\xea\x52\xd6\xb0\xe8\x37\x72\xff"]),
+    (
+        "proxy-connection",
+        &[b"\0\x10proxy-connection", b"\0\x8c\xae\xc3\xf9\xf4\xb1\x0f\x55\x45\x22\x4c\x7a\xbf"],
+    ),
+    (
+        "transfer-encoding",
+        &[
+            b"\xb9",
+            b"\x0f\x2a",
+            b"\0\x11transfer-encoding",
+            b"\0\x8c\x4d\x83\xa9\x12\x96\xc5\x8b\x51\x0f\x21\xaa\x9b",
+        ],
+    ),
+    ("upgrade", &[b"\0\x07upgrade", b"\0\x85\xb6\xb9\xac\x1c\x85"]),
+];
 
 /// Makes a pseudo-header of a block that has been spelt out an ordinary field with this name, after all the others. Returns
 /// whether there was one.
 pub fn rename(fields: &mut Vec<u8>, pseudo_header: Spellings, name: &str) -> bool {
-    let mut start = 0;
-    while let Some((value_start, end)) = bounds_of_field(fields, start) {
-        if pseudo_header.contains(&&fields[start..value_start]) {
-            let value = Vec::from_iter(fields.drain(start..end).skip(value_start - start));
-            fields.put_u8(0);
-            put_integer(fields, 7, name.len());
-            fields.extend(name.bytes().chain(value));
-            return true;
-        }
-        start = end;
-    }
-    false
+    let Some((key, end)) = all_in(fields).find(|(key, _)| pseudo_header.contains(&&fields[key.clone()]))
+    else {
+        return false;
+    };
+    let value = Vec::from_iter(fields.drain(key.start..end).skip(key.len()));
+    fields.put_u8(0);
+    put_integer(fields, 7, name.len());
+    fields.extend(name.bytes().chain(value));
+    true
+}
+
+/// The first name that HTTP/2 forbids, in a block that has been spelt out.
+pub fn forbidden_name(fields: &[u8]) -> Option<&'static str> {
+    let find = |key: &[u8]| FORBIDDEN.into_iter().find(|(_, spellings)| spellings.contains(&key));
+    all_in(fields).find_map(|(key, _)| Some(find(&fields[key])?.0))
+}
+
+/// Where the name of each spelt-out field lies, and where its value ends.
+fn all_in(fields: &[u8]) -> impl Iterator<Item = (Range<usize>, usize)> {
+    let at = |start| bounds_of_field(fields, start).map(|(value_start, end)| (start..value_start, end));
+    std::iter::successors(at(0), move |&(_, end)| at(end))
 }
 
 /// Where the value of the spelt-out field at `start` begins and ends.

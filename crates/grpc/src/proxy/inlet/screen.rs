@@ -1,6 +1,6 @@
 //! What h2 gets to see of a client's frames: all as they came, except header blocks and empty `DATA`.
 //!
-//! A call's metadata is charged as it arrives. If it is too long, or finds no room, h2 gets a short block in its place,
+//! A call's metadata is charged as it arrives. If it is too long, is forbidden or finds no room, h2 gets a short block in its place,
 //! and the ledger the status to answer it with.
 
 use http::uri::{Authority, Builder, PathAndQuery};
@@ -140,6 +140,10 @@ impl Screen {
         }
         self.last_opened = head.stream;
         let admitted = kept.and_then(|mut kept| {
+            if let Some(name) = hpack::forbidden_name(&kept.fields) {
+                let why = format!("HTTP/2 forbids metadata named '{name}'; give it another name");
+                return Err(status::refused(Code::InvalidArgument, why));
+            }
             hpack::rename(&mut kept.fields, hpack::AUTHORITY, AUTHORITY_KEY);
             if hpack::rename(&mut kept.fields, hpack::PATH, PATH_KEY) {
                 kept.fields.insert(0, ROOT_PATH);

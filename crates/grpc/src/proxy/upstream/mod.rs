@@ -178,7 +178,7 @@ impl Drop for Responses {
 
 /// Judges a response's headers or trailers.
 fn check_head(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
-    if wire::list_bytes(headers) > wire::MAX_HEAD_BYTES {
+    if wire::decoded_bytes(headers) > wire::MAX_HEAD_BYTES {
         return Err(status::unanswered(socket::HEAD_TOO_LONG));
     }
     // A C core that ends a connection, as at its shutdown, says `UNAVAILABLE` of the calls that it is running. Its words vary,
@@ -197,6 +197,12 @@ fn check_head(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
 fn broke_off(lease: &Lease, error: h2::Error) -> Status {
     if lease.connection().probing.is_given_up() {
         return status::unanswered("the gRPC server behind the proxy has stopped answering");
+    }
+    // h2 does not tell which rule was broken.
+    if error.is_library() && error.is_reset() && error.reason() == Some(Reason::PROTOCOL_ERROR) {
+        return status::unanswered(
+            "the gRPC server's response breaks HTTP/2, as metadata named 'upgrade' or 'connection' does",
+        );
     }
     status::unanswered(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
 }

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 use crate::proxy::frame::{CONTINUATION, Follower, HEAD_BYTES, Head};
 use crate::proxy::lock;
-use crate::wire::MAX_HEAD_BYTES;
+use crate::wire::MAX_ENCODED_BYTES;
 
 const SETTING_BYTES: usize = 6;
 /// Enough for a server's first frame, which holds its settings. No server has sixteen.
@@ -22,9 +22,11 @@ const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 /// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
 /// tasks before it looks at its timers and sockets. So the reader yields after this much.
 const BYTES_PER_PASS: usize = 8 << 10;
-/// h2 leaves out the fields past this limit, and says nothing. It is so high that what it keeps is too long as well: a block of
-/// [`MAX_HEAD_BYTES`] has no field that decodes to twice as much.
-pub const H2_MAX_HEAD_BYTES: u32 = 3 * MAX_HEAD_BYTES as u32;
+/// Huffman's code has up to 11 bits for a character of Base64.
+const MAX_BLOCK_BYTES: usize = MAX_ENCODED_BYTES * 11 / 8;
+/// h2 leaves out the fields past this limit, and says nothing. It is so high that what it keeps is too long as well: a block
+/// has no field that decodes to twice its length.
+pub const H2_MAX_HEAD_BYTES: u32 = (MAX_ENCODED_BYTES + 2 * MAX_BLOCK_BYTES) as u32;
 pub const HEAD_TOO_LONG: &str = "its response has over 1 MiB of metadata";
 
 /// What the calls on a connection have of its socket.
@@ -73,7 +75,7 @@ impl Socket {
     fn limit_blocks(&mut self, mut read: &[u8]) -> io::Result<()> {
         while let Some(head) = self.frames.next_in(&mut read) {
             self.block_bytes = head.length + if head.kind == CONTINUATION { self.block_bytes } else { 0 };
-            if self.block_bytes > MAX_HEAD_BYTES {
+            if self.block_bytes > MAX_BLOCK_BYTES {
                 return Err(io::Error::other(HEAD_TOO_LONG));
             }
         }
