@@ -134,6 +134,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 |---|---|---|
 | [Streams as a part of their own](streams.md) | The streams beneath gRPC, made a crate | |
 | [Streams on top of calls](grpc-streams.md) | Why the client moves everything | in part, [streams as a part of their own](streams.md) |
+| [A thread for a late runtime's streams](a-thread-for-a-late-runtimes-streams.md) | Who answers an `Open` while the server's runtime cannot | |
 | [What a gRPC client is told when something breaks](grpc-statuses.md) | `UNAVAILABLE` only for "not executed" | |
 | [tonic under incast, over Lanebreak and over HTTP/2](grpc-incast.md) | The same service on both transports | |
 | [Transfers resume by comparing bytes](transfers-resume-by-hash.md) | How much of a draft to believe | |

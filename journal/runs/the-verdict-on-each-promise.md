@@ -88,9 +88,9 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P46 | Items whole and in order | Held | Audit: `stream.order`. [By hand](the-last-audit.md#by-hand) |
 | P47 | A cut never looks complete | Held | Audit: `stream.complete` |
 | P48 | It ends at its timeout | Held | Audit: `stream.timeout` |
-| P49 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | Audit: `stream.needless`. Programs: `exchange.needless` |
+| P49 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | Audit: `stream.needless`. Programs: `exchange.needless` |
 | P50 | Silence ends it in 2 s | Held | Audit: `stream.silence` |
-| P51 | An overload only slows it | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.moves`, `exchange.needless` |
+| P51 | An overload only slows it | **Broken**: [a saturated thread](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.moves`, `exchange.needless` |
 | P52 | A reader holds back its writer | Held | Audit: `stream.needless`. Test: `a_reader_that_stops_holds_back_its_handler_and_loses_nothing` |
 | P53 | Dropping drops the handler | Held | Audit: `stream.cancel` |
 | P54 | An error follows its items | Held | Audit: `stream.complete` |
@@ -135,12 +135,12 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P78 | Messages whole and in order | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.order`. Programs: `exchange.order`. The bug's 16 false bytes |
 | P79 | A cut never looks complete | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.complete`. Programs: `exchange.complete`, `exchange.upload` |
 | P80 | It ends at its deadline | Held | Audit: `grpc.timeout`. Programs: `exchange.timeout` |
-| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
+| P81 | It lasts while both ends live | **Broken**: [a saturated thread](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](../bugs/fixed/bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
 | P82 | Silence ends it in 2 s | Held | Audit: `grpc.silence`. Programs: `exchange.silence`, `exchange.dropped` |
 | P83 | Four kinds, with metadata | **Broken**: [an upload's deadline](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.cancel`. Programs: `check.metadata`. Only behind `proxy out`, where the handler is told of 1.2 s too much |
 | P84 | A reader holds back its writer | **Broken**: [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md), [an upload's very long message](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |
 | P85 | Statuses are as in the guide | **Broken**: [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md) | Audit: `grpc.once`. Programs: `exchange.reason` |
-| P86 | All that through the proxies | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md), [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md), [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.*`, `process.drains`. Test: `grpc_go_passes_its_interop_cases_through_the_proxies` |
+| P86 | All that through the proxies | **Broken**: [a cut upload](../bugs/fixed/bug-grpcio-took-a-cut-upload-for-a-whole-one.md), [a long message](../bugs/open/bug-a-failure-in-a-long-message-was-internal.md), [a saturated thread](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md), [shared connections](../bugs/open/bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.*`, `process.drains`. Test: `grpc_go_passes_its_interop_cases_through_the_proxies` |
 
 ## Python
 
@@ -152,7 +152,7 @@ No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-pani
 | P90 | Cancelling reaches the handler | Held | Programs: `exchange.dropped`. Test: `test_cancelling_a_task_reaches_the_handler` |
 | P91 | A waiting request is not executed | Held | Audit: `once.not-executed`, `handler.start`. Programs: `exchange.start` |
 | P92 | Lists and `Pages` | Held | Audit: `whole.*`. Tests: `test_pages_of_one_array_arrive_in_other_pages_and_the_rest_are_untouched`, `test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied` |
-| P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
+| P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
 | P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](../bugs/fixed/bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](../bugs/fixed/bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](../bugs/fixed/bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](../bugs/open/bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](../bugs/open/bug-an-orphan-keeps-a-draft-locked.md), [a shared draft](../bugs/fixed/bug-hosts-that-share-no-locks-share-a-draft.md), [a copied draft](../bugs/open/bug-a-resume-in-a-shared-folder-copies-its-draft.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
 | P95 | The GIL, threads and Ctrl-C | Held | Tests: `test_the_lanes_move_and_drop_buffers_while_the_gil_is_held`, `test_ctrl_c_interrupts_a_call_and_frees_its_buffer`. Audit: `whole.*` |
 | P96 | Exits and forks | Held | Programs: `check.fork`. Test: `test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way` |

@@ -35,7 +35,7 @@ Worst first, as in [the README](../../docs/known-issues.md), which says what a u
 | [The built-in `starve` collapses on real processes](../bugs/open/bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](../bugs/fixed/bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
 | [A backlog of small long messages feeds itself, until thousands fail](../bugs/fixed/bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
-| [Streams end when their thread cannot make all their calls in time](../bugs/open/bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
+| [Streams end when their thread cannot make all their calls in time](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) | A rise that other fixes had caused is mended. Further rules were built, and gained little or left more calls unknown |
 | [Bursts of long requests that run into each other are refused in part](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md) | Five rules were built. Two pass its test, and fail longer runs of bursts |
@@ -233,7 +233,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | second-7 | holds | [300 KB of compressed headers took nearly 2 GiB in the proxies](../bugs/fixed/bug-compressed-headers-exhausted-the-proxies.md): mended |
 | second-8 | holds | [If the wall clock steps back while a server is paused, handlers start after their deadlines](../bugs/fixed/bug-a-clock-that-steps-back-starts-handlers-late.md): mended |
 | second-9 | holds | [With `panic = "abort"`, awaiting a call on a Tokio runtime without I/O aborts the process](../bugs/fixed/bug-a-runtime-without-io-aborts-the-process.md): mended |
-| second-10 | holds | [Beyond 4,022 running calls a server ignored its caller](../bugs/fixed/bug-a-server-ignored-calls-beyond-four-thousand.md): mended; [Streams end when their thread cannot make all their calls in time](../bugs/open/bug-streams-end-on-a-saturated-thread.md): **open** |
+| second-10 | holds | [Beyond 4,022 running calls a server ignored its caller](../bugs/fixed/bug-a-server-ignored-calls-beyond-four-thousand.md): mended; [Streams end when their thread cannot make all their calls in time](../bugs/fixed/bug-streams-end-on-a-saturated-thread.md): **open** |
 | second-11 | holds | [A push failed with the new contents in place](../bugs/fixed/bug-a-failed-push-had-replaced-its-file.md): mended |
 | second-12 | holds | [The 16th quick restart failed a push, and blamed its object](../bugs/fixed/bug-sixteenth-restart-failed-a-push.md): mended |
 | runtime-1 | holds | [A burst of requests makes the endpoint's own calls end up to 0.7 s late](../bugs/fixed/bug-a-burst-of-requests-makes-calls-end-late.md): mended |

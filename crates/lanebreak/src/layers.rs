@@ -6,7 +6,7 @@
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
-//! | Answer while a runtime is blocked | [`Request::respond_at`] |
+//! | Answer while a runtime is blocked | [`Request::respond_at`] and [`Relief`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
 //! | Pass on a refusal that came in a response | [`Endpoint::report_to_name`] and [`Choice::avoid`](crate::Choice::avoid) |
@@ -32,6 +32,7 @@ pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
 use crate::roles::{OwnRole, Way};
+pub use crate::serve::{Relief, Waiting};
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
@@ -144,6 +145,20 @@ impl<T> Call<T> {
 }
 
 impl Handler {
+    /// [`Handler::tokio`], with a `relief` for the requests that wait for its runtime.
+    #[cfg(feature = "tokio")]
+    pub fn tokio_with_relief<F>(
+        relief: Relief,
+        handler: impl Fn(Request) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        F: Future<Output = Result<Bytes, HandlerError>> + Send + 'static,
+    {
+        let mut handler = crate::serve::TokioHandler::new(handler);
+        handler.relief = Some(relief);
+        Self::of(crate::serve::Kind::Tokio(Arc::new(handler)))
+    }
+
     /// The same handler, which takes the calls of [`Endpoint::for_streams`] instead of plain ones.
     #[must_use]
     pub fn for_streams(mut self) -> Self {

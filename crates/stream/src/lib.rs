@@ -11,6 +11,7 @@
 
 mod client;
 mod ends;
+mod helper;
 mod parts;
 mod pipe;
 mod server;

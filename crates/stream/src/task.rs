@@ -1,6 +1,11 @@
 //! A task that does not outlive its owner, and what becomes of tasks when their runtime shuts down.
 
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Poll;
+
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::task::coop::unconstrained;
@@ -20,10 +25,6 @@ impl<T: Send + 'static> Task<T> {
         Self(tokio::spawn(future))
     }
 
-    pub fn spawn_on(runtime: &Handle, future: impl Future<Output = T> + Send + 'static) -> Self {
-        Self(runtime.spawn(future))
-    }
-
     /// `None` if its runtime has shut down.
     pub async fn join(mut self) -> Option<T> {
         (&mut self.0).await.ok()
@@ -33,5 +34,38 @@ impl<T: Send + 'static> Task<T> {
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
         self.0.abort();
+    }
+}
+
+/// A [`Task`] whose future is gone by the time that this has been dropped. An endpoint that it holds would otherwise stay open
+/// until its runtime came to it.
+pub struct Tied<T> {
+    task: Task<Option<T>>,
+    future: Arc<Mutex<Option<BoxFuture<'static, T>>>>,
+}
+
+impl<T: Send + 'static> Tied<T> {
+    pub fn spawn_on(runtime: &Handle, future: impl Future<Output = T> + Send + 'static) -> Self {
+        let future = Arc::new(Mutex::new(Some(future.boxed())));
+        let same = future.clone();
+        let task = Task(runtime.spawn(poll_fn(move |context| {
+            let mut future = same.lock().unwrap_or_else(PoisonError::into_inner);
+            future.as_mut().map_or(Poll::Ready(None), |future| future.poll_unpin(context).map(Some))
+        })));
+        Self { task, future }
+    }
+
+    /// `None` if its runtime has shut down.
+    pub async fn join(mut self) -> Option<T> {
+        (&mut self.task.0).await.ok()?
+    }
+}
+
+impl<T> Drop for Tied<T> {
+    fn drop(&mut self) {
+        // A waker that the future calls may drop anything.
+        if tokio::task::try_id() != Some(self.task.0.id()) {
+            let _future = self.future.lock().unwrap_or_else(PoisonError::into_inner).take();
+        }
     }
 }

@@ -18,6 +18,9 @@ pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
 /// How long a server keeps a `Push` waiting for room, or a `Pull` or an `Open` waiting for bytes. The client's silence counts
 /// from when it made the call, so this must leave time for a pause, and for a handshake and a ping after that.
 pub const HOLD: Duration = Duration::from_millis(300);
+/// The same for a `Pull` that follows an empty one, if its client has many streams. Those then live by the pings that they share.
+/// It leaves a call's answer half a second.
+pub const IDLE_HOLD: Duration = Duration::from_millis(1_400);
 /// A client sends a `Ping` when what either end knows of the other is this old, not counting a [`HOLD`].
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 /// The [`SILENCE`] of a patient stream's client. It covers a pause of 8 s, the [`HOLD`] and [`PING_AFTER`] that may come before,

@@ -322,6 +322,12 @@ pub fn is_heartbeat(request: &[u8]) -> bool {
     matches!(request, [PING | CLOSE, ..])
 }
 
+/// `None` for any other request. An `Open` without one gives a very long one.
+pub fn timeout_of_open(request: &[u8]) -> Option<Duration> {
+    let [OPEN | OPEN_PATIENTLY, fields @ ..] = request else { return None };
+    fields.get(size_of::<StreamId>()..)?.try_get_u64().ok().map(Duration::from_micros)
+}
+
 pub fn encode_ping(streams: impl Iterator<Item = StreamId>) -> Bytes {
     [PING].into_iter().chain(encode_streams(streams)).collect()
 }

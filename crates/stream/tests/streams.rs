@@ -18,8 +18,12 @@ mod memory;
 mod overloads;
 #[path = "streams/refusals.rs"]
 mod refusals;
+#[path = "streams/relief.rs"]
+mod relief;
 #[path = "streams/restarts.rs"]
 mod restarts;
+#[path = "streams/rests.rs"]
+mod rests;
 #[path = "streams/roles.rs"]
 mod roles;
 #[path = "streams/starts.rs"]

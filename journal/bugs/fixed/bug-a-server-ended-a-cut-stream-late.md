@@ -29,7 +29,7 @@ cargo test -p lanebreak-stream --lib -- a_late_answer_does_not_hide_a_cut_from_t
 
 ## Cost
 
-The wire has the lag as four bytes of metadata, which fit in the envelope's padding. The server's news is older by a round trip, so [a saturated client](../open/bug-streams-end-on-a-saturated-thread.md) loses streams sooner.
+The wire has the lag as four bytes of metadata, which fit in the envelope's padding. The server's news is older by a round trip, so [a saturated client](bug-streams-end-on-a-saturated-thread.md) loses streams sooner.
 
 ## Review
 

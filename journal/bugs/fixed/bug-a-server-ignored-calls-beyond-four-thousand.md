@@ -16,7 +16,7 @@ A running call reserves 256 bytes. A larger answer is saved if there is room whe
 partition's memory, which leaves room for their verdicts and for answers (rule O7). So that saved answers do not fill the share, a caller acknowledges
 every 256 calls that no floor has covered, even if it has no further request to send.
 
-That removes this cause. **But 16,000 idle streams from one thread still do not all live** on three cores, even with ample memory, because [their calls saturate them](../open/bug-streams-end-on-a-saturated-thread.md). That is open.
+That removes this cause. **But 16,000 idle streams from one thread still do not all live** on three cores, even with ample memory, because [their calls saturate them](bug-streams-end-on-a-saturated-thread.md). That is open.
 
 ## Test
 

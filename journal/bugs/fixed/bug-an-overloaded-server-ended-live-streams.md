@@ -30,4 +30,4 @@ A server whose runtime is blocked, but whose endpoint still reads, no longer loo
 
 ## Review
 
-An independent review sent 218,000 `Ping`s and `Close`s in 3 s to a server with 8 MiB. The process grew by 6 MiB, and another client's stream lived. [A thread that is saturated](../open/bug-streams-end-on-a-saturated-thread.md) still ends streams.
+An independent review sent 218,000 `Ping`s and `Close`s in 3 s to a server with 8 MiB. The process grew by 6 MiB, and another client's stream lived. [A thread that is saturated](bug-streams-end-on-a-saturated-thread.md) still ends streams.

@@ -116,7 +116,7 @@ impl Handler {
         self
     }
 
-    fn of(kind: Kind) -> Self {
+    pub(crate) fn of(kind: Kind) -> Self {
         Self {
             kind,
             serves_streams: false,

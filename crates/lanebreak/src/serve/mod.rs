@@ -7,6 +7,7 @@ mod handler;
 mod job;
 mod load;
 mod receipt;
+mod relief;
 mod request;
 mod responses;
 #[cfg(feature = "tokio")]
@@ -21,8 +22,11 @@ pub(crate) use self::accounting::Accounting;
 pub(crate) use self::dispatch::{Accepted, Dispatcher, Routes};
 pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
+#[cfg(feature = "tokio")]
+pub(crate) use self::handler::Kind;
 pub use self::job::Job;
 pub(crate) use self::receipt::Receipts;
+pub use self::relief::{Relief, Waiting};
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
 pub(crate) use self::responses::Responses;
@@ -30,3 +34,5 @@ pub(crate) use self::responses::Responses;
 pub(crate) use self::spawner::{Spawner, Waiter};
 #[cfg(feature = "tower")]
 pub(crate) use self::task::Ready;
+#[cfg(feature = "tokio")]
+pub(crate) use self::task::TokioHandler;

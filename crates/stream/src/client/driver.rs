@@ -17,7 +17,7 @@ use super::{Client, Opened, aside, pinger, retry_after};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
-use crate::task::{Task, is_shutting_down};
+use crate::task::{Tied, is_shutting_down};
 use crate::timing::{Deadline, HOLD, clients_silence};
 use crate::wire::{self, Ask, Chunk, Wanted};
 
@@ -44,7 +44,8 @@ impl Driver {
 
     /// Runs until the responses have ended, or their reader has gone.
     pub fn spawn(self, unsent: Option<Receiver>, responses: Pipe) {
-        let (pings, responses) = (self.ping_when_idle(responses.clone()), Ender(responses));
+        let requests = unsent.as_ref().map(|requests| requests.pipe.clone());
+        let (pings, responses) = (self.ping_when_idle(requests, responses.clone()), Ender(responses));
         let silence = clients_silence(self.stream.client.is_patient);
         tokio::spawn(async move {
             let (responses, unsent) = (&{ responses }.0, unsent.as_ref().map(|requests| &requests.pipe));
@@ -129,7 +130,10 @@ impl Driver {
             (Instant::now(), if let Ask::Push(_, part) = &ask { Some(part.len()) } else { None });
         match self.ask(ask).await {
             Ok(answer) => {
-                pace.handle_answer(pushed_bytes.unwrap_or(answer.len()), began.elapsed(), Instant::now());
+                match pushed_bytes {
+                    Some(bytes) => pace.handle_answer(bytes, began.elapsed(), Instant::now()),
+                    None => pace.handle_pulled(answer.len(), began.elapsed(), Instant::now()),
+                }
                 Ok(Some(answer))
             }
             Err(failure) => {
@@ -140,12 +144,13 @@ impl Driver {
         }
     }
 
-    fn ping_when_idle(&self, responses: Pipe) -> Task<Failure> {
+    fn ping_when_idle(&self, unsent: Option<Pipe>, responses: Pipe) -> Tied<Failure> {
         let (client, id, contact) = (self.stream.client.clone(), self.stream.id, self.contact.clone());
-        Task::spawn_on(&aside::runtime(), async move {
+        Tied::spawn_on(&aside::runtime(), async move {
             tokio::select! {
                 biased;
                 () = responses.closed() => Failure::Unknown(Doubt::Closed),
+                () = cut_short(unsent.as_ref()) => Failure::Unknown(Doubt::BrokenOff),
                 failure = pinger::ping_for(&client, id, &contact) => failure,
             }
         })

@@ -37,7 +37,7 @@ async fn a_call_that_was_held_for_the_usual_time_is_not_followed_by_a_ping_befor
     let driver =
         Driver::new(Opened { client, id: StreamId(1), ended: true, sent_at: opened_at }, Deadline(None));
     tokio::select! {
-        ended = driver.ping_when_idle(Pipe::default()).join() => panic!("{ended:?}"),
+        ended = driver.ping_when_idle(None, Pipe::default()).join() => panic!("{ended:?}"),
         at = pinged.recv() => assert!(at.unwrap() > opened_at + 2 * HOLD),
     }
 }

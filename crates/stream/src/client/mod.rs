@@ -149,6 +149,9 @@ impl Client {
         let (mut stream, mut spare) = (Opened::new(self.clone()), Spare::of(self, &first));
         let (call, closed) = (stream.open(first), stream.error(Failure::Unknown(Doubt::Closed)));
         let name = if let Target::Name(name) = &self.peer { Some(name.clone()) } else { None };
+        // This future has the receiver, so that dropping it stops the pings even if the runtime never runs again.
+        let responses = Pipe::default();
+        let receiver = Receiver::new(responses.clone());
         // On a task, so that the stream is kept alive whether or not this future is polled.
         let runtime = Handle::current();
         let opening = aside::spawn_with_help(async move {
@@ -166,15 +169,14 @@ impl Client {
                 }
                 return Err(error.clone());
             }
-            let responses = Pipe::default();
             responses.write(answer);
             if !stream.ended {
                 let _entered = runtime.enter();
                 Driver::new(stream, deadline).spawn(unsent, responses.clone());
             }
-            Ok(Receiver::new(responses))
+            Ok(())
         });
-        opening.join().await.unwrap_or(Err(closed))
+        opening.await.unwrap_or(Err(closed)).map(|()| receiver)
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanebreak::{Doubt, Failure, Fault, Refusal};
 use tokio::time::Instant;
 
-use crate::timing::HOLD;
+use crate::timing::{HOLD, IDLE_HOLD};
 use crate::wire::{CHUNK_BYTES, WHOLE_FIRST_BYTES};
 
 const SHORTEST_BYTES: usize = 1 << 10;
@@ -29,11 +29,19 @@ pub struct Pace {
     ceiling: Option<(usize, Instant)>,
     stalled_for: Duration,
     stall_limit: Duration,
+    /// The last `Pull` brought nothing.
+    is_idle: bool,
 }
 
 impl Pace {
     pub fn new(stall_limit: Duration) -> Self {
-        Self { part_bytes: WHOLE_FIRST_BYTES, ceiling: None, stalled_for: Duration::ZERO, stall_limit }
+        Self {
+            part_bytes: WHOLE_FIRST_BYTES,
+            ceiling: None,
+            stalled_for: Duration::ZERO,
+            stall_limit,
+            is_idle: false,
+        }
     }
 
     pub fn part_bytes(&self) -> usize {
@@ -49,6 +57,16 @@ impl Pace {
         } else if took < QUICK && bytes >= self.part_bytes / 2 {
             self.resize(ceiling.min(2 * self.part_bytes));
         }
+    }
+
+    /// The same for a `Pull`, whose [`IDLE_HOLD`] says nothing of the path.
+    pub fn handle_pulled(&mut self, bytes: usize, took: Duration, now: Instant) {
+        let was_idle = std::mem::replace(&mut self.is_idle, bytes == 0);
+        self.handle_answer(
+            bytes,
+            if was_idle && took <= IDLE_HOLD + HOLD { took.min(SLOW) } else { took },
+            now,
+        );
     }
 
     /// A call has failed to carry up to `bytes`. An error ends the stream.

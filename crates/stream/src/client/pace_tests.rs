@@ -46,3 +46,12 @@ fn only_an_answer_renews_the_limit_and_only_a_loss_uses_it_up() {
     fail(&mut pace, &REFUSED, 100 * STALL_LIMIT).unwrap();
     assert_eq!(fail(&mut pace, &LOST, SILENCE), Err(Failure::Unknown(Doubt::Stalled)));
 }
+
+#[test]
+fn an_idle_stream_keeps_the_length_of_its_parts() {
+    let mut pace = Pace::new(STALL_LIMIT);
+    for (bytes, took) in [(0, HOLD), (0, IDLE_HOLD), (0, IDLE_HOLD), (10, IDLE_HOLD)] {
+        pace.handle_pulled(bytes, took, Instant::now());
+    }
+    assert_eq!(pace.part_bytes(), WHOLE_FIRST_BYTES);
+}

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::contact::Contact;
 use super::{Client, retry_after};
-use crate::task::Task;
+use crate::task::Tied;
 use crate::wire::{self, STREAMS_IN_A_PING, StreamId};
 
 /// Between pings for a stream while none is answered.
@@ -38,7 +38,7 @@ type Pingers = Mutex<HashMap<Route, Weak<Pinger>>>;
 /// Its streams own it.
 struct Pinger {
     streams: Arc<Streams>,
-    _task: Task<()>,
+    _task: Tied<()>,
 }
 
 #[derive(Default)]
@@ -95,7 +95,10 @@ impl Pinger {
             }
             let streams = Arc::<Streams>::default();
             // Otherwise it would go to the back of the queue after every 128 answers.
-            let task = Task::spawn(unconstrained(streams.clone().ping_when_due(client.clone())));
+            let task = Tied::spawn_on(
+                &Handle::current(),
+                unconstrained(streams.clone().ping_when_due(client.clone())),
+            );
             let pinger = Arc::new(Self { streams, _task: task });
             pingers.insert(route, Arc::downgrade(&pinger));
             pinger

@@ -6,8 +6,11 @@
 #[cfg(test)]
 mod drain_tests;
 #[cfg(test)]
+mod idle_tests;
+#[cfg(test)]
 mod liveness_tests;
 mod opening;
+mod relief;
 mod run;
 mod table;
 
@@ -19,12 +22,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak::{Access, Failure, Handler, HandlerError, Method, Refusal, Request};
+use lanebreak::{Access, Failure, Handler, HandlerError, Job, Method, Refusal, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use self::opening::Opening;
+use self::relief::Turn;
 use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
@@ -136,20 +140,19 @@ impl Server {
     /// Outside a Tokio runtime.
     pub fn handler(&self) -> Handler {
         let server = Arc::new(self.clone());
-        self.for_streams(Handler::tokio(move |call| server.clone().answer(call)))
+        let relief = relief::of(server.clone(), Handle::current());
+        self.for_streams(Handler::tokio_with_relief(relief, move |call| server.clone().answer(call)))
     }
 
     /// Like [`handler`](Self::handler), on a runtime that should not read the endpoint's other requests.
     pub fn handler_on(&self, runtime: Handle) -> Handler {
         let server = Arc::new(self.clone());
+        let relief = relief::of(server.clone(), runtime.clone());
         self.for_streams(Handler::queued(move |job| {
-            let server = server.clone();
+            let (server, job) = (server.clone(), relief.watch(job));
             runtime.spawn(async move {
-                let Some((call, mut responder)) = job.start() else { return };
-                tokio::select! {
-                    biased;
-                    answer = server.answer(call) => responder.respond(answer),
-                    () = poll_fn(|context| responder.poll_cancelled(context)) => {}
+                if let Some(job) = job.turn().await {
+                    server.serve(job, None).await;
                 }
             });
         }))
@@ -174,16 +177,32 @@ impl Server {
         self.table.count()
     }
 
-    async fn answer(self: Arc<Self>, call: Request) -> Result<Bytes, HandlerError> {
+    async fn serve(self: Arc<Self>, job: Job, turn: Option<Turn>) {
+        let Some((call, mut responder)) = job.start() else { return };
+        tokio::select! {
+            biased;
+            answer = self.answer_with(call, turn) => responder.respond(answer),
+            () = poll_fn(|context| responder.poll_cancelled(context)) => {}
+        }
+    }
+
+    /// On the handlers' runtime.
+    fn answer(self: Arc<Self>, call: Request) -> impl Future<Output = Result<Bytes, HandlerError>> {
+        self.answer_with(call, None)
+    }
+
+    async fn answer_with(self: Arc<Self>, call: Request, turn: Option<Turn>) -> Result<Bytes, HandlerError> {
         let (id, ask) = Ask::decode(call.body().clone())?;
         let key = Key { client: ClientId::of(&call), id };
         self.table.note_key(key.client, call.access());
         let stream = || self.table.find(key, heard_at(&call));
         Ok(match ask {
-            Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk, false).await.encode(),
-            Ask::OpenPatiently(timeout, chunk) => self.open(key, &call, timeout, chunk, true).await.encode(),
+            Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk, false, turn).await.encode(),
+            Ask::OpenPatiently(timeout, chunk) => {
+                self.open(key, &call, timeout, chunk, true, turn).await.encode()
+            }
             Ask::Push(offset, part) => stream()?.push(offset, &part).await?,
-            Ask::Pull(wanted) => stream()?.pull(wanted).await?,
+            Ask::Pull(wanted) => stream()?.pull(wanted, self.table.idle_hold(key.client)).await?,
             Ask::Ping | Ask::Close => answer_heartbeat(&self.table, &call)?,
         })
     }
@@ -201,6 +220,7 @@ impl Server {
         time_left: Option<Duration>,
         first: Chunk,
         is_patient: bool,
+        turn: Option<Turn>,
     ) -> Chunk {
         if call.metadata().len() > METADATA_BYTES {
             return Chunk::failing(Failure::NotExecuted(Refusal::TooLarge));
@@ -237,7 +257,7 @@ impl Server {
         });
         let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =
-            Run { handler, responses: responses.clone(), last, start_by, place }.spawn();
+            Run { handler, responses: responses.clone(), last, start_by, place }.spawn(turn);
 
         let (table, access) = (self.table.clone(), call.access().clone());
         let opening = Opening::new(move || {

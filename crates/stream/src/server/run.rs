@@ -13,6 +13,7 @@ use lanebreak::{CallError, Failure, Fault, HandlerError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::NotStarted;
+use super::relief::Turn;
 use crate::pipe::Pipe;
 use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
@@ -33,10 +34,11 @@ pub struct Run {
 
 impl Run {
     /// Also gives a future that is ready once there are responses. That is only between two polls of the handler, so that
-    /// an item and the end that follows it at once can travel together.
-    pub fn spawn(self) -> (Task<()>, impl Future) {
+    /// an item and the end that follows it at once can travel together. It runs in its `turn`, or else on this runtime.
+    pub fn spawn(self, turn: Option<Turn>) -> (Task<()>, impl Future) {
         let (no_responses, has_responses) = oneshot::channel::<()>();
-        let task = Task::spawn(async move {
+        let responses = self.responses.clone();
+        let run = async move {
             // The runtime may be late.
             if self.start_by.time_left().is_zero() || self.responses.is_closed() {
                 return;
@@ -48,7 +50,8 @@ impl Run {
                 () = responses.written() => drop(no_responses),
             }
             running.await
-        });
+        };
+        let task = if let Some(turn) = turn { turn.spawn(run, responses) } else { Task::spawn(run) };
         (task, has_responses)
     }
 

@@ -18,13 +18,15 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
 use crate::task::Task;
-use crate::timing::{Deadline, HOLD, Heard, SERVERS_PATIENCE, SILENCE};
+use crate::timing::{Deadline, HOLD, Heard, IDLE_HOLD, SERVERS_PATIENCE, SILENCE};
 use crate::wire::{self, Chunk, Malformed, Offset, StreamId, Wanted};
 
 /// A handler whose requests were cut short runs for this long more, to read that they were.
 const LAST_WORD: Duration = Duration::from_millis(50);
 /// A part of the second within which a removed key's calls end.
 const CHECK_KEY_EVERY: Duration = Duration::from_millis(100);
+/// With fewer streams, few share a ping, and their pings would cost about what the [`IDLE_HOLD`] saves.
+pub const MANY_STREAMS: usize = 500;
 
 /// Why a client must give a stream up.
 #[derive(Debug, thiserror::Error)]
@@ -133,6 +135,12 @@ impl Table {
         self.clients().get(&client).map(|client| client.access.clone())
     }
 
+    /// How long to hold the `Pull` of a stream of this client that has fallen idle.
+    pub fn idle_hold(&self, client: ClientId) -> Duration {
+        let has_many = self.clients().get(&client).is_some_and(|client| client.streams.len() >= MANY_STREAMS);
+        if has_many { IDLE_HOLD } else { HOLD }
+    }
+
     pub fn count(&self) -> usize {
         self.clients().values().map(|client| client.streams.len()).sum()
     }
@@ -185,7 +193,7 @@ pub struct Stream {
     requests: Pipe,
     responses: Pipe,
     pushed: sync::Mutex<Pushed>,
-    pulled: sync::Mutex<Outgoing>,
+    pulled: sync::Mutex<Pulled>,
     pub heard: Arc<Heard>,
     /// When the `Open` was answered. Any later call shows that both ways worked then.
     welcomed_at: Instant,
@@ -199,6 +207,13 @@ struct Pushed {
     incoming: Incoming,
     /// The client has been told of room for a chunk. That stands, even if the handler then puts bytes back into the window.
     is_room_promised: bool,
+}
+
+#[derive(Default)]
+struct Pulled {
+    outgoing: Outgoing,
+    /// The last hold ran out.
+    is_idle: bool,
 }
 
 impl Stream {
@@ -256,14 +271,20 @@ impl Stream {
     }
 
     /// Gives a part of the chunk that is on its way. Once that has arrived, it waits a while for another.
-    pub async fn pull(&self, Wanted { offset, most_bytes }: Wanted) -> Result<Bytes, Refused> {
-        let mut pulled = self.pulled.lock().await;
-        if offset == pulled.end() {
-            pulled.replace(&Chunk::default());
-            let _ = timeout(HOLD, self.responses.readable()).await;
-            pulled.replace(&self.responses.take(Outgoing::room_in(most_bytes as usize)));
+    pub async fn pull(
+        &self,
+        Wanted { offset, most_bytes }: Wanted,
+        idle_hold: Duration,
+    ) -> Result<Bytes, Refused> {
+        let Pulled { outgoing, is_idle } = &mut *self.pulled.lock().await;
+        if offset == outgoing.end() {
+            outgoing.replace(&Chunk::default());
+            // If this `Pull` is given up, the next is answered soon.
+            let hold = if std::mem::take(is_idle) { idle_hold } else { HOLD };
+            *is_idle = timeout(hold, self.responses.readable()).await.is_err();
+            outgoing.replace(&self.responses.take(Outgoing::room_in(most_bytes as usize)));
         }
-        pulled.part(offset, most_bytes as usize).ok_or(Refused::OutOfTurn)
+        outgoing.part(offset, most_bytes as usize).ok_or(Refused::OutOfTurn)
     }
 
     pub fn close(&self) {

@@ -179,11 +179,7 @@ async fn a_long_call_may_wait_behind_a_handler_that_blocks_the_only_thread() {
     });
     assert_eq!(first.unwrap(), "done");
     assert_eq!(client.call("").await.unwrap(), "done");
-    lanebreak_test_support::expect_failure(
-        "bug-a-long-call-behind-a-blocked-thread-times-out",
-        "no answer came in time",
-        || assert_eq!(second.expect("both ends lived"), "done"),
-    );
+    assert_eq!(second.expect("both ends lived"), "done");
 }
 
 #[test]

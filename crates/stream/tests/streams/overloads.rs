@@ -3,7 +3,6 @@
 use std::sync::Mutex;
 
 use futures_util::FutureExt;
-use lanebreak_test_support::expect_failure;
 
 use crate::*;
 
@@ -103,12 +102,9 @@ fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_o
         let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
         let of_open = open.into_iter().filter_map(|stream| stream.unwrap().recv().now_or_never());
         let of_open = Vec::from_iter(of_open.map(|end| end.unwrap_err().outcome()));
-        // How many end depends on the machine, so only their outcomes are judged outside the mark.
         assert!(endings.iter().all(Result::is_ok), "a stream ended well, though its handler never does");
         assert!(!of_open.contains(&Outcome::NotExecuted));
-        expect_failure("bug-streams-end-on-a-saturated-thread", "streams ended", || {
-            assert!(ended + of_open.len() == 0, "{ended} new and {} open streams ended", of_open.len());
-        });
+        assert!(ended + of_open.len() == 0, "{ended} new and {} open streams ended", of_open.len());
     });
 }
 

@@ -2,18 +2,12 @@
 
 Found as: an independent review, second-10
 
-Kind: Calls that fail though their load fits
-
-Users see: Of 16,000 streams that are opened within a second with both ends on one core, over half can end *unknown*, and so can those that were open before.
-
-It is mended for the cases that were reported, on three cores. It is open for new streams, in a burst that keeps the answer to an `Open` from its task for over a second.
-
 ## How it showed
 
 16,000 idle streams were opened within a second. With both ends on one thread, 5,400 to 10,500 ended "unknown", and in some runs the rest had not finished after 30 s. With a thread for each end, 700 to 2,000 ended.
 Opened at 6,000 a second, 241 to 6,000 did. All this is a test build, on three cores of a busy machine.
 
-On the slowed thread of its test, 9,500 to 10,500 end, and so do all of 100 that were open before the burst (journal-70).
+On the slowed thread of its test, 9,500 to 10,500 ended, and so did all of 100 that were open before the burst (journal-70).
 
 ## Cause
 
@@ -26,9 +20,12 @@ One task pings for all the streams that a thread has opened to one server, 127 i
 from what its neighbours have heard, at both ends. On three cores no stream has ended since, in either case, and 16,000 calls of 4 s all had their answers within 6 s.
 Between two processes with 3,000 streams, three pauses of 0.88 s of either ended none. After a cut of either way, or a death, all had ended by 1.95 s.
 
+That left a thread which was over a second behind. Open streams were saved when pings got a thread of their own (`crates/stream/src/client/aside.rs`).
+New ones still ended, since their `Open`s waited for the server's runtime. [Another thread now answers those](bug-a-long-call-behind-a-blocked-thread-times-out.md).
+
 ## What was tried
 
-With both ends and both endpoints on **one** core of a busy machine, the test still fails in half its runs. In a like case 20 to 2,100 of 16,000 ended, in 5 runs of 9. In some the `Open` itself ran out of time.
+All this came before the two threads. With both ends and both endpoints on **one** core of a busy machine, the test still failed in half its runs. In a like case 20 to 2,100 of 16,000 ended, in 5 runs of 9. In some the `Open` itself ran out of time.
 In those that were traced, the client's task got the answer 1.3 s after it had left, and its first ping came too late.
 
 - Holding the `Pull`s of a client with many streams for up to 1.3 s did not help: 7 runs of 12 failed. The burst of `Open`s is the overload. It was not kept.
@@ -39,7 +36,7 @@ In those that were traced, the client's task got the answer 1.3 s after it had l
 - Each `Open` gave its turn back as soon as its thread had slept for 20 ms, which is free of that. All 16 runs failed.
 - Refusing streams once calls are late would come too late, since the whole burst has been sent by then.
 
-A quiet stream that once ended beside a flood at `proxy out` has [an entry of its own](../fixed/bug-a-backlog-of-short-messages-held-up-proxy-out.md).
+A quiet stream that once ended beside a flood at `proxy out` has [an entry of its own](bug-a-backlog-of-short-messages-held-up-proxy-out.md).
 
 ## Test
 
@@ -50,7 +47,7 @@ In `crates/stream/src`, in `server/liveness_tests.rs`, `server/table_tests.rs` a
 - `an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients`
 - `a_stream_whose_open_was_answered_late_counts_from_the_last_ping_of_its_neighbours`
 
-What is left is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It is an expected failure: its thread spends 150 us more on each stream, so that it falls behind on any machine.
+The whole case is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It was the expected failure. Its thread spends 150 us more on each stream, so that it falls behind on any machine.
 
 ```text
 cargo test -p lanebreak-stream --lib -- share_their_pings a_ping_for_many an_open_that_is_late its_neighbours
