@@ -7,6 +7,7 @@
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
 //! | Answer while a runtime is blocked | [`Request::respond_at`] and [`Relief`] |
+//! | Start a thread that is scheduled as the endpoint's are | [`Endpoint::run_on_worker`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
 //! | Pass on a refusal that came in a response | [`Endpoint::report_to_name`] and [`Choice::avoid`](crate::Choice::avoid) |
@@ -58,6 +59,11 @@ impl Endpoint {
             extensions.push(new.clone());
             new
         })
+    }
+
+    /// Runs `job` on one of the threads that run blocking handlers.
+    pub fn run_on_worker(&self, job: impl FnOnce() + Send + 'static) {
+        self.lanes().workers.run(job);
     }
 
     /// The same endpoint, with calls that only a handler [for streams](Handler::for_streams) takes.

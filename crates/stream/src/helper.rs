@@ -1,37 +1,61 @@
-//! A runtime on a thread of the library's own, for work that cannot wait for the application's. Its first use starts it.
+//! A runtime on a thread of the library's own, for work that cannot wait for the application's.
+//!
+//! Its first use starts the thread, which ends when the helper is dropped.
 
-use std::future::pending;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 use std::{io, thread};
 
-use lanebreak::fork::PerProcess;
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
-pub struct Helper {
-    name: &'static str,
-    runtime: PerProcess<Mutex<Option<Handle>>>,
+/// How long its first user waits for the thread.
+const STARTS_WITHIN: Duration = Duration::from_millis(500);
+
+/// The thread lasts as long as the sender.
+type Running = (Handle, oneshot::Sender<()>);
+
+#[derive(Default)]
+pub struct Helper(Mutex<State>);
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Absent,
+    Starting(mpsc::Receiver<Running>),
+    Running(Running),
 }
 
 impl Helper {
-    pub const fn named(name: &'static str) -> Self {
-        Self { name, runtime: PerProcess::new() }
+    /// `None` while there is no thread. `parent` runs what starts it, on the thread whose priority and cores it is to have.
+    pub fn runtime(&self, parent: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Option<Handle> {
+        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *state = match std::mem::take(&mut *state) {
+            State::Absent => {
+                let (tell, told) = mpsc::channel();
+                parent(Box::new(|| _ = thread::Builder::new().name("lb-helper".into()).spawn(|| run(tell))));
+                wait_for(told, STARTS_WITHIN)
+            }
+            State::Starting(told) => wait_for(told, Duration::ZERO),
+            running => running,
+        };
+        if let State::Running((runtime, _)) = &*state { Some(runtime.clone()) } else { None }
     }
+}
 
-    /// `None` while no thread can be started.
-    pub fn runtime(&'static self) -> Option<Handle> {
-        let mut runtime = self.runtime.get().lock().unwrap_or_else(PoisonError::into_inner);
-        *runtime = runtime.take().or_else(|| self.start().ok());
-        runtime.clone()
+fn wait_for(told: mpsc::Receiver<Running>, limit: Duration) -> State {
+    match told.recv_timeout(limit) {
+        Ok(running) => State::Running(running),
+        Err(RecvTimeoutError::Timeout) => State::Starting(told),
+        Err(RecvTimeoutError::Disconnected) => State::Absent,
     }
+}
 
-    fn start(&self) -> io::Result<Handle> {
-        let (tell, told) = std::sync::mpsc::channel();
-        thread::Builder::new().name(self.name.into()).spawn(move || {
-            lanebreak::layers::this_thread_has_no_io_driver();
-            let runtime = Builder::new_current_thread().enable_time().build()?;
-            _ = tell.send(runtime.handle().clone());
-            runtime.block_on(pending::<io::Result<()>>())
-        })?;
-        told.recv().map_err(io::Error::other)
-    }
+fn run(tell: mpsc::Sender<Running>) -> io::Result<()> {
+    lanebreak::layers::this_thread_has_no_io_driver();
+    let (runtime, (life, death)) = (Builder::new_current_thread().enable_time().build()?, oneshot::channel());
+    _ = tell.send((runtime.handle().clone(), life));
+    _ = runtime.block_on(death);
+    Ok(())
 }

@@ -24,4 +24,4 @@ The first was the expected failure. The others cover a cancellation, a shutdown 
 
 ## Cost
 
-A call of a stream that waits for a task costs an allocation and an entry at the watchdog. A process whose runtime has been late has one thread more.
+A call of a stream that waits for a task costs an allocation and an entry at the watchdog. A server whose runtime has been late has one thread more.

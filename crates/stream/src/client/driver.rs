@@ -146,7 +146,7 @@ impl Driver {
 
     fn ping_when_idle(&self, unsent: Option<Pipe>, responses: Pipe) -> Tied<Failure> {
         let (client, id, contact) = (self.stream.client.clone(), self.stream.id, self.contact.clone());
-        Tied::spawn_on(&aside::runtime(), async move {
+        Tied::spawn_on(&aside::runtime(&client.endpoint), async move {
             tokio::select! {
                 biased;
                 () = responses.closed() => Failure::Unknown(Doubt::Closed),

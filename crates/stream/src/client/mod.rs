@@ -154,7 +154,7 @@ impl Client {
         let receiver = Receiver::new(responses.clone());
         // On a task, so that the stream is kept alive whether or not this future is polled.
         let runtime = Handle::current();
-        let opening = aside::spawn_with_help(async move {
+        let opening = aside::spawn_with_help(&self.endpoint, async move {
             let mut answer = stream.first_answer(call).await?;
             while let (Some(error), Some(spare)) = (refusal(&answer), &mut spare)
                 && opened_at.elapsed() < MAX_TIMEOUT

@@ -31,6 +31,7 @@ use self::opening::Opening;
 use self::relief::Turn;
 use self::run::{Handling, Run};
 use self::table::{ClientId, Key, Refused, Stream, Table};
+use crate::helper::Helper;
 use crate::pipe::Pipe;
 use crate::timing::{Deadline, HOLD, Heard, SILENCE, clients_silence};
 use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE};
@@ -108,6 +109,7 @@ pub struct Server {
     places: Arc<Semaphore>,
     max_streams: u32,
     is_draining: Arc<AtomicBool>,
+    helper: Arc<Helper>,
 }
 
 impl Server {
@@ -121,9 +123,9 @@ impl Server {
             let handler = handler.clone();
             Box::pin(async move { handler(exchange).await }) as Handling
         };
-        let (table, is_draining) = Default::default();
+        let (table, is_draining, helper) = Default::default();
         let places = Arc::new(Semaphore::new(DEFAULT_MAX_STREAMS as usize));
-        Self { start: Arc::new(start), table, places, max_streams: DEFAULT_MAX_STREAMS, is_draining }
+        Self { start: Arc::new(start), table, places, max_streams: DEFAULT_MAX_STREAMS, is_draining, helper }
     }
 
     /// How many streams may be in progress at once: 16,384 by default. More are "not executed".

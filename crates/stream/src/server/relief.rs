@@ -11,13 +11,10 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::Server;
-use crate::helper::Helper;
 use crate::pipe::Pipe;
 use crate::task::Task;
 use crate::timing::{HOLD, SILENCE};
 use crate::wire::{self, Chunk};
-
-static THREAD: Helper = Helper::named("lanebreak-late");
 
 /// For a `server` whose handlers run on `runtime`.
 pub fn of(server: Arc<Server>, runtime: Handle) -> Relief {
@@ -25,7 +22,8 @@ pub fn of(server: Arc<Server>, runtime: Handle) -> Relief {
     let is_for = |request: &[u8]| wire::timeout_of_open(request).is_none_or(|timeout| timeout > SILENCE);
     Relief::new(is_for, HOLD, move |job| {
         let (turn, in_turn) = oneshot::channel();
-        THREAD.runtime().as_ref().unwrap_or(&runtime).spawn(server.clone().serve(job, Some(Turn(turn))));
+        let helper = server.helper.runtime(|start| start());
+        helper.as_ref().unwrap_or(&runtime).spawn(server.clone().serve(job, Some(Turn(turn))));
         async move {
             if let Ok((run, started)) = in_turn.await {
                 let _ = started.send(Task::spawn(run));

@@ -50,3 +50,21 @@ fn a_port_is_free_once_its_runtime_and_its_endpoint_are_dropped() {
         drop((clients, calling));
     }
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn no_thread_keeps_the_priority_of_the_first_that_opens_a_stream() {
+    lanebreak_test_support::in_own_process(|| {
+        let servers = Runtime::new().unwrap();
+        let (_serving, client) = servers.block_on(async { serve(repeat) });
+        // SAFETY: the parameters outlive the call.
+        assert_eq!(unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) }, 0);
+        resting_runtime().block_on(client.call("")).unwrap();
+        let idle = std::fs::read_dir("/proc/self/task").unwrap().flatten().filter(|thread| {
+            let id = thread.file_name().to_str().unwrap().parse().unwrap();
+            // SAFETY: it takes no pointer.
+            unsafe { libc::sched_getscheduler(id) == libc::SCHED_IDLE }
+        });
+        assert_eq!(idle.count(), 1);
+    });
+}
