@@ -122,6 +122,8 @@ pub(super) struct Outbox {
     backlog: Backlog,
     held: FxHashMap<SessionId, Held>,
     releases: Timers<SessionId>,
+    /// How many sends of frames have passed the handshake packets that wait, less one for each of those that has left.
+    passings: usize,
     handshakes: VecDeque<(Transmit, SmallVec<[u8; HELLO_BYTES.next_power_of_two()]>)>,
 }
 
@@ -170,6 +172,7 @@ impl Outbox {
     /// Writes the next such packet. It is for when [`Self::next_session`] finds no frame to send.
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
         let (transmit, packet) = self.handshakes.pop_front()?;
+        self.passings = if self.handshakes.is_empty() { 0 } else { self.passings.saturating_sub(1) };
         let length = wire::put(buffer, &packet[..]);
         buffer[length..transmit.bytes].fill(0);
         Some(transmit)
@@ -177,7 +180,7 @@ impl Outbox {
 
     /// The session of the next frame.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
-        let priority = self.next_priority()?;
+        let priority = self.next_priority().filter(|_| crate::x!("PASS") == 0.0 || self.passings < crate::x!("PASS") as usize)?;
         Some(self.frames[priority.level()].front()?.1.as_ref()?.owner)
     }
 
@@ -252,6 +255,7 @@ impl Outbox {
     pub fn write_frames(&mut self, now: Time, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
         let priority = self.next_priority().expect("`next_session` found a frame");
         let queue = &mut self.frames[priority.level()];
+        self.passings += usize::from(!self.handshakes.is_empty());
         let owner = (channel.side, channel.id);
         let (mut others, mut left) = (0, channel.queued_bytes.get());
         let (mut has_answer, mut has_closed) = (false, false);

@@ -150,3 +150,11 @@ fn calls_of_20_ms_find_a_narrow_path_while_another_peer_is_congested() {
 fn calls_of_20_ms_find_a_path_that_drops_only_their_priority() {
     assert_the_fault_is_found(|packet| packet.dscp == 6, (SHORT, 20 * MS), false);
 }
+
+#[test]
+#[ignore]
+fn x_move() {
+    for ms in if crate::x!("XT") > 0.0 { vec![crate::x!("MS") as u32] } else { vec![10, 30, 50, 65, 70, 75, 80, 85, 90, 100, 120] } {
+        println!("{ms}: {:?}", failures_after_a_move((Duration::ZERO, ms * MS), 1_372));
+    }
+}

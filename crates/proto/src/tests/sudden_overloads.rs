@@ -29,8 +29,9 @@ fn overload(
                 vec![queue + MS / 2]
             }
         });
-        calls.extend((now < began + 9_000 * MS).then(|| start(&mut network)));
-        network.run(tick);
+        let is_due = (now - began).as_nanos().is_multiple_of(tick.as_nanos());
+        calls.extend((is_due && now < began + 9_000 * MS).then(|| start(&mut network)));
+        network.run(if crate::x!("FINE") > 0.0 { 10 * US } else { tick });
         network.sent.clear();
     }
     let mut outcome = |call| network.finish(call).err().map(|failure| failure.outcome());
@@ -82,6 +83,7 @@ fn steps_shed_in_part(width: u32, peers: usize, buffer: Duration) -> usize {
         let calls = peers.map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
         network.start_step(0, calls)
     });
+    println!("unknown {}", unknown(&steps));
     let shed = Vec::from_iter(steps.iter().filter(|step| step.contains(&Some(Outcome::NotExecuted))));
     assert!(shed.len() > 10, "CONTROL: only {} steps were shed", shed.len());
     shed.iter().filter(|step| step.contains(&None)).count()
@@ -105,4 +107,38 @@ fn a_narrow_step_to_one_peer_is_shed_whole_or_not_at_all() {
 #[test]
 fn evenly_paced_steps_to_three_peers_are_shed_whole_or_not_at_all() {
     expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(12, 3, 100 * MS), 0..=1_500);
+}
+
+#[test]
+#[ignore]
+fn x_sudden() {
+    for ms in [10, 25, 100, 300, 1_000, 3_000] {
+        let o = narrow_to_a_third(ms * MS);
+        println!("buffer {ms}: unknown {} ok {}", unknown(&o), o.iter().flatten().filter(|it| it.is_none()).count());
+    }
+}
+#[test]
+#[ignore]
+fn x_paced() {
+    let mut peers = (1..=12).cycle();
+    let call = |network: &mut Network| vec![network.call(0, peers.next().unwrap(), ECHO, payload(1_000))];
+    println!("paced unknown {}", unknown(&overload(250 * US, Duration::ZERO, 25 * MS, call)));
+}
+#[test]
+#[ignore]
+fn x_part() {
+    for peers in if crate::x!("XT") > 0.0 { vec![3] } else { vec![1, 2, 3, 4, 6, 12] } { println!("{peers} peers in part {}", steps_shed_in_part(12, peers, 100 * MS)); }
+}
+
+#[test]
+#[ignore]
+fn x_many() {
+    for peers in [3, 12] { for ms in [25, 100, 300, 1_000, 3_000] {
+        if crate::x!("XT") > 0.0 && (peers, ms) != (3, 3_000) { continue; }
+        let mut chance = fastrand::Rng::with_seed(77);
+        let o = overload(100 * US, 3_000 * MS, ms * MS, |network| {
+            Vec::from_iter((chance.u8(..10) < 6).then(|| network.call(0, chance.usize(1..=peers), ECHO, payload(1_000))))
+        });
+        println!("buffer {ms} peers {peers}: unknown {} ok {}", unknown(&o), o.iter().flatten().filter(|it| it.is_none()).count());
+    } }
 }

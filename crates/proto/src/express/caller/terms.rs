@@ -225,7 +225,7 @@ impl<T> Caller<T> {
         }
         session.send_probes(shared);
         if has_shrunk && let Some(peer) = self.peers.find(session.callee()) {
-            self.congestion.on_narrow_path(peer);
+            self.congestion.on_narrow_path(now, peer, session.rtt);
         }
         if has_shrunk || is_unmarked {
             // This also tells the server.

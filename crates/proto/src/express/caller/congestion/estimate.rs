@@ -64,12 +64,16 @@ pub(super) struct Estimate {
     overtaken: EventRate,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
+    pub filled: f32,
+    last_rtt: f32,
+    pub resumed_at: Time,
 }
 
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
         self.gap = self.silence(now).min(RECENT_TIME);
+        if self.gap >= RECENT_TIME { self.resumed_at = now; }
         self.rate.add(now, is_progress.into());
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
@@ -83,6 +87,10 @@ impl Estimate {
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += 1.0;
+        let rise = rtt - std::mem::replace(&mut self.last_rtt, rtt);
+        if rise < crate::x!("RISE") {
+            self.filled = (self.filled + rise).max(0.0);
+        }
         self.rtt += (rtt - self.rtt) * weight;
         self.queue += (self.queue_in(sample) - self.queue) * weight;
         self.usual_queue = self.usual_queue.min(2.0 * self.queue);

@@ -61,6 +61,8 @@ pub(super) struct Sample {
     pub is_stale: bool,
     /// That packet was the request, in its server's socket.
     pub is_server_behind: bool,
+    /// The session's calls that have left and not ended.
+    pub open: usize,
     /// Whether the call has got further.
     pub is_progress: bool,
 }
@@ -85,6 +87,8 @@ struct PeerState {
     window: Window,
     /// Until then, its path is known to hold packets while others pass, so its delays and losses show no queue.
     reorders_until: Time,
+    /// Until then, its answers still report the loss of packets that were too large for its path.
+    narrows_until: Time,
 }
 
 #[derive(Default)]
@@ -183,7 +187,8 @@ impl Controller {
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
         let is_impaired = self.is_impaired(now, gate);
         if let Some(window) = self.window_mut(gate)
-            && (!is_impaired || window.estimate.is_draining_a_queue(now))
+            && (!is_impaired || window.estimate.is_draining_a_queue(now) && crate::x!("NO_DRAINING") == 0.0 && (crate::x!("DRAIN") != 1.0 || gate != Gate::Shared) && (crate::x!("DRAIN") != 2.0 || now - waited > window.estimate.resumed_at))
+            && (crate::x!("DRAIN") != 3.0 || now - waited > window.estimate.resumed_at)
         {
             window.overload.on_shed(now, waited, timeout);
         }
@@ -206,8 +211,11 @@ impl Controller {
     }
 
     /// A peer's packets have turned out to be too large for its path, so their loss was no congestion.
-    pub fn on_narrow_path(&mut self, peer: PeerKey) {
-        self.peers.get_mut(peer).into_iter().for_each(|state| state.window.reopen());
+    pub fn on_narrow_path(&mut self, now: Time, peer: PeerKey, rtt: Duration) {
+        if let Some(state) = self.peers.get_mut(peer) {
+            state.narrows_until = now + crate::x!("NARROW") as u32 * rtt;
+            state.window.reopen();
+        }
     }
 
     /// Takes an answer, and the demand on its peer's `own` window and on the one for `all`.
@@ -220,12 +228,13 @@ impl Controller {
         };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         let reorders = now < state.reorders_until;
+        let sample = if now < state.narrows_until { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         let used = state.window.used as usize;
         // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
-        let is_mostly_long = own.wait.is_none() && 2 * used < own.calls;
+        let is_mostly_long = own.wait.is_none() && 2 * used < if crate::x!("SENT") > 0.0 { sample.open } else { own.calls };
         let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
