@@ -20,7 +20,7 @@ Each has a test that fails without its mend.
 ## Open
 
 - [An outsider that outruns every packet still names a new session](../bugs/fixed/bug-an-outsider-names-a-new-session.md).
-- [A path that narrows and lengthens at once sheds calls](../bugs/open/bug-a-path-that-narrows-and-lengthens-sheds-calls.md).
+- [A path that narrows and lengthens at once sheds calls](../bugs/fixed/bug-a-path-that-narrows-and-lengthens-sheds-calls.md).
 - [Very short timeouts miss two kinds of fault](../bugs/fixed/bug-very-short-timeouts-miss-a-fault-in-the-path.md).
 
 ## What held

@@ -29,5 +29,5 @@ Two runs of `relapse` over each transport, and TCP's three of `thrice`, warned t
 | [A lost call](../bugs/open/bug-lost-call-waits-for-its-retry.md) | `overload-deep-5`, 489,444 calls | 370,518 fail | 252,592 fail, and 207,656 are late | No |
 | ... | `shallow-400`, `deep-400` | Stalls of 0.6 s | 18,603 and 28,830 fail | Not shown: the machine fell far behind |
 
-[A path that narrows and lengthens](../bugs/open/bug-a-path-that-narrows-and-lengthens-sheds-calls.md) and [bursts that run into each other](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md) were not run.
+[A path that narrows and lengthens](../bugs/fixed/bug-a-path-that-narrows-and-lengthens-sheds-calls.md) and [bursts that run into each other](../bugs/fixed/bug-bursts-that-run-into-each-other-are-refused.md) were not run.
 A workload cannot express their changing MTU or their short timeouts.

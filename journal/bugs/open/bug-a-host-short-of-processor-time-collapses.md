@@ -36,6 +36,9 @@ A call that will be shed has paid most of that cost by then, so each further cal
 [A saturated caller now refuses steps as they are made](../../decisions/a-host-that-is-short-of-time.md), and its passes are bounded. That bounds its backlog at about 1.2 s of work, since a load that fits may need so much. It still finishes far less than 85% of its best.
 A backlog of 0.4 s did much better, but refused loads that fit. The profile of a saturated host is flat, with a fifth of the time in the C library's allocator and copies, so the rest needs cheaper code.
 
+[The limit now aims lower while its backlog makes calls dearer](../../decisions/signs-that-mislead-a-caller.md). At twice their load, 64 processes on four cores settle at 45,000 to 54,000 calls a second, for 19,000 to 37,000.
+They carry at least 75,000 at their best, so that is two thirds at most. At four times the load, a trial of the lower aim finished 4,000 a second, and TCP 35,000: merely making and refusing those calls filled the cores.
+
 ## Test
 
 `lab/sim/tests/sim/quota.rs` has two expected failures. In the second, hosts that carry 8,000 calls a second complete about 3,300 when they are offered 24,000.

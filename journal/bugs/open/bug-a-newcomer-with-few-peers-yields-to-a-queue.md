@@ -14,6 +14,8 @@ That peer's other callers keep their usual rates through the delay (rule R6). Th
 
 A caller with more peers [bears 300 ms more before it sheds](../../decisions/windows-that-stay-shut.md). For every caller, that rule left over 1,000 calls unknown where latecomers join a true overload.
 
+Giving those 300 ms to any peer's window of under 32 slots passes the test. It has not been judged on overloads, and is not in use.
+
 ## Test
 
 An expected failure in `crates/proto/src/tests/slow_peers.rs`.

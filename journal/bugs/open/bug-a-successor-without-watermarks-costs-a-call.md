@@ -30,3 +30,7 @@ A second review found that the condition's test passed without the condition, si
 `restarts.rs` has both cases, behind a real queue:
 
     cargo test -p lanebreak-proto --lib a_congested_caller
+
+The simulator forces it too, with about 50 calls unknown on each seed:
+
+    cargo test -p lanebreak-sim --test sim congested_caller_no_call

@@ -51,6 +51,18 @@ Polling was not kept either. It shortens the median more than the tail, so the p
 
 Nothing was built for tuned hosts without priority queues, whose threads are never late.
 
+## Beside a bare UDP echo
+
+One process on two cores pulled 2 MB from each of 50 on two others, through an HTB port of 1 Gbit/s with priorities, and made 600 short calls a second to them. A blocking UDP echo of 700 bytes ran meanwhile, on the same cores and through the same port.
+The machine's other cores were compiling, and its hypervisor took 4 to 9% of the time. These are three runs, in microseconds:
+
+| | Quiet median | Quiet P99 | Flood P99 | Flood P99 over quiet median |
+|---|---|---|---|---|
+| Short calls | 382, 447, 441 | 3,718, 3,996, 3,566 | 8,116, 8,396, 8,339 | 21, 19, 19 |
+| The echo | 133, 45, 46 | 1,699, 397, 228 | 3,337, 1,480, 2,482 | 25, 33, 54 |
+
+So on such cores even the echo misses the promise. But its tail is only 18 to 41% of ours, so up to 5 to 7 ms belong to the library and its runtime. That is an upper bound, since the echo has one warm server and the calls have fifty.
+
 ## Test
 
 `short_calls_stay_fast_in_an_incast_at_plain_hosts` in `lab/sim/tests/sim/scenarios.rs` is an expected failure, also without priorities, and its twin for tuned hosts passes. They play only the start of the first wave, in which tuned hosts without priorities keep the promise. So that case has only its command.

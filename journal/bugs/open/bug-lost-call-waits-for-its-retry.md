@@ -75,6 +75,8 @@ No answer in the first came over 844 ms after its call had left, so its longest 
 
 The shrunk `relapse` has a stall of 1.43 s, which is counted here but was not traced (journal-66).
 
+A retry that takes the place of a waiting call adds no load, so it was let go without a token. Five of these cases then had the same stalls, and 687 errors for 512. It was not kept.
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/fitting.rs`.

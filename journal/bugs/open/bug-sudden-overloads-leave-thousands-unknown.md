@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: If a link with a very deep buffer suddenly carries only a third of its usual short calls, up to half of those that fail can end *unknown*, where they could have been shed. So can an exactly paced overload of many peers.
+Users see: If short calls to many peers overload a link at an exactly even pace, thousands can end *unknown*, where they could have been shed.
 
 ## How it showed
 
@@ -38,10 +38,11 @@ An independent review showed it on real processes (record-6). Four callers offer
 Other traffic at a port is more usual than a port that loses two thirds of its rate, so the slots were kept.
 
 [A window now gives them up](../../decisions/a-host-that-is-short-of-time.md) once it has counted that they are lost. That mends record-6, which has 29 unknown outcomes, and the test's buffer of 100 ms.
-A much deeper buffer fills before it overflows, and looks like jitter until then. Each rule that mended it failed thousands of calls under long jitter. The exactly paced overload is as it was.
+A much deeper buffer fills before it overflows, and [is now found by a trial](../../decisions/signs-that-mislead-a-caller.md): 475 calls end unknown, for 10,821. The exactly paced overload is as it was.
+Its test's port has a coarse clock, but a finer one leaves 3,570 calls unknown, for 3,678.
 
 ## Test
 
-Two expected failures in `crates/proto/src/tests/sudden_overloads.rs`.
+An expected failure in `crates/proto/src/tests/sudden_overloads.rs`.
 
     cargo test -p lanebreak-proto --lib sudden_overloads

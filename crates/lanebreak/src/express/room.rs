@@ -15,7 +15,6 @@ pub(super) struct Room {
     /// From then on there is no limit.
     until: AtomicU64,
     refused_steps: AtomicU64,
-    pub untold: AtomicU64,
     refused_calls: AtomicU64,
 }
 
@@ -37,7 +36,6 @@ impl Room {
         let take = |left: usize| (left > 0).then(|| left.saturating_sub(calls));
         let has_room = calls == 0 || self.left.fetch_update(Relaxed, Relaxed, take).is_ok();
         if !has_room {
-            self.untold.fetch_add(calls as u64, Relaxed);
             self.refused_steps.fetch_add(1, Relaxed);
             self.refused_calls.fetch_add(calls as u64, Relaxed);
         }

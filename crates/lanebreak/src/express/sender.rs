@@ -47,7 +47,6 @@ impl Sender {
     pub fn send(&self, egress: &Egress<'_>, transmit: &Transmit, bytes: &[u8]) {
         let Egress { clock, port, reserve, neighbours, dscp } = *egress;
         let (began, Some(first)) = (clock.now(), port.socket.get()) else { return };
-        while (clock.now() - began).as_secs_f32() * 1e6 < lanebreak_proto::x!("SENDUS") {}
         let other = port.source_ports.as_ref().and_then(|ports| ports.for_sending(began, transmit.source()));
         let envelope = Envelope {
             to: transmit.to,

@@ -205,10 +205,6 @@ impl State {
         timers.into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
 
-    pub fn handle_refusals(&mut self, calls: u64) {
-        self.express.handle_refusals(calls);
-    }
-
     pub fn room_for_calls(&self, now: Time) -> Option<(usize, Time)> {
         self.express.room_for_calls(now)
     }

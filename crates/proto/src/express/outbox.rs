@@ -3,7 +3,7 @@
 //! 1. Higher priorities leave first, which makes a sender serve its shorter messages first.
 //! 2. A caller's requests leave in the order in which they are [`due`]. That lets a narrow step pass a wide
 //!    one, but only for a time that the wide one can afford.
-//! 3. Handshake packets leave when no frame is waiting.
+//! 3. Handshake packets leave when no frame is waiting. Once many of a caller's sends have passed them, the two take turns.
 //!
 //! When a frame leaves, other frames of its session that are waiting in the same queue go with it. Only a caller
 //! whose answers show a queue [holds frames back](super::nagle) for others to join.
@@ -40,6 +40,8 @@ const SLACK_PER_CALL: Duration = Duration::from_micros(3);
 const MAX_SLACK: Duration = Duration::from_millis(2);
 /// Handshake packets can be provoked by outsiders, so their queue has a bound of its own.
 const MAX_HANDSHAKES: usize = 16_384;
+/// A host that is behind always has frames, and its hellos would time out unsent. So only a pass's worth of sends may pass them.
+const MAX_PASSINGS: usize = 32;
 /// The most that the server's frames may hold, over all sessions.
 const MAX_SERVER_BYTES: usize = 64 << 20;
 /// A session may hold `1 / PARTS_OF_FREE` of what is free. A lone one so gets about what a socket's send buffer takes.
@@ -122,7 +124,7 @@ pub(super) struct Outbox {
     backlog: Backlog,
     held: FxHashMap<SessionId, Held>,
     releases: Timers<SessionId>,
-    /// How many sends of frames have passed the handshake packets that wait, less one for each of those that has left.
+    /// A caller's sends of frames since `handshakes` was last empty, less the packets that have left it.
     passings: usize,
     handshakes: VecDeque<(Transmit, SmallVec<[u8; HELLO_BYTES.next_power_of_two()]>)>,
 }
@@ -178,9 +180,9 @@ impl Outbox {
         Some(transmit)
     }
 
-    /// The session of the next frame.
+    /// The session of the next frame, unless it is a handshake packet's turn.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
-        let priority = self.next_priority().filter(|_| crate::x!("PASS") == 0.0 || self.passings < crate::x!("PASS") as usize)?;
+        let priority = self.next_priority().filter(|_| self.passings < MAX_PASSINGS)?;
         Some(self.frames[priority.level()].front()?.1.as_ref()?.owner)
     }
 
@@ -255,7 +257,7 @@ impl Outbox {
     pub fn write_frames(&mut self, now: Time, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
         let priority = self.next_priority().expect("`next_session` found a frame");
         let queue = &mut self.frames[priority.level()];
-        self.passings += usize::from(!self.handshakes.is_empty());
+        self.passings += usize::from(channel.side == Side::Caller && !self.handshakes.is_empty());
         let owner = (channel.side, channel.id);
         let (mut others, mut left) = (0, channel.queued_bytes.get());
         let (mut has_answer, mut has_closed) = (false, false);

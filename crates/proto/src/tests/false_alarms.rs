@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use lanebreak_test_support::expect_excess;
-
 use super::network::*;
 use crate::*;
 
@@ -98,8 +96,7 @@ fn a_busy_path_that_narrows_and_gets_longer_at_once_costs_no_call() {
 
 #[test]
 fn a_busy_path_that_narrows_and_gets_very_long_at_once_costs_no_call() {
-    let failures = failures_after_a_move((Duration::ZERO, 80 * MS), 1_372);
-    expect_excess("bug-a-path-that-narrows-and-lengthens-sheds-calls", "calls failed", failures, 0..=8_000);
+    assert_eq!([70, 80, 100].map(|ms| failures_after_a_move((Duration::ZERO, ms * MS), 1_372)), [0; 3]);
 }
 
 /// Host 0 calls host 2 five times a second, and the packets to it that `is_lost` picks never arrive. Host 1 gets many small calls.
@@ -149,12 +146,4 @@ fn calls_of_20_ms_find_a_narrow_path_while_another_peer_is_congested() {
 #[test]
 fn calls_of_20_ms_find_a_path_that_drops_only_their_priority() {
     assert_the_fault_is_found(|packet| packet.dscp == 6, (SHORT, 20 * MS), false);
-}
-
-#[test]
-#[ignore]
-fn x_move() {
-    for ms in if crate::x!("XT") > 0.0 { vec![crate::x!("MS") as u32] } else { vec![10, 30, 50, 65, 70, 75, 80, 85, 90, 100, 120] } {
-        println!("{ms}: {:?}", failures_after_a_move((Duration::ZERO, ms * MS), 1_372));
-    }
 }

@@ -30,6 +30,8 @@ pub mod hostile;
 #[cfg(test)]
 mod impostors;
 #[cfg(test)]
+mod late_hellos;
+#[cfg(test)]
 mod late_threads;
 #[cfg(test)]
 mod later_releases;

@@ -29,9 +29,8 @@ fn overload(
                 vec![queue + MS / 2]
             }
         });
-        let is_due = (now - began).as_nanos().is_multiple_of(tick.as_nanos());
-        calls.extend((is_due && now < began + 9_000 * MS).then(|| start(&mut network)));
-        network.run(if crate::x!("FINE") > 0.0 { 10 * US } else { tick });
+        calls.extend((now < began + 9_000 * MS).then(|| start(&mut network)));
+        network.run(tick);
         network.sent.clear();
     }
     let mut outcome = |call| network.finish(call).err().map(|failure| failure.outcome());
@@ -66,7 +65,21 @@ fn a_port_of_100_ms_that_narrows_leaves_few_calls_unknown() {
 
 #[test]
 fn a_port_of_3_s_that_narrows_leaves_few_calls_unknown() {
-    expect_many_unknown(&narrow_to_a_third(3_000 * MS), 13_000);
+    let unknown = unknown(&narrow_to_a_third(3_000 * MS));
+    assert!(unknown <= 999, "{unknown} calls ended unknown");
+}
+
+/// Three peers have a window each, and twelve share one.
+#[test]
+fn a_port_of_1_s_that_narrows_leaves_few_calls_unknown_however_many_peers_lie_behind_it() {
+    for peers in [1, 3, 12] {
+        let mut chance = fastrand::Rng::with_seed(77);
+        let unknown = unknown(&overload(100 * US, 3_000 * MS, 1_000 * MS, |network| {
+            let peer = (chance.u8(..10) < 6).then(|| chance.usize(1..=peers));
+            Vec::from_iter(peer.map(|peer| network.call(0, peer, ECHO, payload(1_000))))
+        }));
+        assert!(unknown <= 999, "{unknown} calls to {peers} peers ended unknown");
+    }
 }
 
 #[test]
@@ -83,7 +96,6 @@ fn steps_shed_in_part(width: u32, peers: usize, buffer: Duration) -> usize {
         let calls = peers.map(|peer| network.new_call(peer, ECHO, payload(1_000))).collect();
         network.start_step(0, calls)
     });
-    println!("unknown {}", unknown(&steps));
     let shed = Vec::from_iter(steps.iter().filter(|step| step.contains(&Some(Outcome::NotExecuted))));
     assert!(shed.len() > 10, "CONTROL: only {} steps were shed", shed.len());
     shed.iter().filter(|step| step.contains(&None)).count()
@@ -106,39 +118,11 @@ fn a_narrow_step_to_one_peer_is_shed_whole_or_not_at_all() {
 
 #[test]
 fn evenly_paced_steps_to_three_peers_are_shed_whole_or_not_at_all() {
-    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps_shed_in_part(12, 3, 100 * MS), 0..=1_500);
+    assert_eq!(steps_shed_in_part(12, 3, 100 * MS), 0);
 }
 
 #[test]
-#[ignore]
-fn x_sudden() {
-    for ms in [10, 25, 100, 300, 1_000, 3_000] {
-        let o = narrow_to_a_third(ms * MS);
-        println!("buffer {ms}: unknown {} ok {}", unknown(&o), o.iter().flatten().filter(|it| it.is_none()).count());
-    }
-}
-#[test]
-#[ignore]
-fn x_paced() {
-    let mut peers = (1..=12).cycle();
-    let call = |network: &mut Network| vec![network.call(0, peers.next().unwrap(), ECHO, payload(1_000))];
-    println!("paced unknown {}", unknown(&overload(250 * US, Duration::ZERO, 25 * MS, call)));
-}
-#[test]
-#[ignore]
-fn x_part() {
-    for peers in if crate::x!("XT") > 0.0 { vec![3] } else { vec![1, 2, 3, 4, 6, 12] } { println!("{peers} peers in part {}", steps_shed_in_part(12, peers, 100 * MS)); }
-}
-
-#[test]
-#[ignore]
-fn x_many() {
-    for peers in [3, 12] { for ms in [25, 100, 300, 1_000, 3_000] {
-        if crate::x!("XT") > 0.0 && (peers, ms) != (3, 3_000) { continue; }
-        let mut chance = fastrand::Rng::with_seed(77);
-        let o = overload(100 * US, 3_000 * MS, ms * MS, |network| {
-            Vec::from_iter((chance.u8(..10) < 6).then(|| network.call(0, chance.usize(1..=peers), ECHO, payload(1_000))))
-        });
-        println!("buffer {ms} peers {peers}: unknown {} ok {}", unknown(&o), o.iter().flatten().filter(|it| it.is_none()).count());
-    } }
+fn evenly_paced_steps_to_any_few_peers_are_shed_whole_or_not_at_all() {
+    let steps = [2, 4, 6].into_iter().map(|peers| steps_shed_in_part(12, peers, 100 * MS)).sum();
+    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps, 0..=100);
 }

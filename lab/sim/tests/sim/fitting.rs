@@ -607,7 +607,29 @@ fn restarts_without_watermarks_break_no_promise_and_cost_no_call_that_is_owed() 
         assert!(!card.is_broken, "{name}: {card}");
         Some(card.errors + card.bystanders)
     });
-    expect_excess("bug-a-successor-without-watermarks-costs-a-call", "calls failed", failed.sum(), 0..=30);
+    // The open bug of the next test fails a few, on some draws.
+    let failed: u64 = failed.sum();
+    assert!(failed <= 30, "{failed} calls failed");
+}
+
+/// Host 0 overloads its link with calls to eight peers. Forty idle ones restart, and it calls them in wide steps two seconds later.
+#[test]
+fn restarts_without_watermarks_cost_a_congested_caller_no_call_that_begins_seconds_later() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(49) };
+    let steps = Steps { response_bytes: 2_048, ..Steps::new(1_000..5_000, 3_300, 0..1, 1..9) };
+    let mut load = Load::new("restarts", topology, steps).with(Action::Kill, 9..49, 1_000..1_100, 0.0);
+    load.steps.extend([0..500, 3_100..4_500].map(|span_ms| Steps::new(span_ms, 400, 0..1, 9..49).of(40)));
+    load.options.no_watermarks = true;
+    for (workload, history) in [1, 2, 3].map(|seed| load.run(seed)) {
+        let calls = workload.trace.iter().zip(&history.calls);
+        let lost = calls.filter(|(row, call)| row.dst.0 >= 9 && call.outcome == Outcome::Unknown).count();
+        expect_excess(
+            "bug-a-successor-without-watermarks-costs-a-call",
+            "calls ended unknown",
+            lost,
+            0..=120,
+        );
+    }
 }
 
 /// 14,000 calls a second on idle links.
@@ -810,4 +832,17 @@ fn assert_no_owed_call_fails(names: impl IntoIterator<Item = String>) {
         let card = Card::play(&name.parse().unwrap());
         (card.is_broken || card.errors + card.bystanders > 0).then(|| format!("{name}: {card}"))
     })));
+}
+
+/// Rule R6. TCP streams keep a queue of 400 ms at the caller's port. To take that for its own would shed thousands of calls.
+#[test]
+fn a_deep_buffer_that_a_neighbour_fills_sheds_no_call() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 2_500_000, ..rack(14) };
+    let load = Load::new("deep-neighbour", topology, Steps::new(0..9_000, 1_500, 0..1, 1..13).of(4));
+    let load = Load { options: Options { no_priorities: true, ..WARM }, ..load };
+    assert_each(&[load.with(Action::Neighbour, 0..1, 2_000..9_000, 4.0)], |_, workload, history| {
+        let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+        let shed = failed(workload, history, |_| true) - unknown;
+        (shed > 0).then(|| format!("{shed} calls were shed"))
+    });
 }

@@ -11,8 +11,20 @@ use crate::units::Time;
 
 /// Calls are averaged over this long, in which a CPU quota comes round twice.
 const PERIOD: Duration = Duration::from_millis(200);
-/// A load that fits ends its calls within this time. A limit aims at no shorter delay, or it would refuse such a load for good.
+/// A load that fits ends its calls within this time. A limit that always aimed at a shorter delay would refuse such a load for good.
 const FITS: f32 = 1.2;
+/// Until calls take that long, a limit begins only at a backlog of so much work. While a host catches up from a pause, one period can
+/// have a tenth of the next one's rate.
+const HOPELESS: f32 = 3.0;
+/// A backlog has made calls dearer if the rate is under this share of the best, while this share of answers is nearly too late.
+const COLLAPSED_SHARE: f32 = 0.6;
+const OVERDUE_SHARE: f32 = 0.02;
+const OVERDUE: Duration = Duration::from_millis(1_500);
+/// The limit then aims at a delay that is shorter by this much, and that returns to [`FITS`] within five seconds.
+const AIM_CUT: f32 = 1.0;
+const AIM_RISE_PER_PERIOD: f32 = 0.04;
+/// The best rate halves in seven seconds.
+const BEST_KEPT_PER_PERIOD: f32 = 0.98;
 /// A backlog counts once calls have this delay.
 const BEHIND: f32 = 0.4;
 /// A limit begins once the backlog has grown for so many periods in a row. That of a pause shrinks from the second on.
@@ -35,12 +47,11 @@ struct Period {
     delay: f32,
     socket_wait: f32,
     idle_reads: f32,
+    overdue: f32,
     has_prompt_answer: bool,
     /// The least that a call has waited to be started. Others may have waited for something else than a thread, such as a lookup.
     start_wait: Option<Duration>,
     most_open: usize,
-    refused: f32,
-    overdue: f32,
 }
 
 #[derive(Default)]
@@ -49,10 +60,9 @@ pub(super) struct Saturation {
     /// The calls that were open when the last period ended.
     open: f32,
     growing_periods: u8,
+    best_rate: f32,
+    aim_cut: f32,
     limit: f32,
-    recent: [f32; 2],
-    aim: f32,
-    last_rate: f32,
     /// The limit holds until the earlier of these: for a call's lifetime after it was half used, and after the host was late.
     needed_until: Time,
     late_until: Time,
@@ -75,15 +85,11 @@ impl Saturation {
     pub fn on_answer(&mut self, now: Time, delay: Duration, socket_wait: Duration, open: usize) {
         let period = self.period(now, open);
         period.answers += 1.0;
-        period.overdue += f32::from(delay.as_secs_f32() > 1.5);
         period.delay += delay.as_secs_f32();
         period.socket_wait += socket_wait.as_secs_f32();
         period.idle_reads += f32::from(socket_wait < IDLE_READ);
+        period.overdue += f32::from(delay > OVERDUE);
         period.has_prompt_answer |= delay < PROMPT;
-    }
-
-    pub fn on_refused(&mut self, calls: u64) {
-        self.period.refused += calls as f32;
     }
 
     fn period(&mut self, now: Time, open: usize) -> &mut Period {
@@ -102,18 +108,18 @@ impl Saturation {
         let socket_wait = if period.idle_reads > IDLE_SHARE * period.answers { 0.0 } else { socket_wait };
         let (delay, is_late) = (delay.max(start_wait), start_wait + socket_wait > LATE);
         let rate = period.answers / (now - period.began).as_secs_f32();
-        let best = rate.max(crate::x!("TWO") * std::mem::replace(&mut self.last_rate, rate));
+        self.best_rate = rate.max(self.best_rate * BEST_KEPT_PER_PERIOD);
         let grows = open > std::mem::replace(&mut self.open, open) && is_late;
         self.growing_periods = if grows { self.growing_periods.saturating_add(1) } else { 0 };
-        if crate::x!("XS") > 0.0 && (self.limit(now).is_some() || crate::x!("XS") > 1.0) { eprintln!("S {:.2} {:x} open {open} limit {:.0} {} rate {rate:.0} delay {delay:.2} start {start_wait:.3} sock {socket_wait:.3} refused {} growing {}", now.0 as f64 / 1e9, std::ptr::from_ref(self) as usize & 0xffffff, self.limit, self.limit(now).is_some(), period.refused, self.growing_periods); }
         if self.limit(now).is_none() {
-            let is_behind = !period.has_prompt_answer && delay > BEHIND && open > MIN_LIMIT.max(best * FITS.max(crate::x!("BEGIN")));
-            if crate::x!("NO_R9") > 0.0 || !is_behind || self.growing_periods < GROWING_PERIODS {
+            let backlog = if delay > FITS { FITS } else { HOPELESS };
+            let is_behind =
+                !period.has_prompt_answer && delay > BEHIND && open > MIN_LIMIT.max(rate * backlog);
+            if !is_behind || self.growing_periods < GROWING_PERIODS {
                 self.needed_until = Time(0);
                 return;
             }
-            self.aim = FITS;
-            (self.limit, self.needed_until) = (open, now + MAX_TIMEOUT);
+            (self.limit, self.aim_cut, self.needed_until) = (open, 0.0, now + MAX_TIMEOUT);
         }
         if is_late {
             self.late_until = now + MAX_TIMEOUT;
@@ -121,15 +127,12 @@ impl Saturation {
         if 2.0 * period.most_open as f32 > self.limit {
             self.needed_until = now + MAX_TIMEOUT;
         }
+        let collapses = rate < COLLAPSED_SHARE * self.best_rate
+            && (period.overdue > OVERDUE_SHARE * period.answers || start_wait > FITS);
+        self.aim_cut = if collapses { AIM_CUT } else { (self.aim_cut - AIM_RISE_PER_PERIOD).max(0.0) };
+        let aim = FITS - self.aim_cut;
         // Only the excess is taken off, so the calls that wait for slow handlers or dead peers keep their places.
-        self.recent = [self.recent[0] * 0.7 + period.answers, self.recent[1] * 0.7 + period.refused];
-        let share = self.recent[0] / (self.recent[0] + self.recent[1]).max(1.0);
-        let aim = if crate::x!("AIM") > 0.0 { (FITS * share * share).max(crate::x!("AIM")) } else { FITS };
-        let fails = period.overdue > 0.02 * period.answers || start_wait > FITS;
-        self.aim = if fails { self.aim * crate::x!("TAIL") } else { self.aim + crate::x!("UP") }.clamp(0.2, FITS);
-        let aim = if crate::x!("TAIL") > 0.0 { self.aim } else { aim };
         let used = if delay > aim { self.limit.min(open) } else { self.limit };
-        let used = if fails && crate::x!("HALVE") > 0.0 { used / 2.0 } else { used };
         self.limit = (used + rate * (aim - delay) / 2.0).max(rate * aim).max(MIN_LIMIT);
     }
 }

@@ -136,3 +136,31 @@ fn a_host_that_is_often_stopped_but_otherwise_idle_leaves_an_overload_to_its_win
         assert_eq!(host.run(60, 40, 50 * MS).refused + host.run(40, 40, MS / 10).refused, 0);
     }
 }
+
+#[test]
+fn one_slow_period_of_a_host_that_catches_up_sets_no_limit() {
+    let (mut saturation, mut now) = (Saturation::default(), Time(0));
+    for (answers, open) in [(200, 100), (200, 200), (40, 300), (200, 200)] {
+        for _ in 0..answers {
+            saturation.on_answer(now, 550 * MS, 50 * MS, open);
+            assert_eq!(saturation.limit(now), None);
+            now = now + 200 * MS / answers;
+        }
+        saturation.on_start(now, Duration::ZERO, open);
+    }
+}
+
+/// Beyond 4,000 open calls, the host works only in every third millisecond.
+#[test]
+fn a_host_whose_backlog_makes_its_calls_dearer_keeps_that_short() {
+    let (mut host, mut answered) = (Host::default(), 0);
+    for ms in 0..30_000 {
+        if host.open() <= 4_000 || ms % 3 == 0 {
+            answered += host.run(1, 20, 50 * MS).answered;
+        } else {
+            host.now = host.now + MS;
+            (0..20).for_each(|_| _ = host.start(host.now));
+        }
+    }
+    assert!(answered > 130_000, "{answered} calls were answered");
+}

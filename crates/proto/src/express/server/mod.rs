@@ -164,9 +164,6 @@ impl Server {
         while let Some((mut frame, data)) = Frame::read(&mut body)? {
             if let Says::Request { time_left, .. } = &mut frame.says {
                 *time_left = time_left.saturating_sub(waited);
-                if time_left.is_zero() && crate::x!("DEAD") > 0.0 {
-                    continue;
-                }
                 self.timers.advance(id, &mut session.due, now + MIN_SWEEP_GAP.max(*time_left));
             }
             if let Err(dropped) = session.handle_frame(frame, data, waited, &mut cx) {

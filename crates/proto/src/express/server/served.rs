@@ -55,7 +55,7 @@ impl Served {
     /// Whether a notice should follow its answer (rule R3). A server that is behind has said `Working` of nearly every call, and
     /// a further packet for each would keep it behind.
     pub fn needs_notice(&self) -> bool {
-        self.told_working && !(crate::x!("NO_NOTICE") == 0.0 && self.is_patient && self.asked.waited >= BEHIND_AFTER)
+        self.told_working && !(self.is_patient && self.asked.waited >= BEHIND_AFTER)
     }
 
     /// Whether a retry lay in the socket together with the last frame about its call. It then crossed whatever that frame

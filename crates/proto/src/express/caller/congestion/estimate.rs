@@ -27,6 +27,8 @@ const HELD_PARTS: f32 = 4.0;
 const SHORT_SHARE: f32 = 0.75;
 /// Answers that are no further apart keep coming.
 const STEADY_GAP: f32 = 0.05;
+/// A buffer that fills makes each round trip a little longer than the last. Jitter and pauses add more than this at once.
+const SMOOTH_RISE: f32 = 0.02;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -64,16 +66,20 @@ pub(super) struct Estimate {
     overtaken: EventRate,
     /// For how long the usual queue has been averaged.
     usual_span: f32,
+    /// The part of the latest round trip that has built up smoothly.
     pub filled: f32,
-    last_rtt: f32,
-    pub resumed_at: Time,
+    latest_rtt: f32,
+    /// When answers last began again, after none for [`RECENT_TIME`].
+    resumed_at: Time,
 }
 
 impl Estimate {
     /// Takes any answer, whose try has `held` its slot for so long.
     pub fn on_release(&mut self, now: Time, held: Duration, is_progress: bool) {
         self.gap = self.silence(now).min(RECENT_TIME);
-        if self.gap >= RECENT_TIME { self.resumed_at = now; }
+        if self.gap >= RECENT_TIME {
+            self.resumed_at = now;
+        }
         self.rate.add(now, is_progress.into());
         if is_progress {
             self.held += (held.as_secs_f32() - self.held) * self.weight();
@@ -87,8 +93,8 @@ impl Estimate {
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += 1.0;
-        let rise = rtt - std::mem::replace(&mut self.last_rtt, rtt);
-        if rise < crate::x!("RISE") {
+        let rise = rtt - std::mem::replace(&mut self.latest_rtt, rtt);
+        if rise < SMOOTH_RISE {
             self.filled = (self.filled + rise).max(0.0);
         }
         self.rtt += (rtt - self.rtt) * weight;
@@ -152,9 +158,9 @@ impl Estimate {
         self.rate.get(now) < SHORT_SHARE * self.usual_rate
     }
 
-    /// Whether answers keep coming from behind a queue. However few they are, that is an overload and no outage.
-    pub fn is_draining_a_queue(&self, now: Time) -> bool {
-        self.silence(now) < STEADY_GAP && self.has_queue()
+    /// Whether answers have kept coming from behind a queue, while a step `waited`. However few, they show an overload and no outage.
+    pub fn is_draining_a_queue(&self, now: Time, waited: Duration) -> bool {
+        now - waited > self.resumed_at && self.silence(now) < STEADY_GAP && self.has_queue()
     }
 
     /// The longest round trip that would let the mean grow no faster than time passes, as any queue does.

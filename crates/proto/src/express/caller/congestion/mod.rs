@@ -4,6 +4,7 @@
 //! count against only one of the two: its peer's if that peer is busy, and otherwise the shared one. So one congested peer
 //! holds up no other, and a bottleneck in front of many quiet peers is still found.
 
+mod deep_buffer;
 mod estimate;
 mod loss;
 mod overload;
@@ -62,9 +63,15 @@ pub(super) struct Sample {
     /// That packet was the request, in its server's socket.
     pub is_server_behind: bool,
     /// The session's calls that have left and not ended.
-    pub open: usize,
+    pub sent_calls: usize,
     /// Whether the call has got further.
     pub is_progress: bool,
+}
+
+impl Sample {
+    fn without_losses(self) -> Self {
+        Self { packets: 0, lost: 0, ..self }
+    }
 }
 
 /// What the caller has to send through one window.
@@ -187,8 +194,7 @@ impl Controller {
     pub fn on_shed(&mut self, now: Time, gate: Gate, waited: Duration, timeout: Duration) {
         let is_impaired = self.is_impaired(now, gate);
         if let Some(window) = self.window_mut(gate)
-            && (!is_impaired || window.estimate.is_draining_a_queue(now) && crate::x!("NO_DRAINING") == 0.0 && (crate::x!("DRAIN") != 1.0 || gate != Gate::Shared) && (crate::x!("DRAIN") != 2.0 || now - waited > window.estimate.resumed_at))
-            && (crate::x!("DRAIN") != 3.0 || now - waited > window.estimate.resumed_at)
+            && (!is_impaired || window.estimate.is_draining_a_queue(now, waited))
         {
             window.overload.on_shed(now, waited, timeout);
         }
@@ -210,10 +216,11 @@ impl Controller {
         }
     }
 
-    /// A peer's packets have turned out to be too large for its path, so their loss was no congestion.
+    /// A peer's packets have turned out to be too large for its path, so their loss was no congestion. The last of ours are
+    /// reported after one `rtt`, and the last of the peer's after two.
     pub fn on_narrow_path(&mut self, now: Time, peer: PeerKey, rtt: Duration) {
         if let Some(state) = self.peers.get_mut(peer) {
-            state.narrows_until = now + crate::x!("NARROW") as u32 * rtt;
+            state.narrows_until = now + 2 * rtt;
             state.window.reopen();
         }
     }
@@ -228,14 +235,14 @@ impl Controller {
         };
         let Some(state) = self.peers.entry(peer).map(|entry| entry.or_default()) else { return };
         let reorders = now < state.reorders_until;
-        let sample = if now < state.narrows_until { Sample { packets: 0, lost: 0, ..sample } } else { sample };
+        let sample = if now < state.narrows_until { sample.without_losses() } else { sample };
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         state.window.estimate.on_release(now, sample.held, sample.is_progress);
         state.window.estimate.on_sample(sample);
         let used = state.window.used as usize;
         // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
-        let is_mostly_long = own.wait.is_none() && 2 * used < if crate::x!("SENT") > 0.0 { sample.open } else { own.calls };
-        let signal = if is_mostly_long { Sample { packets: 0, lost: 0, ..sample } } else { sample };
+        let is_mostly_long = own.wait.is_none() && 2 * used < sample.sent_calls;
+        let signal = if is_mostly_long { sample.without_losses() } else { sample };
         let is_in_use = used > BUSY_CALLS || own.wait.is_some();
         match is_busy && is_in_use && !reorders {
             true => state.window.on_signal(now, signal, own, role),

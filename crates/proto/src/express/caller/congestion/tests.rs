@@ -43,7 +43,7 @@ impl Rig {
                 Gate::Peer(peer) => (peer, [waiting, calm(100)]),
                 Gate::Shared => (self.peers[nth % 20], [calm(5), waiting]),
             };
-            self.controller.on_answer(self.now, peer, sample(nth), demand);
+            self.controller.on_answer(self.now, peer, Sample { sent_calls: 100, ..sample(nth) }, demand);
         }
         slots.iter_mut().for_each(|slot| self.controller.release(gate, slot));
         assert!(self.controller.is_idle());
@@ -222,4 +222,33 @@ fn steps_that_run_out_of_time_while_few_answers_come_prove_no_overload() {
         rig.shed(usize::from(nth >= 20), TIMEOUT, false);
     }
     assert!(!rig.sheds_after(1_000, TIMEOUT));
+}
+
+#[test]
+fn steps_that_waited_through_an_outage_prove_no_overload() {
+    let sheds_early_after = |outage| {
+        let (mut controller, peer, mut now) =
+            (Controller::default(), PeerKey::from(slotmap::KeyData::from_ffi(1)), Time(0));
+        let answer = |rtt| Sample {
+            rtt,
+            held: rtt,
+            least_rtt: MS,
+            packets: 2,
+            is_progress: true,
+            ..Sample::default()
+        };
+        for _ in 0..30_000 {
+            now = now + MS / 10;
+            controller.on_answer(now, peer, answer(MS), [Demand::default(); 2]);
+        }
+        now = now + outage;
+        for _ in 0..60 {
+            now = now + 10 * MS;
+            let waiting = Demand { wait: Some(1_300 * MS), calls: 1_000 };
+            controller.on_answer(now, peer, answer(50 * MS), [Demand::default(), waiting]);
+            controller.on_shed(now, Gate::Shared, 1_300 * MS, 1_900 * MS);
+        }
+        controller.sheds_early(Gate::Shared, 200 * MS, 1_900 * MS)
+    };
+    assert_eq!([Duration::ZERO, 800 * MS].map(sheds_early_after), [true, false]);
 }

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::deep_buffer::{Advice, DeepBuffer, TRIAL_PARTS, TRIAL_SLOTS};
 use super::estimate::{AMBIENT_TIMES, Estimate};
 use super::loss::{Loss, LossDetector};
 use super::overload::Overload;
@@ -40,9 +41,6 @@ const LOSS_CUT: f32 = 3.0;
 /// AIMD has faded out after this long, or once the wait has grown by this much.
 const AIMD_TIME: f32 = 2.0;
 const AIMD_WAIT: f32 = 0.4;
-/// A window of so many slots tries whether a delay is its own, by shrinking to one part in so many.
-const TRIAL_SLOTS: f32 = 32.0;
-const TRIAL_PARTS: f32 = 4.0;
 /// A call that loses a packet takes about so many round trips.
 const TRIPS_NEEDED: u32 = 3;
 
@@ -130,13 +128,11 @@ pub(super) struct Window {
     /// Until then, a cut for delay belongs to the same spell of congestion as the last.
     cut_until: Time,
     trial: Option<Trial>,
+    deep_buffer: DeepBuffer,
     /// The answers since the last loss.
     clean_answers: u8,
     /// A queue that has lasted without loss since the last overflow, and so is no measure of that buffer.
     harmless_queue: f32,
-    traced: Time,
-    drain: Option<(Time, Trial)>,
-    fills_until: Time,
 }
 
 impl Default for Window {
@@ -152,11 +148,9 @@ impl Default for Window {
             tightened: LossEvent::default(),
             cut_until: Time(0),
             trial: None,
+            deep_buffer: DeepBuffer::default(),
             clean_answers: 0,
             harmless_queue: 0.0,
-            traced: Time(0),
-            drain: None,
-            fills_until: Time(0),
         }
     }
 }
@@ -189,6 +183,7 @@ impl Window {
     /// Undoes the cuts, whose signals have turned out to be spurious, as in RFC 4015.
     pub fn reopen(&mut self) {
         (self.limit, self.overflow, self.tight_until) = (self.limit.max(INITIAL_LIMIT), None, Time(0));
+        self.deep_buffer = DeepBuffer::default();
     }
 
     /// Takes an answer whose delay and losses are not this window's concern.
@@ -200,28 +195,27 @@ impl Window {
     /// Takes an answer that speaks for this window's bottleneck.
     pub fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         self.note_calm(now, sample, demand, role);
+        let slots = self.limit.min(self.used as f32);
+        match self.deep_buffer.on_answer(now, sample, &mut self.estimate, slots, demand.wait.is_some()) {
+            Advice::Hold(limit) => {
+                (self.limit, self.trial) = (limit, None);
+                return;
+            }
+            Advice::Restore(limit) => self.limit = limit.max(USUAL_TIMES * self.estimate.lossless_slots()),
+            Advice::GoOn => {}
+        }
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
         // A small window itself makes answers fall short. So a socket or a buffer must still be full, which no jitter explains.
         let overflows = now < self.tight_until && self.clean_answers < LOSING_ANSWERS;
         // Or else the queue must be too short to keep the window shut.
         let is_proven = self.overload.is_on() && (overflows || self.estimate.queue < LONG_TARGET);
-        let is_overloaded = is_proven && crate::x!("NO_PROVEN") == 0.0
-            || sample.is_server_behind && wait > LONG_TARGET && crate::x!("NO_BEHIND") == 0.0
-            || overflows && wait > AIMD_WAIT && (role.has_most_calls || crate::x!("ALLPEERS") > 0.0) && crate::x!("NO_OVERFLOWS") == 0.0;
-        if let Some((cut_at, trial)) = &mut self.drain {
-            trial.peak_queue = trial.peak_queue.max(self.estimate.queue);
-            if !sample.is_progress || now - sample.held <= *cut_at {
-                return;
-            }
-            if 2.0 * self.estimate.queue_in(sample) < trial.peak_queue {
-                self.fills_until = now + TIGHT_FOR;
-            } else {
-                self.limit = trial.limit.max(USUAL_TIMES * self.estimate.lossless_slots());
-            }
-            (self.drain, self.estimate.filled) = (None, 0.0);
-        }
-        let is_usual_rate_lost = (self.note_filling(now, wait) || role.keeps_usual_rate && is_overloaded) && self.estimate.falls_short(now);
+        let is_overloaded = is_proven
+            || sample.is_server_behind && wait > LONG_TARGET
+            || overflows && wait > AIMD_WAIT && role.has_most_calls;
+        let is_too_much =
+            role.keeps_usual_rate && is_overloaded || self.deep_buffer.is_usual_rate_too_much(now);
+        let is_usual_rate_lost = is_too_much && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
         self.note_losses(now, sample, demand, role);
@@ -231,32 +225,6 @@ impl Window {
         let excess = self.loss.excess(sample, role.patience * wait);
         let least = if role.keeps_usual_rate { usual_times * self.estimate.lossless_slots() } else { 0.0 };
         self.limit = (self.limit - aimd_share * LOSS_CUT * excess).max(least.min(self.limit)).max(1.0);
-        if crate::x!("XT") > 0.0 && (now - self.traced).as_secs_f32() >= crate::x!("XT") {
-            self.traced = now;
-            let e = &self.estimate;
-            eprintln!("W {:.3} {:x} {} lim {:.1} used {} floor {floor:.0} wait {wait:.3} calls {} rtt {:.4} q {:.4} amb {:.4} held {:.3} tight {} aimd {aimd_share:.2} over {} trial {} lost {}/{} clean {} filled {:.3}", now.0 as f64 / 1e9, std::ptr::from_ref(self) as usize & 0xffffff, if role.keeps_usual_rate { "own" } else { "shared" }, self.limit, self.used, demand.calls, e.rtt, e.queue, e.ambient(), e.held, now < self.tight_until, self.overload.is_on(), self.trial.is_some(), sample.lost, sample.packets, self.clean_answers, e.filled);
-        }
-    }
-
-    /// Returns whether the usual rate has been seen to fill a deep buffer. Others may have filled it, so that starts a trial, and
-    /// holds only while the queue is then kept short.
-    fn note_filling(&mut self, now: Time, wait: f32) -> bool {
-        let (used, queue) = (self.used as f32, self.estimate.queue);
-        let filled = crate::x!("FILLED");
-        if now < self.fills_until {
-            if wait > 0.0 && queue < filled && used >= TRIAL_SLOTS {
-                self.fills_until = now + Duration::from_secs_f32(crate::x!("FOR"));
-            }
-        } else if filled > 0.0 && self.estimate.filled > filled && used >= TRIAL_SLOTS && self.estimate.falls_short(now) {
-            (self.estimate.filled, self.fills_until) = (0.0, now + Duration::from_secs_f32(crate::x!("FOR")));
-            self.limit = self.limit.min(used);
-            if crate::x!("DRAINTRIAL") > 0.0 {
-                self.drain = Some((now, Trial { limit: self.limit, peak_queue: queue }));
-                (self.limit, self.fills_until, self.trial) = (self.limit / TRIAL_PARTS, now, None);
-            }
-            if crate::x!("FTRIAL") > 0.0 { self.trial = Some(Trial { limit: self.limit, peak_queue: queue }); }
-        }
-        now < self.fills_until
     }
 
     fn note_calm(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
@@ -298,7 +266,7 @@ impl Window {
         let Estimate { queue: mean_queue, path, .. } = self.estimate;
         let (queue, ambient) = (self.estimate.queue_in(sample), self.estimate.ambient());
         let tries_more = wait > 0.0 && !self.overload.is_on();
-        let extra = if tries_more { role.extra_target.max(if role.keeps_usual_rate && self.limit < TRIAL_SLOTS { crate::x!("SMALL") } else { 0.0 }) } else { 0.0 };
+        let extra = if tries_more { role.extra_target } else { 0.0 };
         let lift = if self.trial.is_some() { 0.0 } else { wait / WAIT_PARTS + extra };
         let long = (path + LONG_TARGET + lift).max(ambient);
         let tight = TIGHT_TARGET[0].max(ambient - TIGHT_TARGET[0])

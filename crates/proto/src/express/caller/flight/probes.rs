@@ -62,7 +62,7 @@ impl Flight {
     fn backlog_wait(&self, session: &Session) -> Duration {
         let expected = session.response_time.get();
         let is_first = self.probes == 0 && matches!(self.reply, Reply::Silence) && !self.sending;
-        if crate::x!("NO_SPARE") > 0.0 || !is_first || self.cancelled.is_some() || expected < POLL_WITHIN || !session.queue.is_behind() {
+        if !is_first || self.cancelled.is_some() || expected < POLL_WITHIN || !session.queue.is_behind() {
             return Duration::ZERO;
         }
         (2 * expected).min(MAX_RTO).min((self.deadline - self.issued) / 4)
