@@ -9,7 +9,7 @@ pub(crate) const MAX_ATTEMPTS: usize = 16;
 
 pub(crate) struct Attempts {
     in_vain: usize,
-    furthest_bytes: u64,
+    pub furthest_bytes: u64,
     pub furthest_at: Instant,
 }
 

@@ -9,20 +9,20 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use cap_std::fs::Dir;
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::if_any;
-use crate::locality::{FUSE, Mount, kind_of, mount_of};
+use crate::locality::{FUSE, Mount, is_mounted, kind_of, mount_of};
 use crate::root::{Root, real_path};
 use crate::source::hash_of;
 
 pub(crate) const UNMOUNTED: &str =
     "a volume on its path is no longer mounted, or is another; if that is intended, start again";
 const EXT4: u32 = 0xef53;
-/// These go with their container, so a new one is no sign that the old one is late.
-const TMPFS_AND_OVERLAY: [u32; 2] = [0x0102_1994, 0x794c_7630];
+const TMPFS: u32 = 0x0102_1994;
+const OVERLAY: u32 = 0x794c_7630;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ground {
@@ -39,7 +39,7 @@ pub(crate) struct Ground {
 }
 
 impl Ground {
-    /// Of the last folder on `path` that exists, and of any folders `within` that.
+    /// Of the last folder on `path` that exists, and of any folders or files `within` that.
     pub fn of(root: &Root, path: &Path, within: &[PathBuf]) -> io::Result<Self> {
         Self::below(root.folder()?, path, within).map(|ground| Self { run: root.run, ..ground })
     }
@@ -63,8 +63,13 @@ impl Ground {
         }
         let outer = mounts.len();
         for path in within {
-            let Some(folder) = open(path)? else { continue };
-            inner.extend(climb(&folder, &mut mounts)?);
+            if let Some(folder) = open(path)? {
+                inner.extend(climb(&folder, &mut mounts)?);
+            } else {
+                let file =
+                    if_any(base.open_with(path, OpenOptions::new().read(true).custom_flags(libc::O_PATH)))?;
+                mounts.extend(file.filter(|file| is_mounted(file)).map(mount_of));
+            }
         }
         let (folder, volume) = last.ok_or(io::ErrorKind::NotFound)?;
         let with_inner = |id| lasting_hash(inner.iter().copied().chain(id));
@@ -80,15 +85,25 @@ impl Ground {
 
     /// Whether a volume of `earlier` may have gone. A container has as many mounts either way.
     pub fn lacks_a_volume_of(&self, earlier: &Self) -> bool {
-        let has_another =
-            self.run != earlier.run && earlier.volumes.is_some() && self.volumes != earlier.volumes;
+        let has_another = !self.is_led_elsewhere_than(earlier)
+            && earlier.volumes.is_some()
+            && self.volumes != earlier.volumes;
         !self.is_the_folder_of(earlier)
             && (self.mounts < earlier.mounts || self.mounts == earlier.mounts && has_another)
     }
 
     /// The same for a pull, which may follow a link that is switched to any other volume.
     pub fn is_bare_after(&self, earlier: &Self) -> bool {
-        self.lacks_a_volume_of(earlier) && (self.run != earlier.run || self.path == earlier.path)
+        self.lacks_a_volume_of(earlier) && !self.is_led_elsewhere_than(earlier)
+    }
+
+    fn is_led_elsewhere_than(&self, earlier: &Self) -> bool {
+        self.run == earlier.run && self.path != earlier.path
+    }
+
+    /// For a server at another address. With fewer mounts, it is more likely the same one without its volume.
+    pub fn may_be_a_replica_of(&self, earlier: &Self) -> bool {
+        self.mounts >= earlier.mounts
     }
 
     pub fn is_the_folder_of(&self, other: &Self) -> bool {
@@ -119,9 +134,10 @@ fn climb(folder: &File, mounts: &mut BTreeSet<Mount>) -> io::Result<Option<u64>>
         path.push("..");
     }
     match kind_of(folder) {
-        Some(kind) if TMPFS_AND_OVERLAY.contains(&kind) => Ok(None),
-        // A daemon may number its inodes anew at each mount.
-        Some(FUSE) => Ok(Some(FUSE.into())),
+        // It goes with its container, so a new one is no sign that the old one is late.
+        Some(TMPFS) => Ok(None),
+        // These may number their inodes anew at each mount.
+        Some(kind @ (FUSE | OVERLAY)) => Ok(Some(kind.into())),
         _ => if_any(open(&top).and_then(|top| lasting_id(&top))),
     }
 }

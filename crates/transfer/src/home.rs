@@ -1,39 +1,72 @@
 //! The store in which a push began. It is confirmed in no other: not [under a bare mount point](crate::ground), and not by
 //! another server that its peer's name also leads to.
 
+use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
 
 use lanebreak::{Call, block_for};
 use serde::{Deserialize, Serialize};
 
+use crate::drafts::hidden_name;
 use crate::error::AttemptError;
 use crate::fence::Claim;
+use crate::folders::drafts_of;
 use crate::ground::Ground;
 use crate::link::{Link, PAUSE};
 use crate::lock;
 use crate::message::{Header, IN_FULL, METHOD, Ticket, Verb, decode};
+use crate::name_cache::refresh_name;
 use crate::ping::PING_TIMEOUT;
+use crate::place::Place;
+use crate::root::Root;
+
+/// As the ticket of a request for a [`Home`].
+const SEEK_A_DRAFT: Ticket = Ticket(1);
 
 /// What a server tells a pusher of its store.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Home {
     /// Names this run of the server.
-    pub server: u64,
+    server: u64,
     /// A store that is no folder has none.
-    pub ground: Option<Ground>,
+    ground: Option<Ground>,
     pub may_pull: bool,
+    /// If that was [asked](SEEK_A_DRAFT). A clone of a disk has the same folder, but not the push's draft.
+    has_a_draft: bool,
 }
 
 impl Home {
+    pub fn here(
+        server: u64,
+        root: Option<&Arc<Root>>,
+        request: &Header<'_>,
+        may_pull: bool,
+    ) -> io::Result<Self> {
+        let Some(root) = root else { return Ok(Self { server, ground: None, may_pull, has_a_draft: false }) };
+        let path = root.resolve_folders_of(request.name.as_ref())?;
+        let above = path.parent().unwrap_or("".as_ref());
+        let seek = || {
+            let place = Place::served(root.clone(), &path)?;
+            let folder = place.fresh_folder()?;
+            refresh_name(&folder, hidden_name(&place.name))?;
+            io::Result::Ok(folder.exists(hidden_name(&place.name)) || !drafts_of(&folder, &place).is_empty())
+        };
+        let has_a_draft = request.ticket == SEEK_A_DRAFT && seek().unwrap_or(false);
+        Ok(Self { server, ground: Some(Ground::of(root, above, &[])?), may_pull, has_a_draft })
+    }
+
     /// Whether `peer` is the same server, or serves the same folder. Its answer is no sign of life of the push's own server.
     pub fn is_at(&self, peer: SocketAddr, link: &Link<'_>) -> bool {
-        let mut call = link.endpoint.with_timeout(PING_TIMEOUT).call(peer, METHOD, request(link));
+        let mut call =
+            link.endpoint.with_timeout(PING_TIMEOUT).call(peer, METHOD, request(link, SEEK_A_DRAFT));
         let waits = std::iter::repeat_with(|| block_for(Pin::new(&mut call), PAUSE));
         let answer = waits.take_while(|_| !link.controls.is_cancelled()).flatten().next();
         answer.and_then(|answer| Self::parse(&answer.ok()?)).is_some_and(|other| {
             other.server == self.server
-                || other.ground.zip(self.ground).is_some_and(|(other, own)| other.is_the_folder_of(&own))
+                || other.has_a_draft
+                    && other.ground.zip(self.ground).is_some_and(|(other, own)| other.is_the_folder_of(&own))
         })
     }
 
@@ -42,9 +75,9 @@ impl Home {
     }
 }
 
-fn request(link: &Link<'_>) -> Vec<u8> {
+fn request(link: &Link<'_>, ticket: Ticket) -> Vec<u8> {
     let name = link.name.trim_end_matches('/');
-    Header { verb: Verb::Claim, ticket: Ticket::default(), range: IN_FULL, name }.encode()
+    Header { verb: Verb::Claim, ticket, range: IN_FULL, name }.encode()
 }
 
 /// Keeps one push to its [`Home`].
@@ -58,14 +91,18 @@ impl Tether {
     /// For each run to call first, since a ticket can take minutes to get. It does not wait.
     pub fn ask_early(&mut self, link: &Link<'_>) {
         if !link.is_inherited {
-            self.early = Some((link.peer, link.endpoint.call(link.peer, METHOD, request(link)).detached()));
+            self.early = Some((
+                link.peer,
+                link.endpoint.call(link.peer, METHOD, request(link, Ticket::default())).detached(),
+            ));
         }
     }
 
     /// For each attempt to call once it has a ticket, which a later restart would make stale.
     pub fn check(&mut self, link: &mut Link<'_>) -> Result<Option<Home>, AttemptError> {
-        let home = Home::parse(&link.ask(&request(link))?);
-        let (now, earlier) = (home.and_then(|home| home.ground), self.early_ground(link).or(self.ground));
+        let home = Home::parse(&link.ask(&request(link, Ticket::default()))?);
+        let now = home.and_then(|home| home.ground);
+        let earlier = self.early_ground(link, now).or(self.ground);
         if now.zip(earlier).is_some_and(|(now, earlier)| now.lacks_a_volume_of(&earlier)) {
             self.ground = earlier;
             return Err(link.unmounted());
@@ -76,9 +113,10 @@ impl Tether {
     }
 
     /// Until it has a draft, a push may move on to any other server of its peer's name.
-    fn early_ground(&mut self, link: &Link<'_>) -> Option<Ground> {
-        let (_, mut call) =
-            self.early.take().filter(|(at, _)| *at == link.peer || !link.addresses.contains(at))?;
-        Home::parse(&call.try_result()?.ok()?)?.ground
+    fn early_ground(&mut self, link: &Link<'_>, now: Option<Ground>) -> Option<Ground> {
+        let (at, mut call) = self.early.take()?;
+        let (early, has_moved_on) =
+            (Home::parse(&call.try_result()?.ok()?)?.ground, at != link.peer && link.addresses.contains(&at));
+        early.filter(|early| !(has_moved_on && now.is_some_and(|now| now.may_be_a_replica_of(early))))
     }
 }

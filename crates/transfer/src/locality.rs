@@ -52,6 +52,12 @@ pub(crate) fn mount_of(file: impl AsFd) -> Mount {
     Some((fstat(file).ok()?.st_dev, id.ok()))
 }
 
+/// Whether it is the top of a mount, as far as the kernel tells.
+pub(crate) fn is_mounted(file: impl AsFd) -> bool {
+    let facts = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::empty());
+    facts.is_ok_and(|facts| facts.stx_attributes.contains(rustix::fs::StatxAttributes::MOUNT_ROOT))
+}
+
 fn is_local_or_of(kinds: &[&str], file: impl AsFd) -> bool {
     is_local(&file) || kind_of_mount(file).is_some_and(|kind| kinds.contains(&&*kind))
 }

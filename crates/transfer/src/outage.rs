@@ -56,6 +56,8 @@ impl Outage {
     fn is_in_vain(&self, done_bytes: u64) -> bool {
         let mut returns = lock(&self.returns);
         returns.on_failure(done_bytes);
+        // A pull whose object has been replaced counts up from zero again.
+        returns.furthest_bytes = done_bytes;
         let are_spent = returns.are_spent();
         if are_spent {
             *returns = Attempts::default();
@@ -71,3 +73,7 @@ impl Outage {
         self.has_ever_been_there.load(SeqCst)
     }
 }
+
+#[cfg(test)]
+#[path = "outage_tests.rs"]
+mod tests;

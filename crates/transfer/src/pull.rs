@@ -15,7 +15,7 @@ use crate::link::{Link, Pending};
 use crate::message::{Offer, Ticket, Verb, length_of};
 use crate::pass::{self, Direction};
 use crate::source::SETTLING_TIME;
-use crate::{Progress, TransferError, lock};
+use crate::{TransferError, lock};
 
 /// An object that has been replaced so often before it could settle is published by renaming, and would never settle.
 const MAX_UNSETTLED_FILES: usize = 2;
@@ -27,7 +27,7 @@ pub(crate) fn run<D: Destination>(
     let mut unsettled_files = Vec::new();
     link.persist(TransferError::Changed, |link| {
         let object = link.find()?;
-        let replica_of = check_ground(link, &object)?;
+        check_ground(link, &object)?;
         unsettled_files.extend(object.unsettled.map(|it| it.file));
         unsettled_files.dedup();
         let unsettled = object.unsettled.filter(|_| unsettled_files.len() <= MAX_UNSETTLED_FILES);
@@ -49,12 +49,6 @@ pub(crate) fn run<D: Destination>(
         }
         let held = draft.held();
         pass::run(link, Pull { draft, ticket: object.ticket }, object.bytes, held)?;
-        if let Some(earlier) = replica_of {
-            if link.controls.progress().resumed_bytes < earlier.done_bytes {
-                return Err(link.unmounted());
-            }
-            *lock(&link.controls.pulled_from) = PulledFrom::new(link, &object);
-        }
         if let Some(at) = settles_at {
             link.let_settle(at)?;
             check_unchanged(link, object.ticket)?;
@@ -73,31 +67,22 @@ pub(crate) fn run<D: Destination>(
 pub(crate) struct PulledFrom {
     peer: SocketAddr,
     ground: Ground,
-    /// The draft may have bytes from other ground by now, and so shows no replica any more.
-    is_mixed: bool,
+    sample: u64,
 }
 
-impl PulledFrom {
-    fn new(link: &Link<'_>, object: &Offer) -> Option<Self> {
-        object.ground.map(|ground| Self { peer: link.peer, ground, is_mixed: false })
-    }
-}
-
-/// Fails if `object` may lie under a bare mount point. At another address it may also be a replica. That must have all that has
-/// come so far, which this then gives.
-fn check_ground(link: &Link<'_>, object: &Offer) -> Result<Option<Progress>, AttemptError> {
-    let (mut from, progress) = (lock(&link.controls.pulled_from), *link.controls.progress());
-    let Some(earlier) =
-        from.as_mut().filter(|it| object.ground.is_some_and(|now| now.is_bare_after(&it.ground)))
-    else {
-        *from = PulledFrom::new(link, object).or(*from);
-        return Ok(None);
+/// Fails if `object` may lie under a bare mount point, unless it seems to be a replica at another address.
+fn check_ground(link: &Link<'_>, object: &Offer) -> Result<(), AttemptError> {
+    let (Some((ground, sample)), mut from) = (object.ground, lock(&link.controls.pulled_from)) else {
+        return Ok(());
     };
-    if earlier.peer == link.peer || earlier.is_mixed || progress.total_bytes != Some(object.bytes) {
+    let is_a_replica = |of: PulledFrom| {
+        of.peer != link.peer && of.sample == sample && ground.may_be_a_replica_of(&of.ground)
+    };
+    if from.is_some_and(|earlier| ground.is_bare_after(&earlier.ground) && !is_a_replica(earlier)) {
         return Err(link.unmounted());
     }
-    earlier.is_mixed = true;
-    Ok(Some(progress))
+    *from = Some(PulledFrom { peer: link.peer, ground, sample });
+    Ok(())
 }
 
 fn check_unchanged(link: &mut Link<'_>, ticket: Ticket) -> Result<(), AttemptError> {

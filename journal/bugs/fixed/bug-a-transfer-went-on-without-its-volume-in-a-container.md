@@ -18,7 +18,7 @@ A server was killed during a copy, and was back before its volume. Each copy exi
 unless its folder is the very same. `resume` goes on once the volume is back. A push of either kind asks as it begins.
 
 A new tmpfs or overlay is no such sign, since the old one cannot come back. A pull still follows a link to another volume. It also goes on from a replica: a folder with the same manifest,
-or a file at another address that has the same length and every byte that has come so far.
+or a file at another address that has the same length and every byte that has come so far. [A review then changed these exceptions](bug-the-guard-of-volumes-refused-replicas-and-missed-mounts.md).
 
 ## Test
 

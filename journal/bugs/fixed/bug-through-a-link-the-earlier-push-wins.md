@@ -20,4 +20,4 @@ As a push begins, the server resolves the links among its name's folders. The la
 
 ## Cost
 
-Each piece of a push through a link searches a table of at most 2,048 names.
+Each piece of a push through a link searches a table of at most 2,048 names. A `Store` that wraps a folder gains from this only if it gives its `folder`.

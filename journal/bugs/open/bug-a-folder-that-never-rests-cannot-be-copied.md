@@ -2,9 +2,9 @@
 
 Kind: Restarts, failover and the rest
 
-Users see: A folder's copy fails if a file in it changes all the time, as a live log does. So does a copy of that file alone, if it is another user's, or on an overlay or a network file system, and never rests for five seconds. Keep live logs outside the folder.
+Users see: A folder's copy fails if a file in it changes all the time, as a live log does. So does a copy of that file alone, if it is another user's, or on an overlay or a network file system, and is written to both in the 35 s before the copy and in its first five. Keep live logs outside the folder.
 
-Found as: an independent review, last-5, trees-6, trees-10, keeper-7, keeper-8 and keeper-9
+Found as: an independent review, last-5, trees-6, trees-10, keeper-7, keeper-8, keeper-9 and volumes-10
 
 ## Cause
 

@@ -1,10 +1,10 @@
 # A transfer fails if its server comes back with another disk
 
-Found as: the cost of [noticing a missing volume in a container](../fixed/bug-a-transfer-went-on-without-its-volume-in-a-container.md)
+Found as: the cost of [noticing a missing volume in a container](../fixed/bug-a-transfer-went-on-without-its-volume-in-a-container.md), and volumes-11
 
 Kind: Restarts, failover and the rest
 
-Users see: A server restarts during a transfer, and its folder is now on another volume for good. A push fails, and so does a pull unless it finds a replica. Starting it again succeeds.
+Users see: A server restarts during a transfer, and its folder is now on another volume for good, if only because a link was switched meanwhile. A push fails, and so does a pull unless it finds a replica. Starting it again succeeds.
 
 ## Why no fix is possible
 

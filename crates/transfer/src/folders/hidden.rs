@@ -251,7 +251,7 @@ fn prefix(parent: &Dir, place: &Place) -> String {
 }
 
 /// There are none in a folder that lets us make names, and not list them.
-fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
+pub fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
     let prefix = prefix(parent, place);
     let names =
         parent.entries().into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().into_string().ok());

@@ -32,6 +32,7 @@ mod tree;
 mod window;
 mod wire;
 
+pub(crate) use self::hidden::list as drafts_of;
 pub(crate) use self::hidden::{discard, discard_if_idle};
 pub(crate) use self::intake::Intake;
 pub(crate) use self::pull::Pull;

@@ -17,7 +17,7 @@ use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
 use crate::ground::Ground;
 use crate::lease::Keeper;
-use crate::locality::{has_only_local_locks, mount_of};
+use crate::locality::{Mount, has_only_local_locks, is_mounted, mount_of};
 use crate::name_cache::{refresh_name, refresh_path};
 use crate::page_cache::fresh_metadata;
 use crate::recovery::may_have_taken_its_object;
@@ -133,7 +133,9 @@ impl Tree {
                     patiently(|| self.refresh(&folder, &name, item.file_type()?.is_symlink()))
                         .map_err(naming(&folder))?;
                 }
-                let Some((entry, facts)) = self.look_at(folder.clone() + &name)? else { continue };
+                let Some((entry, facts)) = self.look_at(folder.clone() + &name, &mut mounts)? else {
+                    continue;
+                };
                 let written_at = facts.modified().ok().filter(|_| facts.is_file());
                 unchanged_for = unchanged_for.min(unwritten_for(&facts));
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
@@ -175,8 +177,15 @@ impl Tree {
     }
 
     /// A circle of links ends at the kernel's limit on links in one path.
-    fn look_at(&self, path: String) -> io::Result<Option<(Entry, Metadata)>> {
-        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| fresh_metadata(&file));
+    fn look_at(
+        &self,
+        path: String,
+        mounts: &mut BTreeMap<Mount, PathBuf>,
+    ) -> io::Result<Option<(Entry, Metadata)>> {
+        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| {
+            mounts.extend(is_mounted(&file).then(|| (mount_of(&file), self.path.join(&path))));
+            fresh_metadata(&file)
+        });
         let facts = if_found(facts.map_err(|error| self.explain(error, &self.path.join(&path))));
         let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
         if !facts.is_file() && !facts.is_dir() {

@@ -258,3 +258,42 @@ fn a_pull_misses_a_volume_of_its_own_that_went_before_it_had_a_draft() {
         }
     });
 }
+
+#[test]
+fn no_pull_takes_what_lies_under_a_file_that_was_mounted() {
+    with_a_contained_server(|client, server| {
+        let [mount, unmount] =
+            ["mount --bind bare/model/shard data/model/shard", "umount -l data/model/shard"];
+        serve_after(server, mount);
+        let mut pull = client.endpoint.pull(server.endpoint.address(), "model/shard");
+        assert!(interrupted_by(unmount, server, &mut pull).is_err());
+        serve_after(server, mount);
+        assert!(interrupted_by(unmount, server, &mut client.pull(server, "model", "copy")).is_err());
+    });
+}
+
+#[test]
+fn no_push_goes_on_without_a_volume_that_lay_on_another_mount() {
+    with_a_contained_server(|client, server| {
+        assert!(sh(server.root.path(), "mount --bind bare data && mount --bind disk data"));
+        server.endpoint.serve(Folder::open(&server.root).unwrap());
+        let mut push = client.endpoint.push(server.endpoint.address(), "data/file", vec![7; 48 * MIB]);
+        has_begun(&push);
+        assert!(sh(server.root.path(), "umount -l data"));
+        assert!(push.wait().unwrap_err().to_string().contains("no longer mounted"));
+    });
+}
+
+#[test]
+fn no_push_goes_on_in_a_container_that_is_back_before_its_hosts_overlay() {
+    with_a_contained_server(|client, server| {
+        let mount = "mkdir disk/l disk/u disk/w && mount -t overlay o -o lowerdir=disk/l,upperdir=disk/u,workdir=disk/w data";
+        if !sh(server.root.path(), mount) {
+            return skip("it needs an overlay");
+        }
+        serve_after(server, "true");
+        let result =
+            interrupted_by(BIND_THE_BARE_FOLDER, server, &mut client.push(server, "model", "pushed"));
+        assert!(result.unwrap_err().to_string().contains("no longer mounted"));
+    });
+}

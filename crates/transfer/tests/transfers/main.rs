@@ -15,6 +15,7 @@ mod moving;
 mod operators;
 mod patience;
 mod remote_file;
+mod replicas;
 mod restarts;
 mod rights;
 mod rivals;

@@ -264,39 +264,6 @@ fn a_push_that_is_resumed_keeps_to_its_server_though_its_name_has_another() {
 }
 
 #[test]
-fn a_pull_moves_on_to_another_disk_only_if_that_has_a_replica() {
-    lanebreak_test_support::in_own_network(|| {
-        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
-        let Some(disk) = crate::disk::Disk::new("truncate -s 32M pool/image && mkfs.ext4 -q pool/image")
-        else {
-            return;
-        };
-        fs::write(disk.path().join("a"), object(10 * MB, 1)).unwrap();
-        for seed in [1, 2] {
-            let (there, client) = (TempDir::new().unwrap(), bind(builder()));
-            fs::write(there.path().join("a"), object(10 * MB, seed)).unwrap();
-            let server =
-                builder().link_gbps(0.01).serve(Folder::open(disk.path()).unwrap()).bind(first).unwrap();
-            let other = builder().serve(folder(&there)).bind(second).unwrap();
-            let mut pull = client.pull("two.test:7400", "a");
-            eventually("the pull moves", || pull.progress().done_bytes > 0);
-            server.close();
-            assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
-            pull.resume();
-            let result = pull.wait().or_else(|_| {
-                pull.resume();
-                pull.wait()
-            });
-            match result {
-                Ok(bytes) => assert!(bytes == object(10 * MB, 1), "it took another file"),
-                Err(error) => assert!(seed == 2 && error.to_string().contains("is another"), "{error}"),
-            }
-            other.close();
-        }
-    });
-}
-
-#[test]
 fn a_push_that_is_resumed_moves_on_to_another_server_of_the_same_folder() {
     lanebreak_test_support::in_own_network(|| {
         let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
