@@ -13,7 +13,7 @@ In an outage a caller replaces its source ports. The server still sent the answe
 
 ## Fix
 
-A test is answered at its source, if that is a port of the validated host. The answer is no longer than the test.
+A test is answered at its source too, if that is another port of the validated host. The answer is no longer than the test.
 
 ## What else was considered
 
@@ -25,4 +25,8 @@ The first guess was that knocks become too rare in a long outage. But 147 outage
 
 ## Cost
 
-None. If the caller's IP address changes in the same outage, the answers still go astray.
+A test from another port draws two answers, both to the validated host. If the caller's IP address changes in the same outage, the answers still go astray.
+
+## Review
+
+At first only the source was answered. An independent review found that this broke callers whose firewall admits only their own two ports (lanes-1). The test is `terms_are_found_though_the_callers_other_ports_are_closed`.

@@ -1,5 +1,7 @@
 //! A path that drops marked packets gets unmarked ones, from both ends and in both lanes (rule T4).
 
+use lanebreak_test_support::expect_failure;
+
 use super::network::*;
 use crate::*;
 
@@ -77,4 +79,38 @@ fn an_outage_leaves_no_session_unmarked_whenever_it_ends() {
         network.run(MS);
         assert_eq!(marks_in_use(&mut network), network.sent.len(), "after {outage:?}");
     }
+}
+
+/// A firewall admits only what goes to the caller's own ports.
+fn is_marked_or_to_another_port(packet: &Packet) -> bool {
+    packet.dscp != 0 || !packet.is_callers && packet.path != Path::FIRST
+}
+
+#[test]
+fn terms_are_found_though_the_callers_other_ports_are_closed() {
+    let is_large_or_to_another_port =
+        |packet: &Packet| packet.bytes.len() > 1_400 || !packet.is_callers && packet.path != Path::FIRST;
+    for is_lost in [is_marked_or_to_another_port, is_large_or_to_another_port] {
+        for every in (5..100).step_by(9) {
+            let mut network = Network::new(2);
+            network.echo(0, 1, 5_000);
+            network.script = Box::new(move |packet| if is_lost(packet) { vec![] } else { vec![MS] });
+            let lengths = [10, 5_000, 100_000].into_iter().cycle().take(30);
+            let call = |length| (network.call(0, 1, ECHO, payload(length)), network.run(every * MS)).0;
+            for call in Vec::from_iter(lengths.map(call)) {
+                assert!(network.finish(call).is_ok(), "with a call every {every} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_caller_whose_other_ports_are_closed_connects_through_a_path_that_drops_marks() {
+    let mut network = Network::new(2);
+    lose(&mut network, is_marked_or_to_another_port);
+    let call = network.call(0, 1, ECHO, payload(10));
+    let result = network.finish(call);
+    expect_failure("bug-closed-ports-hide-that-a-hop-drops-marks", "Unreachable", || {
+        assert_eq!(result, Ok(payload(10)));
+    });
 }

@@ -192,17 +192,16 @@ impl Server {
         if waited > STALE_TEST_AFTER && test.is_control() || packet.len() > Test::BYTES && !fits() {
             return Ok(());
         }
-        let (from, to) = if channel.is_validated() {
-            // The validated port may have gone, and only this answer can lead to terms on which another is validated.
-            (
-                channel.local,
-                if from.ip() == channel.destination().ip() { from } else { channel.destination() },
-            )
-        } else {
-            (Some(to.ip()), from)
-        };
         let answer = channel.secret.sign(Test { kind: kind::TESTED, ..*test }.as_bytes());
-        shared.outbox.push_handshake(test.transmit(from, to), &[&answer])
+        let mut send = |from, to| shared.outbox.push_handshake(test.transmit(from, to), &[&answer]);
+        if !channel.is_validated() {
+            return send(Some(to.ip()), from);
+        }
+        // The validated port may have gone, and only this answer can lead to terms on which another is validated.
+        if from != channel.destination() && from.ip() == channel.destination().ip() {
+            send(channel.local, from)?;
+        }
+        send(channel.local, channel.destination())
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
