@@ -77,6 +77,11 @@ impl<T> Call<T> {
         None
     }
 
+    /// The role that its endpoint, name or service has given it.
+    pub(crate) fn role(&self) -> Option<lanebreak_proto::RoleId> {
+        self.slot.role(false).id()
+    }
+
     /// The address that the call went to, or `None` while its peer's name is unresolved. A name or a service may move, so
     /// calls that must reach the same process as this one should use this.
     pub fn peer(&self) -> Option<SocketAddr> {

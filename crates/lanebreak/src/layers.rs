@@ -103,14 +103,13 @@ impl Endpoint {
         endpoint
     }
 
-    /// Like [`in_role_of`](Self::in_role_of), for calls that go only to `peer` and must all have one role there. If that is the first
-    /// key's, they keep it when a key of another role becomes the first, for as long as the endpoint still holds the old one.
+    /// The same endpoint, for calls that go on with `call` at its peer and must have its role. If that is the first key's, they keep
+    /// it when a key of another role becomes the first, for as long as the endpoint still holds the old one.
     #[must_use]
-    pub fn in_lasting_role_of(&self, peer: std::net::SocketAddr) -> Self {
-        let mut endpoint = self.in_role_of(peer);
-        if endpoint.kept_role().is_none_or(|role| role == RoleId::FIRST_KEY) {
-            endpoint.role = KeptRole::Role(OwnRole::Given(self.lanes().keyring.first_role()));
-        }
+    pub fn in_role_of_call<T>(&self, call: &crate::Call<T>) -> Self {
+        let (mut endpoint, shown) = (self.clone(), call.role().filter(|&role| role != RoleId::FIRST_KEY));
+        endpoint.role =
+            KeptRole::Role(OwnRole::Given(shown.unwrap_or_else(|| self.lanes().keyring.first_role())));
         endpoint
     }
 

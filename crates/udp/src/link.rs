@@ -49,11 +49,6 @@ pub fn link_of(local: IpAddr) -> Option<Link> {
     link_named(&interface_of(local)?)
 }
 
-/// The addresses that the host's interfaces have now.
-pub(crate) fn own_ips() -> impl Iterator<Item = IpAddr> {
-    assigned_addresses().map(|assigned| assigned.ip)
-}
-
 /// The name of the interface that has been given the address `local`.
 pub fn interface_of(local: IpAddr) -> Option<String> {
     Some(assigned_addresses().find(|assigned| assigned.ip == local.to_canonical())?.interface)

@@ -1,7 +1,7 @@
 //! For how long the host has had each of its addresses, which can float from one host to another.
 //!
-//! The kernel's news of them waits in a socket until somebody asks. What must stay true: no tenure is overstated, so an address
-//! counts only from when its news is read.
+//! The kernel's news of them waits in a socket until somebody asks, and they are then listed again. What must stay true: no tenure
+//! is overstated, so an address counts only from when it is first listed.
 
 use std::collections::HashMap;
 use std::io;
@@ -9,64 +9,85 @@ use std::net::IpAddr;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use netlink_packet_core::{NetlinkMessage, NetlinkPayload};
-use netlink_packet_route::RouteNetlinkMessage::{DelAddress, NewAddress};
+use netlink_packet_core::NLM_F_DUMP;
+use netlink_packet_route::RouteNetlinkMessage::{self, GetAddress, NewAddress};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_sys::{Socket, SocketAddr};
 
-use crate::link::own_ips;
+use crate::netlink;
 
 /// Follows the host's addresses.
 #[derive(Debug)]
 pub struct Tenures {
     news: Socket,
-    since: Mutex<HashMap<IpAddr, Instant>>,
+    known: Mutex<Known>,
 }
+
+#[derive(Debug, Default)]
+struct Known {
+    /// An address that has left and come back has another stamp. One on several interfaces has several.
+    since: HashMap<IpAddr, HashMap<Stamp, Instant>>,
+    is_outdated: bool,
+}
+
+/// When an address was given to an interface, by a clock of the kernel's own.
+type Stamp = u32;
 
 impl Tenures {
     /// The addresses that the host has count from now.
     pub fn follow() -> io::Result<Self> {
-        let news = Socket::new(libc::NETLINK_ROUTE)?;
+        let (news, mut known) = (Socket::new(libc::NETLINK_ROUTE)?, Known::default());
         news.bind(&SocketAddr::new(0, (libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR) as u32))?;
-        Ok(Self { news, since: all_from_now().into() })
+        known.renew()?;
+        Ok(Self { news, known: known.into() })
     }
 
     /// The host has had `ip` for at least this long, without a break.
     pub fn of(&self, ip: IpAddr) -> Duration {
-        let (mut since, mut buffer) = (self.since.lock().unwrap_or_else(PoisonError::into_inner), [0; 1_024]);
-        let mut has_gap = false;
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.take_news() || known.is_outdated {
+            known.is_outdated = known.renew().is_err();
+        }
+        let stamps = known.since.get(&ip).filter(|_| !known.is_outdated);
+        stamps.and_then(|stamps| stamps.values().min()).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Returns whether there was any. An error says that some has been lost.
+    fn take_news(&self) -> bool {
+        let mut has_news = false;
         loop {
-            let message = match self.news.recv(&mut buffer, libc::MSG_DONTWAIT) {
-                Ok(bytes) => NetlinkMessage::deserialize(&buffer[..bytes]).ok(),
-                Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => None,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(_) => return Duration::ZERO,
-            };
-            match message.map(|message| message.payload) {
-                // This is also sent whenever a lease is renewed.
-                Some(NetlinkPayload::InnerMessage(NewAddress(new))) => {
-                    ips_in(new).for_each(|ip| _ = since.entry(ip).or_insert_with(Instant::now));
-                }
-                Some(NetlinkPayload::InnerMessage(DelAddress(gone))) => {
-                    ips_in(gone).for_each(|ip| _ = since.remove(&ip));
-                }
-                _ => has_gap = true,
+            match self.news.recv(&mut [0], libc::MSG_DONTWAIT) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return has_news,
+                Err(error) if error.raw_os_error() != Some(libc::ENOBUFS) => return true,
+                _ => has_news = true,
             }
         }
-        if has_gap {
-            *since = all_from_now();
-        }
-        since.get(&ip).map_or(Duration::ZERO, Instant::elapsed)
     }
 }
 
-fn all_from_now() -> HashMap<IpAddr, Instant> {
-    own_ips().map(|ip| (ip, Instant::now())).collect()
+impl Known {
+    fn renew(&mut self) -> io::Result<()> {
+        let listed = netlink::ask(GetAddress(AddressMessage::default()), NLM_F_DUMP)?;
+        let (before, now) = (std::mem::take(&mut self.since), Instant::now());
+        for (ip, stamp) in listed.into_iter().filter_map(parse) {
+            let since = before.get(&ip).and_then(|stamps| stamps.get(&stamp)).unwrap_or(&now);
+            self.since.entry(ip).or_default().insert(stamp, *since);
+        }
+        Ok(())
+    }
 }
 
-fn ips_in(message: AddressMessage) -> impl Iterator<Item = IpAddr> {
-    message.attributes.into_iter().filter_map(|attribute| match attribute {
-        AddressAttribute::Local(ip) | AddressAttribute::Address(ip) => Some(ip),
-        _ => None,
-    })
+fn parse(message: RouteNetlinkMessage) -> Option<(IpAddr, Stamp)> {
+    let NewAddress(message) = message else { return None };
+    let (mut ip, mut stamp) = (None, None);
+    for attribute in message.attributes {
+        match attribute {
+            AddressAttribute::Local(local) => ip = Some(local),
+            // Beside a local one, this is the other end of a link.
+            AddressAttribute::Address(address) => ip = ip.or(Some(address)),
+            AddressAttribute::CacheInfo(times) => stamp = Some(times.cstamp),
+            _ => {}
+        }
+    }
+    ip.zip(stamp)
 }

@@ -12,7 +12,7 @@ Such a name got its role only from its address, and only while that was listed, 
 
 ## Fix
 
-A claim (`roles/claims.rs`) remembers the names by which its member has accepted the key. Those keep the role for as long as the address does, also across a restart.
+A claim (`roles/claims.rs`) remembers the names by which its member has accepted the key. Those keep the role across a restart, [within limits](bug-a-hosts-name-kept-the-role-of-a-service-that-had-gone.md).
 Any other name is *presumed* to lead to the member. It goes on with the first key, within the same call, if the server rejects the role's key or has started since the member was last known to be there.
 
 | Design | Fault |
@@ -29,4 +29,4 @@ Any other name is *presumed* to lead to the member. It goes on with the first ke
 
 One more handshake for the first call by name to the address's next server.
 
-By a name that was never called, a member that has restarted since it left looks just like a stranger, and is shown the first key. So is one whose reject somebody on the path has forged.
+By a name that was never called, a member that has restarted since it left looks just like a stranger, and is shown the first key. So is any former member whose reject somebody on the path has forged.

@@ -18,7 +18,7 @@ An address passed to a standby that was running already. When no lookup can tell
 - A caller believes no tenure that overlaps another server's last answer at that address. That covers a standby which has the address all along, while a route moves.
 - A clock stands in for a tenure only beside a watermark, which shows that the server has the last one's host.
 
-The kernel also stamps each address with its time. That was not used: it counts by a clock of its own, which was 0.35 s behind ours, and so would overstate a tenure.
+The kernel also stamps each address with its time. That only [tells one tenure from the next](bug-other-addresses-took-a-servers-tenure-away.md): it counts by a clock of its own, which was 0.35 s behind ours, and so would overstate one.
 
 ## Test
 

@@ -12,7 +12,7 @@ A server finds a stream by its caller and that caller's role, so that no other r
 
 ## Fix
 
-The stream stays with its key while the caller holds that, if the first key has another role (`Endpoint::in_lasting_role_of`). Within one role it follows a rotation as before.
+The stream stays with its key while the caller holds that, if the first key has another role (`Endpoint::in_role_of_call`). Within one role it follows a rotation as before.
 
 The third step still ends it, as it must: the old role then has no key, and a removed key's calls end within a second (Q166).
 To let the stream pass to the new role was weighed, and not built. Its handler has judged the old role, so whoever had lost a key could keep its rights by a lesser one.

@@ -17,7 +17,10 @@ Such a removal must count within a second, so a longer wait would only move the 
 
 ## What was tried
 
-No fix has been attempted. Only a test for writers, such as a read lease, could tell the two apart. A lease needs the file's owner or `CAP_LEASE`, and misses a writer that opens the file anew for each line.
+Nothing was built, since no rule can keep both promises. Take a writer that has written the first lines and rests for over a second. If it then writes the rest, their roles must have lost no call (P182).
+If it closes the file instead, their sessions must have ended already (Q166). Until then the two are the same to any reader, even to one that can see that the file is open, as by a lease.
+
+A longer wait would help writers that rest for up to half a second. But it would use up the time in which a server that wakes from a pause must judge its file, and so risk a hole to spare an error.
 
 ## Test
 

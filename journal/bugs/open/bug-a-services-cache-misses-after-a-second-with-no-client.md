@@ -19,6 +19,9 @@ The servers see just the same if the service passed to others meanwhile, and the
 Any client that has been used and stays open keeps the values, even one that is idle or may only look up. It also speaks afterwards for a time in which a server was paused or cut off.
 A longer lease would make each first store wait as long. [The decision](../../decisions/a-cache-believes-only-its-witnesses.md) says why a file's time is no proof.
 
+Only the source could speak for a time with no client, and DNS has no history. The servers cannot watch it, since they know no service and may send nothing.
+To believe them anyway is the rule of a fixed list of names, for which the model needs an excuse for just this history.
+
 ## Test
 
 `a_cache_that_nobody_uses_keeps_its_values` in `crates/cache/tests/histories.rs`. Outside the mark, an idle client and a fixed list must keep every value. The test that begins `a_cache_that_grows_beside` has the readers' case.

@@ -180,12 +180,16 @@ impl Claims {
     /// Learns that a call by `name` has been welcomed in the role `shown`, by a server that has run since `started_at`.
     pub fn meet(&mut self, address: SocketAddr, name: &Arc<str>, shown: OwnRole, started_at: Instant) {
         for claim in self.by_peer.get_mut(&address.into()).into_iter().flatten() {
+            let is_late = matches!(claim.presence, Presence::Until(then) if then + LINGER < started_at);
+            if is_late || claim.presence != Presence::Listed && matches!(shown, OwnRole::Rejected) {
+                // That is no restart of the member, so its names have passed on with its address.
+                (claim.presence, claim.other_names) = (Presence::Replaced, Vec::new());
+            }
             let (is_accepted, is_known) = (shown.id() == Some(claim.by.role), claim.goes_by(name));
             claim.presence = match claim.presence {
                 Presence::Listed => Presence::Listed,
                 _ if is_accepted && is_known => Presence::Until(Instant::now()),
                 Presence::Until(then) if is_accepted && then < started_at => Presence::Replaced,
-                _ if matches!(shown, OwnRole::Rejected) => Presence::Replaced,
                 same => same,
             };
             let is_member = is_accepted && claim.presence != Presence::Replaced;
@@ -216,7 +220,7 @@ impl Claims {
             match (way, claim.presence) {
                 (Way::Service, _) if claim.by.is_service => None,
                 (_, Presence::Listed) => Some((2, OwnRole::Given(role))),
-                (Way::Name(Some(name)), _) if claim.goes_by(name) => Some((1, OwnRole::Given(role))),
+                (Way::Name(Some(name)), _) if claim.goes_by(name) => Some((1, OwnRole::Presumed(role))),
                 (_, Presence::Until(_)) => Some((0, OwnRole::Presumed(role))),
                 (_, Presence::Replaced) => None,
             }

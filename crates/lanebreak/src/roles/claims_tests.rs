@@ -13,3 +13,18 @@ fn a_member_that_has_left_keeps_its_role_for_a_minute_and_outranks_no_other_clai
     assert!(claims.retire(newer, &FxHashSet::default(), now + LINGER));
     assert!(claims.by_peer.is_empty());
 }
+
+#[test]
+fn a_former_members_name_passes_to_a_server_that_starts_over_a_minute_later() {
+    let (address, name, now) =
+        ("10.0.0.1:7400".parse::<SocketAddr>().unwrap(), "host:7400".into(), Instant::now());
+    for (delay, keeps_role) in [(LINGER / 2, true), (2 * LINGER, false)] {
+        let mut claims = Claims::default();
+        let kv = claims.new_claimant("kv", true);
+        claims.claim(kv, &[address.into()]);
+        claims.meet(address, &name, OwnRole::Given(kv.role), now);
+        claims.unlist(kv, now);
+        claims.meet(address, &name, OwnRole::Presumed(kv.role), now + delay);
+        assert_eq!(claims.role_of_found(address, Way::Name(Some(&name))).is_some(), keeps_role);
+    }
+}

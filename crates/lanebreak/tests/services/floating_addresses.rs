@@ -14,6 +14,8 @@ use crate::{builder, caller, old_server_at, who};
 const HOST: &str = "kv-0.test";
 const NAME: &str = "kv-0.test:7400";
 const FLOATING: &str = "10.0.0.2:7400";
+/// So much news of other addresses that the kernel drops some.
+const CROWD: &str = "seq 1000 | sed 's|.*|address add fd00::&/128 dev lo|' | ip -batch -";
 
 fn run(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
@@ -44,9 +46,7 @@ fn translate_to(ip: &str) {
 fn an_address_that_returns_to_its_first_host_is_new_there() {
     in_own_network(|| {
         let names = name_server();
-        // So much other news that the kernel drops some.
-        let crowd = "seq 1000 | sed 's|.*|address add fd00::&/128 dev lo|' | ip -batch -";
-        for meanwhile in ["", crowd] {
+        for meanwhile in ["", CROWD] {
             names.set(HOST, Reply::Addresses(vec![[10, 0, 0, 2].into()]));
             run("ip address replace 10.0.0.2 dev lo");
             let _stranger = old_server_at("0.0.0.0:7400", "a stranger");
@@ -91,6 +91,8 @@ fn a_server_in_use_outlives_the_resolver_though_its_address_came_late() {
         names.set(HOST, Reply::Code(ResponseCode::ServFail));
         // As when a lease is renewed.
         run("ip address replace 10.0.0.2 dev lo valid_lft 1000 preferred_lft 1000");
+        run("ip address add 10.0.0.2/24 dev lo; ip address delete 10.0.0.2/24 dev lo");
+        run(CROWD);
         assert_eq!(who(&caller(), member).unwrap(), "kv-0");
     });
 }

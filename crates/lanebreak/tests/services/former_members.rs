@@ -50,7 +50,7 @@ impl Scene<'_> {
     fn role_by(&self, name: &str) -> String {
         let role = who(&self.caller, name).unwrap();
         let kept = self.caller.in_role_of(name).in_role_of(MEMBER);
-        assert_eq!(who(&kept, MEMBER).unwrap(), role, "as a stream goes on");
+        assert_eq!(who(&kept, MEMBER).unwrap(), role, "as a transfer goes on");
         role
     }
 }
@@ -111,4 +111,35 @@ fn a_server_that_lacks_the_key_is_called_at_once_though_it_came_while_its_addres
         };
         Scene::play(test, &[&["admin"]]);
     });
+}
+
+#[test]
+fn a_server_that_lacks_the_key_is_called_by_a_name_that_the_member_had() {
+    in_own_network(|| Scene::play(test, &[&["admin"]]));
+
+    fn test(scene: &Scene<'_>, roles: &[&str]) {
+        let member = endpoint(MEMBER, BOTH);
+        assert_eq!(scene.role_by("pod:7400"), "kv");
+        member.close();
+        scene.unlist();
+        let _stranger = endpoint(MEMBER, roles);
+        assert_eq!(scene.role_by("pod:7400"), "admin");
+    }
+}
+
+#[test]
+fn what_goes_on_with_a_call_has_its_role_though_the_server_has_since_proved_to_be_the_member() {
+    in_own_network(|| Scene::play(test, &[BOTH]));
+
+    fn test(scene: &Scene<'_>, roles: &[&str]) {
+        let member = endpoint(MEMBER, roles);
+        assert_eq!(scene.role_by("pod:7400"), "kv");
+        member.close();
+        scene.unlist();
+        let _successor = endpoint(MEMBER, roles);
+        let mut call = scene.caller.call("other:7400", "who", "");
+        let first = std::iter::repeat_with(std::thread::yield_now).find_map(|()| call.try_result());
+        assert_eq!(scene.role_by("pod:7400"), "kv");
+        assert_eq!(who(&scene.caller.in_role_of_call(&call), MEMBER).unwrap(), first.unwrap().unwrap());
+    }
 }

@@ -44,7 +44,7 @@ pub enum Reply {
     Alias(&'static str),
     Code(ResponseCode),
     Silence,
-    /// This address, and from then on a failure.
+    /// This address after half a second, and from then on a failure.
     Once(Ipv4Addr),
 }
 
@@ -117,6 +117,7 @@ impl NameServer {
                     message.answers.extend(addresses.into_iter().map(|ip| record(RData::A(ip.into()))));
                 }
                 Reply::Once(ip) if kind == RecordType::A => {
+                    thread::sleep(std::time::Duration::from_millis(500));
                     message.answers.push(record(RData::A(ip.into())));
                     self.by_name.lock().unwrap().insert(name.to_ascii(), Reply::Code(ResponseCode::ServFail));
                 }

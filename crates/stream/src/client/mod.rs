@@ -244,7 +244,7 @@ impl Opened {
         self.sent_at = call.left_at().map_or(self.sent_at, |at| self.sent_at.max(at.into()));
         if let Some(address) = call.peer() {
             self.client.peer = Target::Address(address);
-            self.client.endpoint = self.client.endpoint.in_lasting_role_of(address);
+            self.client.endpoint = self.client.endpoint.in_role_of_call(&call);
             if self.client.is_patient && answer.as_ref().is_err_and(|error| was_too_slow(&error.failure)) {
                 // The next call finds out whether the server has the stream.
                 return Ok(Chunk::default());
