@@ -388,6 +388,7 @@ def test_requests_share_nothing_if_a_prompt_is_attended_both_ways(engine):
     layers = {"layer": type("PrefixLMAttention", (), {})()}
     for settings in [
         {"attention_config": Unset(use_non_causal=True)},
+        {"model": {"pooler_config": "MEAN", "is_prefix_caching_supported": False}},
         {"compilation_config": Unset(static_forward_context=layers)},
         {"groups": [Unset(kv_cache_specs={"layer": Unset(non_causal=True)}, manager_cls=object)]},
     ]:

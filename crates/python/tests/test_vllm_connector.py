@@ -281,6 +281,23 @@ def test_a_worker_counts_its_own_updates(load, engines, tag):
     assert len({fact_after(updates) for updates in [0, 0, 1, 1, 2]}) == (3 if tag else 4)
 
 
+def test_new_weights_end_the_offers_that_were_computed_before(engine, load):
+    prefill = engine("tag")
+    worker = load("_worker").Worker(Unset(), 0, {}, source=None, destination=None, lease_s=600, settings={})
+
+    def released_after(weights):
+        worker.amend_layout("weights", weights)
+        worker.obey(b"secret", prefill._scheduler.take_orders())
+        return worker.take_results().released
+
+    assert not released_after("old")
+    offer(prefill)
+    assert not released_after("old") and released_after("new") == {"p"}
+    offer(prefill)
+    assert released_after("newer") == {"p"}
+    worker.close()
+
+
 def test_a_failed_load_is_recomputed_though_the_connector_has_only_a_copy_of_the_settings(engine):
     """So it is under `MultiConnector`."""
 

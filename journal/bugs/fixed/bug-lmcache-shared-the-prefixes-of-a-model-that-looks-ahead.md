@@ -21,3 +21,7 @@ Both ask `is_causal`. Under LMCache each request of such a model has a salt of i
 ## Cost
 
 Such a model's KV is still stored, and never loaded.
+
+## Review
+
+An independent review found that a loaded prefix killed an engine with MEAN pooling (tokens-2). A pooling model now shares only if vLLM's own prefix cache supports it.

@@ -23,3 +23,7 @@ Each call of `load_weights` and each change of a parameter counts, unless it hap
 ## Cost
 
 Engines whose trainers split the same update differently stop sharing. Under LMCache, a tagged engine that has been updated no longer finds even its own KV.
+
+## Review
+
+An independent review updated both engines between a prefill and its decode (tokens-1). The workers' counts were then equal, and the old KV was loaded. A worker now ends its offers when its count changes: `test_new_weights_end_the_offers_that_were_computed_before`.

@@ -52,6 +52,11 @@ class Leases:
         with self._lock:
             self._presented(offer).ended = True
 
+    def end_all(self) -> None:
+        with self._lock:
+            for lease in self._by_signature.values():
+                lease.ended = True
+
     def begin_read(self, signature: str) -> Offer:
         """The offer's blocks stay as they are until `end_read`."""
         with self._lock:

@@ -38,7 +38,7 @@ _OF_DRAFTS = ["method", "quantization"]
 class Identity(KVConnectorHandshakeMetadata):
     name: str
     weights: str
-    is_causal: bool
+    can_use_prefixes: bool
 
 
 class LanebreakLMCacheConnector(LMCacheMPConnector):
@@ -55,7 +55,8 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         self._weights = (
             secrets.token_hex(16) if role == KVConnectorRole.SCHEDULER else weights_of(vllm_config)
         )
-        self._is_causal = is_causal(vllm_config, kv_cache_config)
+        pools_whole_prompts = model.pooler_config and not model.is_prefix_caching_supported
+        self._can_use_prefixes = is_causal(vllm_config, kv_cache_config) and not pools_whole_prompts
         self._changes = Changes(weights_tag(vllm_config))
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
@@ -87,7 +88,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def get_handshake_metadata(self) -> Identity:
         """Some models change their configuration as they are built, which a scheduler in another process misses."""
-        return Identity(self._adapter.model_name, self._weights, self._is_causal)
+        return Identity(self._adapter.model_name, self._weights, self._can_use_prefixes)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
         ranks = {rank: getattr(metadata[rank], "lanebreak", metadata[rank]) for rank in sorted(metadata)}
@@ -95,7 +96,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         if not found or found.keys() != ranks.keys():
             return warn(self._source, "vLLM's handshake did not bring the digest of every rank")
         self._adapter.model_name = found[0, 0].name
-        self._is_causal &= all(each.is_causal for each in found.values())
+        self._can_use_prefixes &= all(each.can_use_prefixes for each in found.values())
         self._weights = digest_of([(rank, each.weights) for rank, each in found.items()])
 
     def _add_to_handshake(self, original: Any, connector: Any) -> Any:
@@ -171,7 +172,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         own: str = request.cache_salt or ""
         weights = self._weights_with(request.lora_request)
         # Tokens only stand in for embeddings.
-        if weights is None or request.prompt_embeds is not None or not self._is_causal:
+        if weights is None or request.prompt_embeds is not None or not self._can_use_prefixes:
             return _salt_of_nobody()
         self._adapters[weights] = request.lora_request
         return f"{weights}-{digest_of(own)}"

@@ -52,7 +52,7 @@ class Worker:
             lease_s,
             settings,
         )
-        self._leases = Leases(lease_s)
+        self._leases, self._has_new_layout = Leases(lease_s), False
         self._ended_loads: deque[tuple[str, bool]] = deque()
         self._closing = asyncio.Event()
         started: Future[asyncio.AbstractEventLoop] = Future()
@@ -77,8 +77,13 @@ class Worker:
                     self._loop.call_soon_threadsafe(self._decode.drop, request_id)
                 case Abort(request_id):
                     self._loop.call_soon_threadsafe(self._decode.abort, request_id)
+        if self._has_new_layout:
+            self._has_new_layout = False
+            self._leases.end_all()
 
     def amend_layout(self, name: str, fact: str) -> None:
+        """It ends the offers so far, with those of the next orders, whose KV is older too."""
+        self._has_new_layout |= self._layout.get(name) != fact
         self._layout[name] = fact
 
     def take_results(self) -> Results:
