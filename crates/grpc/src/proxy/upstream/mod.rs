@@ -6,6 +6,7 @@ mod connection;
 mod interceptor;
 mod pool;
 mod requests;
+mod sample;
 mod sending;
 mod socket;
 
