@@ -133,7 +133,6 @@ impl Connection {
 
 async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>, tap: Arc<Tap>) {
     let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
-    let mut member = super::sample::Member::new();
     while unanswered < MAX_UNANSWERED_INTERVALS {
         // An interval lasts while there is more to read, which may have the answer.
         let interval_ends =
@@ -143,15 +142,13 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
             _ = &mut driver => return,
             () = interval_ends => {}
         }
-        let needs_none = unanswered == 0 && (probing.is_idle.load(Relaxed) || member.skips());
+        let needs_none = unanswered == 0 && probing.is_idle.load(Relaxed);
         // h2 refuses while the last `SETTINGS` has not been acknowledged.
         let is_answered = needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
         unanswered = if is_answered { 0 } else { unanswered + 1 };
         probing.unanswered_intervals.store(unanswered, Relaxed);
-        member.set_silent(unanswered > 0);
         interval.set(sleep(PROBE_INTERVAL));
     }
-    drop(member);
     probing.giving_up.notify_waiters();
     let _ = driver.await;
 }

@@ -6,7 +6,6 @@ mod connection;
 mod interceptor;
 mod pool;
 mod requests;
-mod sample;
 mod sending;
 mod socket;
 
