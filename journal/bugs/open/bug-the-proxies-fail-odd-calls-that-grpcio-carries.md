@@ -4,19 +4,24 @@ Found as: an independent review, layers-4 and leads of the reviews of the layers
 
 Kind: Restarts, failover and the rest
 
-Users see: Through the proxies a call fails if it has metadata that HTTP/2 forbids, such as `upgrade` or `connection`, or binary trailers of over 768 KiB.
+Users see: Through the proxies a call fails if it has metadata that HTTP/2 forbids, such as `upgrade` or `connection`. Its status says so.
 
 ## How it showed
 
-Such a request ends `INTERNAL`, and such trailers turn any status into `UNKNOWN` (P83, P86). Between a grpcio client and server, all of these pass as they are.
+Such a request ended `INTERNAL` with no outcome, and such trailers turned any status into `UNKNOWN` (P83, P86). Between a grpcio client and server, both pass as they are.
 
 ## Cause
 
-The h2 library enforces RFC 9113. And the proxies' limit of 1 MiB counts binary metadata in Base64, which two C cores do without.
+The h2 library enforces RFC 9113.
 
 ## What was tried
 
-The odd methods [are mended](../fixed/bug-the-proxies-cut-a-method-at-its-hash.md). For the rest nothing was built. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
+[The odd methods](../fixed/bug-the-proxies-cut-a-method-at-its-hash.md) and [long binary trailers](../fixed/bug-the-proxies-failed-long-binary-trailers.md) are mended.
+
+`proxy in` now finds the five names in a request, however HPACK spells them, and ends the call `INVALID_ARGUMENT` and not executed, with the name. A response with one is still `UNKNOWN`, and gives the likely reason.
+So the reproduction's two calls still fail, but say why. Dropping the fields, as HTTP's proxies do, was not built: it would lose an application's metadata without a word.
+
+Nor was carrying them. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
 Changing a name's last byte on the socket would keep HPACK's tables in step. But the only such spellings of `upgrade` are valid names, which would fail instead. And RFC 9113 forbids a proxy to pass these headers on.
 
 ## Test
@@ -24,3 +29,7 @@ Changing a name's last byte on the socket would keep HPACK's tables in step. But
 An expected failure in `crates/python/tests/test_proxies.py`:
 
     scripts/test-python -k an_odd_call
+
+The statuses have their own:
+
+    cargo test -p lanebreak-grpc --test proxies a_forbidden_name
