@@ -1,6 +1,7 @@
 // The C library's own tests. lab/languages runs them under AddressSanitizer, which also finds leaks.
 // That cannot see the library's reads and writes, so memory that was lent is made unusable as soon as it has been returned.
 #include <assert.h>
+#include <glob.h>
 #include <lanebreak.h>
 #include <pthread.h>
 #include <signal.h>
@@ -563,7 +564,27 @@ static void calls_are_made_together(void) {
     lb_free(client);
 }
 
+static size_t threads_that_are_awake(void) {
+    glob_t threads;
+    size_t awake = 0;
+    assert(!glob("/proc/self/task/*/stat", 0, NULL, &threads));
+    for (size_t i = 0; i < threads.gl_pathc; i++) {
+        char line[64] = "";
+        FILE *file = fopen(threads.gl_pathv[i], "r");
+        awake += !file || !fgets(line, sizeof line, file) || !strstr(line, ") S ");
+        assert(!file || !fclose(file));
+    }
+    globfree(&threads);
+    return awake;
+}
+
+// LeakSanitizer forgets a thread that is ending before that has freed its own memory.
+static void let_threads_end(void) {
+    for (int i = 0; i < 10000 && threads_that_are_awake() > 1; i++) usleep(1000);
+}
+
 int main(void) {
+    atexit(let_threads_end);
     void (*tests[])(void) = {
         a_handler_sees_its_whole_request_and_its_error_reaches_the_caller,
         a_step_mixes_buffers_and_failures_and_keeps_its_order,
