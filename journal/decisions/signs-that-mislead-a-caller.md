@@ -35,7 +35,8 @@ A buffer that fills makes each round trip a little longer than the last, while j
 
 ## A saturated host aims lower while its backlog makes calls dearer
 
-64 processes on four cores carry 75,000 calls a second over either transport, with no failure. These runs offered them 150,000 for 12 s.
+64 processes on four cores carry 75,000 calls a second over either transport, though only just. In three runs in turn the old code failed 58,420, 0 and 0 calls, the new 3,287, 0 and 0, and TCP none.
+A further run of the new code failed 4,327. These runs offered them 150,000 for 12 s.
 
 | The limit's aim | Thousands finished in each of the last six seconds | Unknown | Expired |
 |---|---|---|---|
@@ -45,7 +46,7 @@ A buffer that fills makes each round trip a little longer than the last, while j
 | **It falls at once, if the rate has fallen too; the limit begins at 3 s of work** | 45 to 54; 45 to 52 | 82,283; 81,112 | 14,639; 19,591 |
 
 The third row refused a closed loop that fits, and starved a caller with dead peers. An aim that falls with the share of refusals also reached 50,000, but a loop that repeats refused calls would keep it low for good.
-The limit has since been made to begin sooner if calls take over 1.2 s, since a slight overload otherwise grew to 2.8 s.
+The limit has since been made to begin sooner if calls take over 1.2 s, since a slight overload otherwise grew to 2.8 s. It then finished 43,000 to 53,000 a second from the sixth second on, and 2,000 to 7,000 at four times the load.
 
 TCP finished 51,000 to 88,000 a second at that load, with a median of 3 s. **So "no collapse" is not met.** The processes spend 13 us on each call even when nearly all are refused, against 52 us for one that succeeds, and that includes the load's own work.
 At twice the load refusals so take about a third of the cores, and at four times all of them. A short profile of that was flat: 44% in the program, 35% in the kernel and 19% in the C library.
@@ -57,3 +58,19 @@ At twice the load refusals so take about a third of the cores, and at four times
 | The losses of a peer that was gone do not count | stress-2 failed 1 and 114 calls | `meshes:15` failed 1,393, for none |
 | A welcome's round trip leaves out its wait in the socket | Not measured alone | |
 | A retry that replaces a waiting call needs no token | None | 47 errors in the meshes, for 16 |
+
+## The scoreboard, held out
+
+`lanebreak scoreboard --lane express --held-out`. The last rows' build still let a server's handshake packets take turns too, and had other changes of that day.
+
+| Loads | Build | Errors | Bystanders | Unknown | Stalls |
+|---|---|---|---|---|---|
+| 611 ordinary | 44806875 | 794 | 22,277 | 52,964 | 176 |
+| | 8d487d07 | 1,056 | 20,738 | 48,747 | 174 |
+| | With these changes | 618 | 21,055 | 48,359 | 174 |
+| 88 rare | 44806875 | 21,081 | 4,380 | 23,246 | 56 |
+| | 8d487d07 | 20,466 | 4,149 | 24,669 | 60 |
+| | With these changes | 20,466 | 4,002 | **24,669** | **61** |
+
+The ordinary loads have no more of anything than 44806875. **The rare ones still have more unknown outcomes,** nearly all in `port-overloads`, **and more stalls,** three of them in `slow-peers`. Neither was traced.
+The two cases that had risen were picked out of the held-out result, and then studied on other seeds.

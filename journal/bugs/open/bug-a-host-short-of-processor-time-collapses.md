@@ -37,7 +37,7 @@ A call that will be shed has paid most of that cost by then, so each further cal
 A backlog of 0.4 s did much better, but refused loads that fit. The profile of a saturated host is flat, with a fifth of the time in the C library's allocator and copies, so the rest needs cheaper code.
 
 [The limit now aims lower while its backlog makes calls dearer](../../decisions/signs-that-mislead-a-caller.md). At twice their load, 64 processes on four cores settle at 45,000 to 54,000 calls a second, for 19,000 to 37,000.
-They carry at least 75,000 at their best, so that is two thirds at most. At four times the load, a trial of the lower aim finished 4,000 a second, and TCP 35,000: merely making and refusing those calls filled the cores.
+They carry at least 75,000 at their best, so that is two thirds at most. At four times the load, they finish about 4,000 a second, and over TCP 35,000: merely making and refusing those calls filled the cores.
 
 ## Test
 
