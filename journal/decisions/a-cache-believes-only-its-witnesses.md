@@ -15,8 +15,10 @@ A *view* lists the members' names, and the process that has each. Views have no 
 2. **Forget.** A server that enters a view, or hears that another has, forgets the keys which that view gives to others. The same goes for the view of a server that was silent as it entered its own.
 3. **Hear.** A client uses a server only within a lease (1 s) of checking that it has heard of every view that the others have entered.
 4. **Doubt.** The others in a server's view are its *witnesses*. If for a lease no client has told a server that it is still a member, it hides what it holds until each witness has been heard.
-5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and a heartbeat (1.25 s), which is a *handover*.
-6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever since, with no break of a lease. It changes a key only once they have seen that for a handover on end. Here both times are [a heartbeat longer](../bugs/fixed/bug-a-pause-of-under-a-second-emptied-a-services-cache.md).
+5. **Wait.** A key whose last owner cannot be reached is changed only after a lease and two heartbeats (1.5 s), which is a *handover*.
+6. **Attest.** A client of a service believes a value only if clients have seen the service give its key to that server ever since, with no break of a lease. It changes a key only once they have seen that for a handover on end.
+
+In rules 4 and 6, the lease counts [from when the next heartbeat was due](../bugs/fixed/bug-a-pause-of-under-a-second-emptied-a-services-cache.md).
 
 Rule 6 alone is enough while a service's clients have the same members. Before a key of A's is changed on B, the service has given it to B for a handover. Nobody attested it at A meanwhile, so A's spell has a break, and no client believes the older value.
 A client attests for all the time in which it has run with the same members, so a pause or cut of a server costs no value. The server only keeps the record, and each client sets its own floor by it, so no lookup removes anything.

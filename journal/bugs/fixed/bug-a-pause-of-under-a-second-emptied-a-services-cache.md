@@ -1,6 +1,6 @@
 # A pause of under a second emptied a service's cache
 
-Found as: an independent review, engines-9. [Rule 6](../../decisions/a-cache-believes-only-its-witnesses.md) had made it
+Found as: an independent review, engines-9 and tokens-3. [Rules 4 and 6](../../decisions/a-cache-believes-only-its-witnesses.md) had made it
 
 ## How it showed
 
@@ -12,7 +12,8 @@ The second was counted from the last heartbeat, which may be a quarter of a seco
 
 ## Fix
 
-An attestation lasts for a lease and a heartbeat (`ownership/listing.rs`), and a key that has moved waits as much longer.
+A client's word lasts for a lease and a heartbeat (`LAPSE_AFTER`), and a key that has moved waits as much longer.
+At first only rule 6 had that. If one server restarted during such a pause, rule 4 then still emptied the others (tokens-3).
 
 ## Test
 
@@ -20,4 +21,4 @@ An attestation lasts for a lease and a heartbeat (`ownership/listing.rs`), and a
 
 ## Cost
 
-Under a service, a key's first store after it has moved waits 1.5 s, where it waited 1.25 s. So does a new cache's.
+A store that waits for a handover waits 1.5 s, where it waited 1.25 s. The first one of a service's cache does.

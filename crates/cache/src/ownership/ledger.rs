@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::listing::Listing;
 use super::messages::{MAX_VIEWS, Record, Status, Term, Testimony, Update, Version};
 use super::view::Seat;
-use super::{LEASE, MAX_SERVERS, Member, Permit, Query, Reply, Run, Stamp, View};
+use super::{LAPSE_AFTER, LEASE, MAX_SERVERS, Member, Permit, Query, Reply, Run, Stamp, View};
 
 /// Each new client fetches them, so a large cache remembers fewer views, but at least two.
 const MAX_SEATS_IN_VIEWS: usize = 1_024;
@@ -105,7 +105,7 @@ impl Ledger {
         if query.seen.is_some_and(|seen| (seen.run, seen.term) == (self.version.run, self.version.term)) {
             query.attestation.into_iter().for_each(|it| self.listing.hear(it, self.version.term, stamp, now));
             if query.renews && !self.is_spared() && !self.has_lapsed(now) {
-                self.lease_ends = now + LEASE;
+                self.lease_ends = now + LAPSE_AFTER;
             }
             if let Some(Testimony { as_of, present, update }) = query.testimony
                 && (may_change || update.is_none())
@@ -160,7 +160,7 @@ impl Ledger {
             self.doubts.extend(absent.iter().map(|&run| (run, Doubt { at: stamp, since: now })));
         }
         if has_lapsed || absent.is_empty() {
-            self.lease_ends = self.lease_ends.max(as_of + LEASE);
+            self.lease_ends = self.lease_ends.max(as_of + LAPSE_AFTER);
         }
         self.version.revision += u64::from(!self.doubts.keys().eq(&awaited));
     }
@@ -195,7 +195,7 @@ impl Ledger {
             self.views.push((view, now));
             self.version.term += 1;
             self.left_behind.extend(self.heard.keys());
-            self.lease_ends = self.lease_ends.max(as_of + LEASE);
+            self.lease_ends = self.lease_ends.max(as_of + LAPSE_AFTER);
         }
         self.left_behind.retain(|run| !present.contains(run));
         self.trim();

@@ -10,12 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Term;
-use super::{HANDOVER, HEARTBEAT, LEASE, Listed, Member, Stamp};
-
-/// A pause of a lease may begin a heartbeat after a client's last word.
-const ATTESTED_FOR: Duration = LEASE.saturating_add(HEARTBEAT);
-/// So this rule's handover is as much longer.
-pub(super) const SETTLES_AFTER: Duration = HANDOVER.saturating_add(HEARTBEAT);
+use super::{LAPSE_AFTER, Listed, Member, Stamp};
 
 /// A client's word that its members have given a server all the keys that it may hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,7 +50,7 @@ impl Listing {
         stamp: Stamp,
         now: Duration,
     ) {
-        let (began, ends) = (now.saturating_sub(has_lasted), as_of.min(now) + ATTESTED_FOR);
+        let (began, ends) = (now.saturating_sub(has_lasted), as_of.min(now) + LAPSE_AFTER);
         if ends <= self.began {
             return;
         }
@@ -98,7 +93,7 @@ impl Vigil {
         if !has_same_members {
             (self.changed_at, self.changes) = (now, self.changes.saturating_add(1));
         }
-        self.ends = now + ATTESTED_FOR;
+        self.ends = now + LAPSE_AFTER;
     }
 
     /// A name may be pointed elsewhere and back within one round.

@@ -1,4 +1,5 @@
 use super::*;
+use crate::ownership::LEASE;
 
 #[test]
 fn members_that_change_twice_between_rounds_do_not_pass_for_growth() {

@@ -42,8 +42,10 @@ pub use self::view::{MAX_SERVERS, Member, Run, View};
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How often a client asks, so that no lease runs out.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A lease, and the time in which a client that has yet to hear of a change may renew one.
-pub const HANDOVER: Duration = LEASE.saturating_add(HEARTBEAT);
+/// For how long a client's word holds at a server. A pause of a lease may begin a heartbeat after it.
+const LAPSE_AFTER: Duration = LEASE.saturating_add(HEARTBEAT);
+/// That, and the time in which a client that has yet to hear of a change may repeat its word.
+pub const HANDOVER: Duration = LAPSE_AFTER.saturating_add(HEARTBEAT);
 
 /// A moment in one server's order of events. A value has that of its offer.
 #[derive(

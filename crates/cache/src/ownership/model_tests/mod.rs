@@ -254,7 +254,9 @@ fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
 #[test]
 fn fixed_lists_that_count_as_two_caches_get_no_stale_hit() {
     let result = walk(3_535, Source::Addresses, true);
-    walk_excusing(3_535, Source::Addresses, true, true).unwrap();
+    for seed in [3_535, 14_452, 21_001, 25_155, 25_252, 25_262] {
+        walk_excusing(seed, Source::Addresses, true, true).unwrap();
+    }
     let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
     lanebreak_test_support::expect_failure(bug, "a stale value", || _ = result.unwrap());
 }
@@ -350,11 +352,14 @@ fn members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_sta
 
 #[test]
 fn a_pause_of_under_a_lease_costs_no_value_wherever_it_begins() {
-    for next in [0, 1] {
+    for (next, restarts) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut world = World::new(Source::Service, 3, [Some(0), Some(1), None]);
         assert_eq!(world.write_all(0), KEY_COUNT);
         world.now += HEARTBEAT + LEASE * 99 / 100;
-        assert_eq!(world.read_all(next), Ok(KEY_COUNT));
+        if restarts {
+            world.restart(1);
+        }
+        assert_eq!(world.read_all(next), Ok(if restarts { KEY_COUNT / 2 } else { KEY_COUNT }));
     }
 }
 

@@ -11,10 +11,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::known::Known;
-use super::listing::{Attestation, SETTLES_AFTER, Vigil};
+use super::listing::{Attestation, Vigil};
 use super::messages::{News, Record, Term, Testimony, Update};
 use super::view::{Lineage, Seat};
-use super::{Agreement, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
+use super::{Agreement, HANDOVER, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
 
 /// Only other clients' claims can make a round this long.
 const MAX_PASSES: u64 = 16;
@@ -335,7 +335,7 @@ impl Survey {
         (since <= round.began && round.leaves_its_keys_to(server)).then(|| Attestation {
             as_of: server.status.now + (now - server.heard_at),
             has_lasted: now - kept_since,
-            is_settled: now - since >= SETTLES_AFTER,
+            is_settled: now - since >= HANDOVER,
         })
     }
 

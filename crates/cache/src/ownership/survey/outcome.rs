@@ -6,7 +6,6 @@ use std::time::Duration;
 use super::known::Distrust;
 use super::{Known, Round, Survey, Tidings};
 use crate::ownership::agreement::{Hold, Settling, Standing};
-use crate::ownership::listing::SETTLES_AFTER;
 use crate::ownership::view::Seat;
 use crate::ownership::{Agreement, HANDOVER, Permit, Run, Stamp, View};
 
@@ -66,7 +65,7 @@ impl Survey {
             let known = &self.known[&round.holder(listed)?.0];
             let is_foreign = known.view().is_some_and(|view| !self.is_kin(round, view));
             let floor = if is_foreign { known.status.stamp } else { known.distrust.floor };
-            let settles_at = self.is_of_service.then(|| self.vigil.since(listed.member) + SETTLES_AFTER);
+            let settles_at = self.is_of_service.then(|| self.vigil.since(listed.member) + HANDOVER);
             Some(Standing {
                 member: listed.member,
                 permit: permit(known, known.attested.map_or(floor, |it| it.1.max(floor))),
