@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: If short calls to many peers overload a link at an exactly even pace, thousands can end *unknown*, where they could have been shed.
+Users see: If short calls to many peers overload a link at an exactly even pace, thousands can end *unknown*, where they could have been shed. So can those behind a very deep buffer, if some have short timeouts.
 
 ## How it showed
 
@@ -40,6 +40,8 @@ Other traffic at a port is more usual than a port that loses two thirds of its r
 [A window now gives them up](../../decisions/a-host-that-is-short-of-time.md) once it has counted that they are lost. That mends record-6, which has 29 unknown outcomes, and the test's buffer of 100 ms.
 A much deeper buffer fills before it overflows, and [is now found by a trial](../../decisions/signs-that-mislead-a-caller.md): 475 calls end unknown, for 10,821. The exactly paced overload is as it was.
 Its test's port has a coarse clock, but a finer one leaves 3,570 calls unknown, for 3,678.
+
+Deep buffers are mended only [while no call has a timeout of under 1.8 s](../fixed/bug-the-trial-of-a-deep-buffer-shed-hasty-calls.md).
 
 ## Test
 

@@ -69,6 +69,28 @@ fn a_port_of_3_s_that_narrows_leaves_few_calls_unknown() {
     assert!(unknown <= 999, "{unknown} calls ended unknown");
 }
 
+#[test]
+fn a_deep_buffer_that_fills_for_a_moment_costs_no_call_with_a_short_timeout() {
+    let (mut network, mut calls) = (Network::new(2), Vec::new());
+    let (began, free_at) = (network.now, Rc::new(Cell::new(network.now)));
+    while network.now < began + 6_000 * MS {
+        let (now, free_at) = (network.now, free_at.clone());
+        network.script = Box::new(move |packet| {
+            let starts_at = free_at.get().max(now);
+            let is_narrow = (began + 2_000 * MS..began + 3_200 * MS).contains(&starts_at);
+            let leaves_at = starts_at + packet.bytes.len() as u32 * 8 * US / if is_narrow { 12 } else { 200 };
+            if packet.is_callers { vec![(free_at.set(leaves_at), leaves_at - now).1] } else { on_time() }
+        });
+        if now < began + 5_000 * MS && (now - began).as_millis().is_multiple_of(10) {
+            let call = |_| NewCall { timeout: 1_000 * MS, ..network.new_call(1, ECHO, payload(1_000)) };
+            calls.extend(network.start_step(0, (0..40).map(call).collect()));
+        }
+        network.run(MS);
+        network.sent.clear();
+    }
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_err()).count(), 0);
+}
+
 /// Three peers have a window each, and twelve share one.
 #[test]
 fn a_port_of_1_s_that_narrows_leaves_few_calls_unknown_however_many_peers_lie_behind_it() {

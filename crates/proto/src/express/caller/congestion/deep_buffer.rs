@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Sample;
 use super::estimate::Estimate;
+use crate::MAX_TIMEOUT;
 use crate::units::Time;
 
 /// A queue that has filled this far is tried. Behind a shorter one a call has time for a repair, which the trial would use up.
@@ -36,6 +37,8 @@ struct Cut {
 pub(super) struct DeepBuffer {
     cut: Option<Cut>,
     too_much_until: Time,
+    /// Until then, calls that a trial would fail may be using the window.
+    hasty_until: Time,
 }
 
 impl DeepBuffer {
@@ -52,6 +55,9 @@ impl DeepBuffer {
         slots: f32,
         has_waiting: bool,
     ) -> Advice {
+        if sample.is_hasty {
+            self.hasty_until = now + MAX_TIMEOUT;
+        }
         if let Some(mut cut) = self.cut.take() {
             cut.peak_queue = cut.peak_queue.max(estimate.queue);
             if !sample.is_progress || now - sample.held <= cut.at {
@@ -66,7 +72,11 @@ impl DeepBuffer {
             if has_waiting && estimate.queue < DEEP_QUEUE && slots >= TRIAL_SLOTS {
                 self.too_much_until = now + TOO_MUCH_FOR;
             }
-        } else if estimate.filled > DEEP_QUEUE && slots >= TRIAL_SLOTS && estimate.falls_short(now) {
+        } else if now >= self.hasty_until
+            && estimate.filled > DEEP_QUEUE
+            && slots >= TRIAL_SLOTS
+            && estimate.falls_short(now)
+        {
             self.cut = Some(Cut { at: now, limit: slots, peak_queue: estimate.queue });
             return Advice::Hold(slots / TRIAL_PARTS);
         }

@@ -62,6 +62,8 @@ pub(super) struct Sample {
     pub is_stale: bool,
     /// That packet was the request, in its server's socket.
     pub is_server_behind: bool,
+    /// The call has a short timeout.
+    pub is_hasty: bool,
     /// The session's calls that have left and not ended.
     pub sent_calls: usize,
     /// Whether the call has got further.
