@@ -211,13 +211,6 @@ impl Bottleneck {
         self.since_startup = RESTART_INTERVALS;
     }
 
-    pub fn restart(&mut self) { self.last = None; if crate::k!("F", 0.0) == 1.0 { self.ambient = Duration::ZERO; } self.margin = self.margin_with(Duration::ZERO); }
-    pub fn on_overflow(&mut self) {
-        self.ambient = self.ambient.mul_f64(crate::k!("A", 1.0));
-        if crate::k!("S") && self.is_starting() && self.rate.is_some() { self.phase = Phase::Steady; }
-        if crate::k!("K") && let Phase::Draining { kept, .. } = &mut self.phase { *kept = 1.0; }
-    }
-
     pub fn on_sample(&mut self, sample: Sample) {
         let earlier = self.last.replace(sample).map(|last| last.delay);
         self.margin = self.margin_with(sample.cushion);
@@ -303,13 +296,12 @@ impl Bottleneck {
             self.phase = Phase::Steady;
         } else if kept <= RELIEF
             && sample.delay.mul_f64(MAX_GAIN) >= earlier_delay
-            && (sample.is_laxity_low || sample.rate <= host_rate.times(crate::k!("B", 9.0)) || after.gbps() <= LEAST_GBPS * 2.0)
             && !sample.is_hosts_queue(host_rate, before)
         {
             // The cuts were in vain, and are undone.
             self.set_ambient(sample.delay);
             self.phase = Phase::Steady;
-            return if crate::k!("U") && !sample.is_laxity_low { rate.min(host_rate.times(crate::k!("U", 0.0))).max(after) } else { rate.max(after) };
+            return rate.max(after);
         }
         after
     }

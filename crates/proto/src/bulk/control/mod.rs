@@ -51,8 +51,6 @@ pub(super) struct Controller {
     /// What one socket holds, and what all do.
     socket_bytes: [usize; 2],
     fixed_cap_bytes: Option<usize>,
-    over: usize, lossy: bool, read_at: Time,
-    tr: (Time, usize, usize),
 }
 
 /// What the controller has learned of the network and of this host.
@@ -89,8 +87,6 @@ impl Controller {
     pub fn new(config: &Config) -> Self {
         Self {
             link: HostLink::new(None),
-            over: 0, lossy: false, read_at: Time(0),
-            tr: Default::default(),
             pacer: Pacer::new(config),
             window: Window::new(usize::MAX),
             windows: FxHashMap::default(),
@@ -196,13 +192,8 @@ impl Controller {
     pub fn on_pause(&mut self) {
         self.pacer.pause();
         self.link.pause();
-        if crate::k!("RW") && self.over > 0 { self.window.restart(); }
     }
 
-    pub fn ambient(&self) -> Duration { self.pacer.ambient() }
-    pub fn on_resume(&mut self, now: Time) {
-        if crate::k!("F") && self.lossy && now > self.read_at + FAIRNESS_AFTER { self.pacer.restart(); }
-    }
     pub fn on_round_trip(&mut self, round_trip: RoundTrip) {
         self.pacer.on_round_trip(round_trip);
     }
@@ -216,14 +207,6 @@ impl Controller {
     pub fn on_read(&mut self, now: Time, reading: Reading) {
         let heeded_marks = self.pacer.heeds_marks();
         self.pacer.on_read(now, reading, &mut self.link);
-        if crate::k!("TR") && now > self.tr.0 + Duration::from_micros(crate::k!("TR", 0.0) as u64) {
-            let p = &self.pacer;
-            let line = format!("T {:.1} {}/{:x} got {} lost {} rate {:.3} start {} d {} amb {} mar {} cap {} win {} used {} loss {:.3} late {} lax {} cpu {} clump {} flows {} rt {}\n", now.0 as f64 / 1e6, std::process::id(), (&raw const self.tr) as usize >> 4 & 0xffff, self.tr.1 / 1000, self.tr.2, p.estimate().map_or(0.0, Rate::gbps), p.bottleneck.is_starting() as u8, p.delay().as_micros(), p.ambient().as_micros(), p.bottleneck.margin().as_micros(), p.cap_bytes() / 1000, self.window.bytes().min(99_999_000) / 1000, self.window.used_bytes / 1000, self.window.loss(), p.lateness.as_micros(), p.is_laxity_low as u8, p.is_cpu_limited as u8, p.gets_clumps() as u8, self.windows.len(), p.round_trip().as_micros());
-            eprint!("{line}");
-            self.tr = (now, 0, 0);
-        }
-        self.read_at = now;
-        self.tr.1 += reading.bytes;
         if heeded_marks && !self.pacer.heeds_marks() {
             // The cuts were for somebody else's queue.
             self.windows.clear();
@@ -233,7 +216,6 @@ impl Controller {
 
     /// Takes chunks that answer an open grant. So many were `marked`, and their sender `held` the grant beyond its wait.
     pub fn on_delivered(&mut self, now: Time, fate: Fate, marked: usize, held: Duration) {
-        self.over = self.over.saturating_sub(fate.granted.chunks);
         let ([of_all, of_flow], pacer) = (self.policies(fate), &self.pacer);
         let Some(window) = self.windows.get_mut(&fate.flow) else { return };
         // TCP's queue may lie just around the threshold for marks, which then hold a window at one chunk. So while time
@@ -261,18 +243,12 @@ impl Controller {
     }
 
     /// Takes lost chunks, which so many lost `packets` may explain. Without a queue only those count.
-    pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize, run: usize) {
-        self.tr.2 += fate.granted.chunks;
+    pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
         if fate.queued <= self.pacer.noise() {
             fate.granted.chunks = packets;
         }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
-        let is_run = run >= crate::k!("D", 1e9) as usize && (!self.pacer.is_laxity_low || crate::k!("DL"));
-        if run >= crate::k!("D", 1e9) as usize { self.over = crate::k!("OV", 0.0) as usize; }
-        let cut_at = self.window.cut_at;
-        self.window.on_loss(now, fate.granted, if is_run { 0.0 } else { tolerated }, of_all);
-        self.lossy |= cut_at != self.window.cut_at;
-        if cut_at != self.window.cut_at && !self.pacer.is_laxity_low && (is_run || !crate::k!("R")) { self.pacer.bottleneck.on_overflow(); }
+        self.window.on_loss(now, fate.granted, tolerated, of_all);
         self.windows
             .entry(fate.flow)
             .and_modify(|window| window.on_loss(now, fate.granted, tolerated, of_flow));
@@ -296,16 +272,12 @@ impl Controller {
         let ambient = self.pacer.ambient();
         let of_flow = Policy {
             increase_bytes: granted.chunk_bytes,
-            growth: 0.03,
             decrease: DECREASE,
             least_bytes: least_bytes(ambient.max(queued)),
             cut_lasts: 2 * FAIRNESS_AFTER / haste,
         };
         let increase_bytes = granted.chunk_bytes * self.windows.len().clamp(1, ACTIVE_FLOWS);
         let decrease = 1.0 - (1.0 - DECREASE) / f64::from(haste);
-        if self.over > 0 && (haste == 1 || crate::k!("OL")) {
-            return [Policy { increase_bytes: if crate::k!("G") { granted.chunk_bytes } else { increase_bytes }, growth: crate::k!("G", 0.03), decrease, least_bytes: least_bytes(ambient), cut_lasts: Duration::from_secs(1000) }, of_flow];
-        }
         [Policy { increase_bytes, decrease, least_bytes: least_bytes(ambient), ..of_flow }, of_flow]
     }
 }

@@ -236,7 +236,7 @@ impl Pacer {
         mean_wait.clamp(self.lateness.min(QUANTUM) / 2, MAX_CUSHION)
     }
 
-    pub fn delay(&self) -> Duration {
+    fn delay(&self) -> Duration {
         self.delays[0].min(self.delays[1])
     }
 
@@ -325,7 +325,6 @@ impl Pacer {
 
     /// No message is left, so the time until the next belongs to no interval. One that has seen nothing but brief
     /// messages goes on afterwards. Otherwise only those that outlasted an interval would be measured, which are the slowest.
-    pub fn restart(&mut self) { self.unqueued = None; self.interval = None; self.bottleneck.restart(); }
     pub fn pause(&mut self) {
         let goes_on = |it: &Interval| !it.follows_another && it.round_trips.1 < MOST_GRANTS;
         self.interval = self.interval.take().filter(goes_on).map(|it| Interval { is_paused: true, ..it });

@@ -22,7 +22,6 @@ pub(super) struct Policy {
     pub increase_bytes: usize,
     /// The part of the window that a loss leaves, and the least that it leaves.
     pub decrease: f64,
-    pub growth: f64,
     pub least_bytes: usize,
     /// Slow start resumes this long after a cut.
     pub cut_lasts: Duration,
@@ -31,15 +30,14 @@ pub(super) struct Policy {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Window {
     bytes: f64,
-    left: f64,
     /// The credit that was outstanding after the latest grant.
-    pub used_bytes: usize,
+    used_bytes: usize,
     /// DCTCP's `alpha`: the smoothed part of the chunks that were marked.
     marking: f64,
     /// When the present round trip began, and the chunks that have arrived in it: all, and the marked.
     round: (Time, usize, usize),
     /// Grants from before this time say nothing of the present window.
-    pub cut_at: Option<Time>,
+    cut_at: Option<Time>,
     /// Of the latest chunks: those that were lost, and all.
     recent: (usize, usize),
 }
@@ -55,7 +53,7 @@ pub(in crate::bulk) struct Granted {
 impl Window {
     pub fn new(bytes: usize) -> Self {
         let (used_bytes, round, cut_at, recent) = Default::default();
-        Self { left: f64::MAX, bytes: bytes as f64, used_bytes, marking: 1.0, round, cut_at, recent }
+        Self { bytes: bytes as f64, used_bytes, marking: 1.0, round, cut_at, recent }
     }
 
     pub fn bytes(&self) -> usize {
@@ -67,7 +65,6 @@ impl Window {
         self.recent.0 as f64 / self.recent.1.max(RECENT_CHUNKS.start) as f64
     }
 
-    pub fn restart(&mut self) { self.bytes = self.bytes.min(self.left.max(65536.0)); }
     pub fn on_grant(&mut self, credit_bytes: usize) {
         self.used_bytes = credit_bytes;
     }
@@ -99,7 +96,7 @@ impl Window {
         if Some(issued) >= self.cut_at && self.bytes() < 2 * self.used_bytes.max(HEADROOM_BYTES) {
             let growth = match self.cut_at.is_none_or(|at| issued > at + policy.cut_lasts) {
                 true => 1.0,
-                false => (policy.increase_bytes as f64 / self.bytes).clamp(policy.growth, 1.0),
+                false => (policy.increase_bytes as f64 / self.bytes).clamp(LEAST_GROWTH, 1.0),
             };
             self.bytes += growth * (chunks * chunk_bytes) as f64;
         }
@@ -128,7 +125,6 @@ impl Window {
         if Some(issued) >= self.cut_at {
             let used = self.bytes.min(self.used_bytes as f64);
             (self.bytes, self.cut_at) = ((used * factor).max(self.bytes.min(least_bytes as f64)), Some(now));
-            self.left = self.bytes;
         }
     }
 }

@@ -41,28 +41,20 @@ pub(super) struct ProbingFlow {
     others_waited: Duration,
     others_queued: Duration,
     rests_until: Time,
-    ending: bool, apart_at: Time, holds: bool, bytes: usize, since: Time, others_gbps: f64, proven: bool, pub ambient: Duration,
 }
 
 impl ProbingFlow {
-    pub fn owns(&self) -> bool { self.proven && crate::k!("PO") }
     pub fn is(&self, key: FlowKey) -> bool {
         self.flow == Some(key)
     }
 
     /// Takes any flow's round trip. Time in hosts counts, since a sender keeps its grants while its own link is full,
     /// and since a receiver that is short of cores is a bottleneck that all share.
-    pub fn on_round_trip(&mut self, now: Time, key: FlowKey, trip: RoundTrip) {
+    pub fn on_round_trip(&mut self, key: FlowKey, trip: RoundTrip) {
         let waited = trip.whole.saturating_sub(trip.base);
         if self.is(key) {
             self.is_apart = 2 * waited < self.others_waited
                 && trip.queued < (self.others_queued / DELAY_PARTS).clamp(LEAST_DELAY, MOST_DELAY);
-            if self.proven && crate::k!("PW") { self.is_apart = trip.queued < MOST_DELAY && waited < Duration::from_millis(16); }
-            if crate::k!("PJ") && self.ambient > MOST_DELAY { self.is_apart |= trip.queued < self.ambient.mul_f64(crate::k!("PJ", 0.0)) && self.others_queued < 2 * self.ambient; }
-            if self.is_apart { self.apart_at = now; }
-            let unit = if crate::k!("PQ") { trip.whole } else { waited.saturating_sub(trip.queued) };
-            self.holds = now < self.apart_at + unit.mul_f64(crate::k!("PH", 0.0));
-            if crate::k!("TP") { eprintln!("P apart {} waited {waited:?} queued {:?} others {:?} {:?} limit {}", self.is_apart, trip.queued, self.others_waited, self.others_queued, self.limit_bytes); }
         } else {
             self.others_waited = (7 * self.others_waited + waited) / 8;
             self.others_queued = (7 * self.others_queued + trip.queued) / 8;
@@ -71,11 +63,8 @@ impl ProbingFlow {
 
     /// Takes `bytes` of the probing flow's credit. In a round trip its limit doubles, as far as it is used, or else halves.
     pub fn on_arrival(&mut self, bytes: usize, credit_bytes: usize, chunk_bytes: usize) {
-        self.bytes += bytes;
-        if self.owns() { return; }
         self.limit_bytes = match self.is_apart {
             true => (2 * credit_bytes).clamp(self.limit_bytes, self.limit_bytes + bytes),
-            false if self.holds => self.limit_bytes,
             false => self.limit_bytes.saturating_sub(bytes / 2),
         };
         if self.limit_bytes < chunk_bytes {
@@ -87,25 +76,14 @@ impl ProbingFlow {
 impl Scheduler {
     /// After a plan. A probing flow stays while it and others want credit. The next is the deferred flow that was one longest ago.
     pub(super) fn choose_probing_flow(&mut self, now: Time, is_laxity_low: bool) {
-        if let Some(message) = self.probing_flow_message().filter(|_| !self.candidates.is_empty() || crate::k!("PE") && self.probing_flow.proven && self.flows.len() > 1) {
-            let (class, key, left, time) = (message.class, message.flow, message.remaining_bytes(), message.identity.deadline - now);
-            let p = &mut self.probing_flow;
-            let rate = crate::units::Rate::of(std::mem::take(&mut p.bytes), now - std::mem::replace(&mut p.since, now));
-            if crate::k!("PP") && rate.gbps() > crate::k!("PP", 0.0) * p.others_gbps {
-                if !p.proven { self.own = super::Controller::new(&self.config); }
-                p.proven = true;
-                if rate.bytes_in(time) as f64 * crate::k!("PF", 8.0) > left as f64 { self.flows.entry(key).and_modify(|flow| flow.probing_since = now); }
-            }
-            if crate::k!("PC") && rate.bytes_in(time) > left { self.flows.entry(key).and_modify(|flow| flow.probing_since = now); }
-            if class != Class::Deferred
-                || now < self.flows[&key].probing_since + FUTILE_AFTER
+        if let Some(message) = self.probing_flow_message().filter(|_| !self.candidates.is_empty()) {
+            if message.class != Class::Deferred
+                || now < self.flows[&message.flow].probing_since + FUTILE_AFTER
             {
                 return;
             }
             self.probing_flow.rests_until = now + REST;
         }
-        self.probing_flow.ending = crate::k!("PD") && self.probing_flow_credit_bytes() > 0;
-        if self.probing_flow.ending { return; }
         let last = self.probing_flow.flow.take();
         last.into_iter().for_each(|key| self.relist_flow(key));
         if !is_laxity_low || now < self.probing_flow.rests_until || self.has_fixed_cap {
@@ -121,7 +99,7 @@ impl Scheduler {
             return;
         };
         self.probing_flow =
-            ProbingFlow { flow: Some(key), limit_bytes, is_apart: false, apart_at: Time(0), holds: false, bytes: 0, since: now, proven: false, others_gbps: self.controller.estimate().rate.map_or(1e9, |r| r.gbps()), ..self.probing_flow };
+            ProbingFlow { flow: Some(key), limit_bytes, is_apart: false, ..self.probing_flow };
         self.flows.entry(key).and_modify(|flow| flow.probing_since = now);
         self.relist_flow(key);
     }
@@ -133,7 +111,7 @@ impl Scheduler {
 
     fn probing_flow_message(&self) -> Option<&Inbound> {
         let best = self.flows.get(&self.probing_flow.flow?)?.queue.first()?;
-        Some(&*self.messages[&best.tag]).filter(|message| !message.probing.is_silent && !self.probing_flow.ending)
+        Some(&*self.messages[&best.tag]).filter(|message| !message.probing.is_silent)
     }
 
     pub(super) fn probing_flow_credit_bytes(&self) -> usize {
@@ -147,9 +125,7 @@ impl Scheduler {
             .probing_flow
             .limit_bytes
             .min(self.controller.window_bytes(message.flow, message.board.stripes()));
-        let owns = self.probing_flow.owns();
-        let limit_bytes = if owns { self.own.cap_bytes().min(self.own.window_bytes(message.flow, message.board.stripes())) } else { limit_bytes };
-        let batch = MAX_BATCH_BYTES.min(limit_bytes / 2).min(if owns { self.own.quantum_bytes() } else { usize::MAX }) / (chunk_bytes + BARE_BYTES);
+        let batch = MAX_BATCH_BYTES.min(limit_bytes / 2) / (chunk_bytes + BARE_BYTES);
         let (count, credit_bytes) =
             (batch.clamp(1, message.board.wanted()), self.probing_flow_credit_bytes());
         let has_room = credit_bytes == 0 || credit_bytes + count * chunk_bytes <= limit_bytes;

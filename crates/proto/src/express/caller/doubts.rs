@@ -18,7 +18,6 @@ const MEMORY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Doubts {
     next_at: Time,
-    check_at: Time,
     gap: Duration,
     free_until: Time,
     /// Some path has been shown to drop marked packets.
@@ -40,16 +39,6 @@ impl Doubts {
             if now > self.next_at + MEMORY { FIRST_GAP } else { (2 * self.gap).clamp(FIRST_GAP, MAX_GAP) };
         self.next_at = now + self.gap;
         true
-    }
-
-    pub fn try_check(&mut self, now: Time, waited: Duration) -> bool {
-        let before = self.next_at;
-        if crate::k!("BH") && now >= self.check_at {
-            self.next_at = self.next_at.min(now);
-        }
-        let ok = self.try_take(now, waited);
-        if ok && now >= self.free_until { self.check_at = self.next_at; if crate::k!("BH", 0.0) == 2.0 { self.next_at = before.max(now) + self.gap; } } else { self.next_at = before; }
-        ok
     }
 
     /// Whether no server has been heard from while a hello has `waited`, nor lately if that is long.
