@@ -40,7 +40,7 @@ Its 66 scenes take nine or ten minutes on a shared 32-core VM. One more mend of 
 | Promises | Scene | What happened | Bug |
 |---|---|---|---|
 | P4 | `incast`, `gather`, `fifo` | The P99 was 1.9 to 2.3 ms, or 10.0 to 17.7 times the unloaded median. TCP's calls beside them took 1.9 to 2.4 ms. Other scenes had the rest of the machine. It was not traced | [Open](../bugs/open/bug-an-incast-misses-fast.md) |
-| P5, P21, P136 | `marks` | 37 requests of one caller waited for up to 608 ms as a hop began to drop DSCP. None failed. Another of its peers was draining or gone | Probably [this one](../bugs/open/bug-a-silent-peer-hides-a-black-hole.md), but it was not traced, and no test has dropped marks |
+| P5, P21, P136 | `marks` | 37 requests of one caller waited for up to 608 ms as a hop began to drop DSCP. None failed. Another of its peers was draining or gone | Probably [this one](../bugs/fixed/bug-a-silent-peer-hides-a-black-hole.md), but it was not traced, and no test has dropped marks |
 | P23 | The relay's three floods | 17 of 30 finished under 85% | As above |
 | P28 | `heirs` | 98 calls ended unknown | As above |
 | P135 | `cases` | The same | As above |

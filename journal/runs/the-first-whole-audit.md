@@ -25,7 +25,7 @@ In the floods the relay carried as little as a third of its usual rate, so some 
 | Promises | Scene | What happened | Bug |
 |---|---|---|---|
 | P5, P21, P49, P81, P132, P224; P52 and P55 share a rule | `nat` | After a NAT's change of address, four responses waited 0.7 to 1.5 s, and three streams and a gRPC call failed | [New](../bugs/fixed/bug-a-slow-call-hides-a-routers-new-address.md) |
-| P5, P21, P134 | `mtu` | Two responses stood still for over 500 ms | [New](../bugs/open/bug-a-silent-peer-hides-a-black-hole.md) |
+| P5, P21, P134 | `mtu` | Two responses stood still for over 500 ms | [New](../bugs/fixed/bug-a-silent-peer-hides-a-black-hole.md) |
 | P5, P21 | `behind` | 2,965 requests took over 500 ms. None failed, where [2,588 did](an-audit-of-the-new-core.md). In one run of another seed, 694d3396 kept this scene | [Known](../bugs/fixed/bug-calls-are-overtaken-while-a-server-catches-up.md), though here the server also caught up more slowly than TCP's |
 | P28 | `heirs` | 358 calls ended unknown, all after crashes at which the watermarks were deleted | [Known](../bugs/open/bug-a-successor-without-watermarks-costs-a-call.md) |
 | P23 | The relay's three floods | 25 of 30 finished under 85% of what fitted, where 16 did. `library/overload` held | [Known](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) |

@@ -177,7 +177,5 @@ fn a_silent_peer_does_not_delay_the_finding_of_a_black_hole_on_the_way_to_anothe
     let longest = |is_silent| (0..8).map(|nth| wait(is_silent, 1_400 + 50 * nth)).max().unwrap();
     assert!(longest(false) < 500 * MS, "CONTROL: it takes as long with no silent peer");
     let wait = longest(true);
-    lanebreak_test_support::expect_failure("bug-a-silent-peer-hides-a-black-hole", "a call took", || {
-        assert!(wait < 500 * MS, "a call took {wait:?}");
-    });
+    assert!(wait < 500 * MS, "a call took {wait:?}");
 }

@@ -18,6 +18,7 @@ const MEMORY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Doubts {
     next_at: Time,
+    next_ahead_at: Time,
     gap: Duration,
     free_until: Time,
     /// Some path has been shown to drop marked packets.
@@ -39,6 +40,19 @@ impl Doubts {
             if now > self.next_at + MEMORY { FIRST_GAP } else { (2 * self.gap).clamp(FIRST_GAP, MAX_GAP) };
         self.next_at = now + self.gap;
         true
+    }
+
+    /// The same for a call whose server answers. Silent peers always want a test, and would take most turns. So their
+    /// tests widen the gap, but this one waits only for the last of its own kind.
+    pub fn try_take_ahead(&mut self, now: Time, waited: Duration) -> bool {
+        let next_at = self.next_at;
+        self.next_at = self.next_ahead_at.max(next_at.min(now));
+        let may_test = self.try_take(now, waited);
+        if may_test {
+            self.next_ahead_at = self.next_at;
+        }
+        self.next_at = self.next_at.max(next_at);
+        may_test
     }
 
     /// Whether no server has been heard from while a hello has `waited`, nor lately if that is long.

@@ -77,7 +77,7 @@ impl Session {
             return;
         }
         let prober = self.prober.get_or_insert_default();
-        if is_stuck && prober.may_check(now) && doubts.try_take(now, age) {
+        if is_stuck && prober.may_check(now) && doubts.try_take_ahead(now, age) {
             let (before, ceiling) = (channel.packet_bytes(), channel.consult_route(&shared.config));
             if channel.packet_bytes() < before {
                 shared.counters.mtu_lowered += 1;

@@ -1,10 +1,6 @@
-# A silent peer delays the finding of a black hole on the way to another
+# A silent peer delayed the finding of a black hole on the way to another
 
 Found as: an independent audit
-
-Kind: Waits of over 500 ms, and queues
-
-Users see: If a hop begins to drop large packets while another of the caller's peers is paused or dead, a long message through that hop can wait for 0.9 s.
 
 ## How it showed
 
@@ -27,8 +23,26 @@ A limit of their own for the tests of silent peers mends it, but was undone: a b
 
 That was not traced. Probably the outage's tests now widen the gap for the congestion that follows, in which a test can take loss for a black hole. A cure has to keep that.
 
+## Fix
+
+There is still one gap, which every test widens. But the test of a server that answers waits only for the last such test, and not for those of silent peers.
+
+One draw of that mesh says little, so 40 were played:
+
+| | Failed calls | Of those, unknown |
+|---|---|---|
+| Before | 8,770 | 4,456 |
+| **A test of an answering server goes ahead** | 11,577 | 5,713 |
+| It also puts off the silent peers' next test by a whole gap | 11,137 | 5,399 |
+
+The last two differ too little to pay for a further rule.
+
+## Cost
+
+That mesh, which [fails calls anyway](../open/bug-a-busy-mesh-repairs-an-outage-too-slowly.md), fails about a third more. A caller may send two tests in a gap, for one.
+
 ## Test
 
-An expected failure in `crates/proto/src/tests/packet_sizes.rs`:
+It was an expected failure, in `crates/proto/src/tests/packet_sizes.rs`:
 
     cargo test -p lanebreak-proto --lib a_silent_peer_does_not_delay
