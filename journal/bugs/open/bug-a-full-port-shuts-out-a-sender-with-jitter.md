@@ -35,6 +35,8 @@ None was kept. Most of the waits remain, and one sender's random loss would slow
 
 With [a window for the whole endpoint](../../decisions/the-bulk-controller.md), 13 of 15 starts and seeds still wait 0.6 to 1.2 s.
 
+Cutting that window for any three packets lost in a row, even while time is short, left one run of four with a stall, for four. But 1,022 calls failed for 877, and beside TCP 178 for 3.
+
 ## Test
 
 `a_sender_with_jitter_keeps_moving_beside_one_without` in `lab/sim/tests/sim/long_messages.rs` is an expected failure.

@@ -73,3 +73,8 @@ An independent review also read the changes to `sixty_receivers_behind_one_slow_
 At 8abcd68a, on 32 idle cores, the review's load of pages (20 KB each, for 80% of 3 Gbit/s, with a port of 500 KB) ran with three seeds in each of four forms: plain hosts; 40% of the link and no long messages; tuned hosts; and the kernel's rack.
 No call failed. The kernel's rack dropped 413, 278 and 429 packets, against the aim of 400. TCP was not run beside it.
 On the final code three new seeds again failed no call in any form. The kernel's rack dropped 289, 43 and 300, which meets the aim. `tcp-dscp` ran on one of those seeds, failed none, and dropped 16,686 there.
+
+## A fourth attempt
+
+In a simulated trace the test's first losses are found only as startup ends, so ending it on loss changes nothing: 274 drops in the mean of four seeds, and 525 at most.
+Cutting for any three packets lost in a row, and then growing by 1% a round trip, dropped 425 and 1,089.

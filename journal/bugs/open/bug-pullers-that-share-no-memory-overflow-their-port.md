@@ -4,7 +4,7 @@ Found as: `lanebreak figures pullers-25-apart`
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: Eight processes behind one port, each with a `/dev/shm` of its own, lose 3 to 5% of their packets there. At 25 Gbit/s that is ten times what TCP loses, though no call fails.
+Users see: Eight processes on busy cores behind one port, each with a `/dev/shm` of its own, can lose a few percent of their packets there, which is several times what TCP loses.
 
 ## How it showed
 
@@ -14,10 +14,14 @@ An independent review showed it at a port of 2 Gbit/s and 1 MB (record-7). In fi
 
 ## Cause
 
-Without the host's counters (rule B7), [each endpoint takes the others' queue for ambient delay](../../decisions/the-bulk-controller.md), so only loss slows it. This run was not traced, and nothing was tried.
+Without the host's counters (rule B7), [each endpoint takes the others' queue for ambient delay](../../decisions/the-bulk-controller.md), so only loss slows it.
+[One cause is mended](../fixed/bug-pullers-began-each-step-with-a-stale-ambient-delay.md), and that entry has what else was tried. Simulated, quiet hosts now drop 0.5% for 2.3%, and busy ones 1.5% for 2.8%.
+
+A real trace on busy cores showed the rest. Threads were 7 to 10 ms late, so the eight caps together were up to ten times the port. The port was mostly empty, and overflowed in clumps.
+Loss with no standing queue is tolerated up to 5%, or 15% while time is short (rule B1).
 
 ## Test
 
 An expected failure in `lab/sim/tests/sim/shared_ports.rs`.
 
-    cargo test -p lanebreak-sim --test sim share_no_memory
+    cargo test -p lanebreak-sim --test sim pullers_on_busy_cores

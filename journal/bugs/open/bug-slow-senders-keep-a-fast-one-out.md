@@ -4,7 +4,7 @@ Found as: trying [the mended bug of two interfaces](../fixed/bug-one-full-interf
 
 Kind: Calls that fail though their load fits
 
-Users see: With milliseconds of jitter, senders that keep their own slow link full can get a long message from a fast sender refused. If they have a second of backlog, letting fast senders in can fail their own calls.
+Users see: With milliseconds of jitter, senders that keep their own slow link full can get a long message from a fast sender refused. If they have a second of backlog, letting many fast senders in at once now and then fails their own calls.
 
 ## How it showed
 
@@ -81,3 +81,12 @@ A second review ran 48 new loads with such a backlog. 6 have a failed call, for 
 
 It also ran 48 loads beside a member that keeps sending messages that can hardly fit. No other's call failed. When that member's flow was made to count as apart always, as lies about its timing might achieve, 569 did in 4 loads, and drops rose fourfold.
 The most memory in use rose by 8%. So this is one more way for a member to [take the link](../../../docs/security.md#against-a-member).
+
+## What is left
+
+Two causes are mended: [the scout's tail passed for the slow link's rate](../fixed/bug-a-fast-senders-tail-passed-for-a-slow-links-rate.md), and [busy cores ended it](../fixed/bug-busy-cores-kept-a-fast-sender-out.md).
+So `several_near_senders_...` and the three cases with one near sender are no longer marked. Two expected failures remain.
+
+- `eight_near_senders_...`: one run of eight still fails 30 calls. In its trace the plan's rate, which includes the scout's, made a second near message urgent. The common pacer then served it, and learned its rate.
+  Planning without the scout's bytes failed from none to 113 calls in 16 runs, in three forms.
+- `..._amid_jitter_and_loss`: the scout never gets the credit to prove itself. Letting it wait for 1.25 times the ambient delay, with several lesser changes, mended 4 runs of 8. It was not kept: amid jitter it would also let a message that cannot fit compete for a shared link.

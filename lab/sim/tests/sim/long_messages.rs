@@ -169,15 +169,26 @@ fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
     });
 }
 
-/// Rules A2 and B6. About one run in six fails a few calls.
+/// Rules A2 and B6. The last of the probing flow's credit must not pass for the slow link's rate.
 #[test]
 fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls_on_any_seed() {
-    let cases = [(0.1, 100_000, 1), (0.1, 100_000, 8), (0.05, 300_000, 1), (0.02, 300_000, 1)];
+    let cases = [(0.1, 100_000, 1), (0.05, 300_000, 1), (0.02, 300_000, 1)];
     let runs = Vec::from_iter((1..9).flat_map(|seed| cases.map(|case| (case, seed))));
     let (failed, drops): (Vec<_>, Vec<_>) =
         runs.into_par_iter().map(|(case, seed)| cost_of_a_scout(case, seed)).unzip();
-    expect_excess(SLOW_SENDERS, "calls failed", failed.iter().sum::<usize>(), 0..=250);
-    expect_excess(SLOW_SENDERS, "drops", drops.iter().sum::<u64>(), 0..=60_000);
+    assert_eq!((failed.iter().sum::<usize>(), drops.iter().sum::<u64>()), (0, 0), "failed calls, and drops");
+}
+
+/// Rules A2 and B6. Only about one draw in ten shows it, so further seeds are played until one does.
+#[test]
+fn eight_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls_on_any_seed() {
+    let mut batches = (1..200).step_by(8).map(|first| {
+        let costs = (first..first + 8).into_par_iter().map(|seed| cost_of_a_scout((0.1, 100_000, 8), seed));
+        let (failed, drops) = costs.reduce(|| (0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+        assert!(drops <= 60_000, "{drops} drops");
+        failed
+    });
+    expect_excess(SLOW_SENDERS, "calls failed", batches.find(|&failed| failed > 0).unwrap_or(0), 0..=250);
 }
 
 /// The calls that fail, and the packets that are dropped.
@@ -196,7 +207,20 @@ fn several_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls() {
         assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: they fail even alone");
         failed
     });
-    expect_excess(SLOW_SENDERS, "calls failed", failed.sum::<usize>(), 0..=100);
+    assert_eq!(failed.sum::<usize>(), 0, "calls failed");
+}
+
+/// Rule B6. Both ends of the long message wait for their cores, and its sender has a little jitter.
+#[test]
+fn senders_behind_a_slow_uplink_keep_out_no_message_between_busy_hosts() {
+    let mut workload = beside_a_slow_uplink(0.1, 16, 300_000, 64 * MB, false);
+    workload.topology.crowded_cores = true;
+    let lasting = |(action, host)| Fault { value: 300.0, ..Fault::outage(0, action, host, 3 * SECOND) };
+    workload.faults.extend([(Action::Busy, 0), (Action::Busy, 1), (Action::Jitter, 1)].map(lasting));
+    judge(&Vec::from_iter(1..=12), |&seed| {
+        let failed = errors(&run(&workload, seed));
+        (failed > 0).then(|| format!("{failed} failed with seed {seed}"))
+    });
 }
 
 /// Rules B2 and G6. The first sender's jitter is longer than the smaller port, which holds 1.6 ms.

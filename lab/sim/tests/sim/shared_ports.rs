@@ -98,5 +98,51 @@ fn pullers_that_share_no_memory_drop_no_more_than_tcp_at_a_fast_port() {
     let history = run(&workload, 1);
     assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
     let drops = history.counters.switch_drops;
-    expect_excess("bug-pullers-that-share-no-memory-overflow-their-port", "drops", drops, 1_349..=3_500);
+    assert!(drops < 1_350, "{drops} drops");
+}
+
+/// Four times, eight pullers with a `/dev/shm` each ask for 16 MB at one instant. That is 356,000 chunks.
+fn steps_of_pullers(link_rate_known: bool) -> Workload {
+    let mut workload = pullers(link_rate_known, true);
+    workload.topology.kernel_ports = true;
+    let shard = |nth: u32| {
+        Row::new(
+            u64::from(nth / 32) * 730 * MS,
+            Host(nth % 8),
+            Host(8 + (nth / 8 + nth / 3) % 4),
+            100,
+            4_000_000,
+        )
+    };
+    workload.trace = Vec::from_iter((0..128).map(shard));
+    workload
+}
+
+fn mean_drops(workload: &Workload, seeds: u64) -> u64 {
+    let drops = (1..=seeds).into_par_iter().map(|seed| {
+        let history = run(workload, seed);
+        assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
+        history.counters.switch_drops
+    });
+    drops.sum::<u64>() / seeds
+}
+
+/// Rule B2. Real TCP dropped up to 0.9% at such a port.
+#[test]
+fn pullers_do_not_begin_a_step_with_the_last_ones_queue_for_ambient_delay() {
+    for link_rate_known in [true, false] {
+        let drops = mean_drops(&steps_of_pullers(link_rate_known), 8);
+        assert!(drops < 3_200, "{drops} drops, where the rate's being known is {link_rate_known}");
+    }
+}
+
+/// The aim is 0.5%.
+#[test]
+fn pullers_on_busy_cores_that_share_no_memory_drop_little() {
+    let mut workload = steps_of_pullers(true);
+    workload.topology.crowded_cores = true;
+    let busy = |host| Fault { value: 50.0, ..Fault::outage(0, Action::Busy, host, 3 * SECOND) };
+    workload.faults.extend((0..12).map(busy));
+    let bug = "bug-pullers-that-share-no-memory-overflow-their-port";
+    expect_excess(bug, "drops", mean_drops(&workload, 4), 1_780..=8_000);
 }

@@ -126,6 +126,10 @@ impl Bottleneck {
         Self { margin: first.margin_with(Duration::ZERO), ..first }
     }
 
+    pub fn known(&self) -> Option<Rate> {
+        self.known
+    }
+
     pub fn rate(&self) -> Option<Rate> {
         self.rate
     }
@@ -201,6 +205,20 @@ impl Bottleneck {
         self.rate = self.known.or(self.rate);
         self.margin = self.margin_with(self.last.map_or(Duration::ZERO, |last| last.cushion));
         if !self.is_starting() {
+            self.phase = Phase::Steady;
+        }
+    }
+
+    /// Any delay from now on counts as our own queue, until cuts have shown otherwise.
+    pub fn forget_delay(&mut self) {
+        self.last = None;
+        self.set_ambient(Duration::ZERO);
+        self.margin = self.margin_with(Duration::ZERO);
+    }
+
+    /// Losses show that the link is full, and end startup as in BBRv2.
+    pub fn end_startup(&mut self) {
+        if self.is_starting() && self.rate.is_some() {
             self.phase = Phase::Steady;
         }
     }

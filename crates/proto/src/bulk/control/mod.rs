@@ -38,6 +38,8 @@ const RANDOM_LOSS: f64 = 0.05;
 const HURRIED_LOSS: f64 = 0.15;
 /// Loss cuts no window below what carries this rate, or random loss on a long path would make calls miss their deadlines.
 const LEAST_GBPS: f64 = 0.1;
+/// For this long after losses have cut the endpoint's window, a spell with no message restarts the pacer.
+const OVERFLOW_MEMORY: Duration = Duration::from_secs(60);
 
 /// A sender's express address, and a partition.
 pub(super) type FlowKey = (SocketAddr, usize);
@@ -51,6 +53,9 @@ pub(super) struct Controller {
     /// What one socket holds, and what all do.
     socket_bytes: [usize; 2],
     fixed_cap_bytes: Option<usize>,
+    /// When chunks were last read, and when losses last cut the endpoint's window.
+    read_at: Time,
+    overflowed_at: Option<Time>,
 }
 
 /// What the controller has learned of the network and of this host.
@@ -87,11 +92,25 @@ impl Controller {
     pub fn new(config: &Config) -> Self {
         Self {
             link: HostLink::new(None),
-            pacer: Pacer::new(config),
+            pacer: Pacer::new(config.goodput(), config.mtu),
             window: Window::new(usize::MAX),
             windows: FxHashMap::default(),
             socket_bytes: [usize::MAX; 2],
             fixed_cap_bytes: config.tuning.fixed_cap_bytes,
+            read_at: Time(0),
+            overflowed_at: None,
+        }
+    }
+
+    /// A controller for another bottleneck of the same endpoint.
+    pub fn sibling(&self) -> Self {
+        Self {
+            link: HostLink::new(None),
+            pacer: self.pacer.sibling(),
+            window: Window::new(usize::MAX),
+            windows: FxHashMap::default(),
+            overflowed_at: None,
+            ..*self
         }
     }
 
@@ -194,6 +213,16 @@ impl Controller {
         self.link.pause();
     }
 
+    /// A message has come, and there was none. Endpoints that share a port tend to begin together, and what each learned
+    /// last was mostly the others' queue. So one that has overflowed starts again, as TCP does when idle (RFC 5681).
+    pub fn on_resume(&mut self, now: Time) {
+        if now > self.read_at + FAIRNESS_AFTER
+            && self.overflowed_at.is_some_and(|at| now < at + OVERFLOW_MEMORY)
+        {
+            self.pacer.restart();
+        }
+    }
+
     pub fn on_round_trip(&mut self, round_trip: RoundTrip) {
         self.pacer.on_round_trip(round_trip);
     }
@@ -205,6 +234,7 @@ impl Controller {
 
     /// Takes any chunks that are new.
     pub fn on_read(&mut self, now: Time, reading: Reading) {
+        self.read_at = now;
         let heeded_marks = self.pacer.heeds_marks();
         self.pacer.on_read(now, reading, &mut self.link);
         if heeded_marks && !self.pacer.heeds_marks() {
@@ -248,10 +278,15 @@ impl Controller {
             fate.granted.chunks = packets;
         }
         let ([of_all, of_flow], tolerated) = (self.policies(fate), self.tolerated_loss(fate));
-        self.window.on_loss(now, fate.granted, tolerated, of_all);
+        if self.window.on_loss(now, fate.granted, tolerated, of_all) {
+            self.overflowed_at = Some(now);
+            if !self.pacer.is_laxity_low {
+                self.pacer.bottleneck.end_startup();
+            }
+        }
         self.windows
             .entry(fate.flow)
-            .and_modify(|window| window.on_loss(now, fate.granted, tolerated, of_flow));
+            .and_modify(|window| _ = window.on_loss(now, fate.granted, tolerated, of_flow));
     }
 
     fn tolerated_loss(&self, fate: Fate) -> f64 {

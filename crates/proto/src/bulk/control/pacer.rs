@@ -9,7 +9,6 @@ use super::host_link::HostLink;
 use crate::MAX_BATCH_BYTES;
 use crate::bulk::fairness::{FAIRNESS_AFTER, RUN_CHUNKS};
 use crate::bulk::shaper::Shaper;
-use crate::config::Config;
 use crate::units::{Rate, Time};
 
 /// An interval lasts at least a round trip, this long, and until so many grants are answered. Startup cannot wait for
@@ -105,10 +104,11 @@ struct Interval {
 }
 
 impl Pacer {
-    pub fn new(config: &Config) -> Self {
+    /// `known` is the most that the host's own link carries.
+    pub fn new(known: Option<Rate>, packet_bytes: usize) -> Self {
         Self {
-            packet_bytes: config.mtu,
-            bottleneck: Bottleneck::new(config.goodput(), config.mtu),
+            packet_bytes,
+            bottleneck: Bottleneck::new(known, packet_bytes),
             interval: None,
             unqueued: None,
             base: Duration::ZERO,
@@ -122,6 +122,11 @@ impl Pacer {
             spares_queue: false,
             timetable: Shaper::default(),
         }
+    }
+
+    /// A pacer for the same link that has learned nothing.
+    pub fn sibling(&self) -> Self {
+        Self::new(self.bottleneck.known(), self.packet_bytes)
     }
 
     /// Takes what a plan for so many `messages` has found. A host stays CPU-limited although it is then less late.
@@ -321,6 +326,12 @@ impl Pacer {
         } else if self.heeds_marks() || 2 * marked_bytes < bytes {
             self.marked_intervals = 0;
         }
+    }
+
+    /// Until an interval has been measured, the cap is again that of a new endpoint.
+    pub fn restart(&mut self) {
+        (self.unqueued, self.interval) = (None, None);
+        self.bottleneck.forget_delay();
     }
 
     /// No message is left, so the time until the next belongs to no interval. One that has seen nothing but brief

@@ -102,12 +102,10 @@ impl Window {
         }
     }
 
-    /// Takes chunks that are lost. They cut the window if the loss rate is then over what is `tolerated`.
-    pub fn on_loss(&mut self, now: Time, granted: Granted, tolerated: f64, policy: Policy) {
+    /// Takes chunks that are lost. They cut the window if the loss rate is then over what is `tolerated`. Returns whether they did.
+    pub fn on_loss(&mut self, now: Time, granted: Granted, tolerated: f64, policy: Policy) -> bool {
         self.count(granted.chunks, granted.chunks);
-        if self.loss() > tolerated {
-            self.cut(now, granted.issued, policy.decrease, policy.least_bytes);
-        }
+        self.loss() > tolerated && self.cut(now, granted.issued, policy.decrease, policy.least_bytes)
     }
 
     /// Takes `chunks` that had been taken for lost.
@@ -120,12 +118,14 @@ impl Window {
         self.recent = (self.recent.0 / parts + lost, self.recent.1 / parts + chunks);
     }
 
-    /// Cuts from what was in use, so that the cut is felt.
-    fn cut(&mut self, now: Time, issued: Time, factor: f64, least_bytes: usize) {
-        if Some(issued) >= self.cut_at {
+    /// Cuts from what was in use, so that the cut is felt. Returns whether there was one.
+    fn cut(&mut self, now: Time, issued: Time, factor: f64, least_bytes: usize) -> bool {
+        let is_news = Some(issued) >= self.cut_at;
+        if is_news {
             let used = self.bytes.min(self.used_bytes as f64);
             (self.bytes, self.cut_at) = ((used * factor).max(self.bytes.min(least_bytes as f64)), Some(now));
         }
+        is_news
     }
 }
 
