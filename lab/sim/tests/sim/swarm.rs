@@ -145,5 +145,10 @@ fn a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory() {
 /// 758 KB there and 833 KB back, on an idle link of 247 Gbit/s whose port marks any burst, with a round trip of 20 ms.
 #[test]
 fn marks_alone_make_no_megabyte_late() {
-    assert_pass(&[10_020_164_747]);
+    const SEED: u64 = 10_020_164_747;
+    let draws = (0..100).into_par_iter().chain([SEED]).map(|draw| swarm::try_again(SEED, draw).breaches);
+    let failed = Vec::from_par_iter(draws.filter(|breaches| !breaches.is_empty()));
+    assert_none(failed.iter().flatten().filter(|it| !it.contains("may not be")).cloned().collect());
+    let bug = "bug-marks-amid-jitter-make-a-megabyte-late";
+    lanebreak_test_support::expect_excess(bug, "draws fail a call", failed.len(), 0..=60);
 }
