@@ -31,6 +31,10 @@ These are mean drops of 356,000 simulated chunks, on four to eight seeds. The la
 
 The first guess, that the windows tolerate too much loss, was thus the costly one: what yields to other pullers yields to TCP too.
 
+On real processes and four shared cores, three runs of each build in turn dropped 2.66, 0.12 and 0.06% before, and 0.08, 0.09 and 0.28% after. Other work on those cores varies that figure more than the fix does, so these prove little.
+
+On 230 held-out ordinary loads (`lanebreak scoreboard --lane bulk --quick --held-out`), one load fails calls, as at 44806875: 2 calls, for 1. None is unknown or stalls. The 13 rare ones fail none, for 693. That includes every other change since.
+
 ## Test
 
     cargo test -p lanebreak-sim --test sim -- pullers_do_not_begin drop_no_more_than_tcp
