@@ -83,6 +83,39 @@ fn a_backlog_at_a_full_link_is_no_crowd() {
     assert_eq!((failed(&mut network, calls), held(&network, 1) + held(&network, 2)), (0, 0));
 }
 
+/// The pushes are sixteen times what the server takes.
+#[test]
+fn a_server_that_is_far_behind_lets_no_more_in_than_it_can_finish() {
+    let (mut network, large) = (late_server(false), payload(100_000));
+    network.hosts[0].socket_wait = 10 * MS;
+    network.script = Box::new(|packet| if packet.to == address(0) { vec![10 * MS] } else { on_time() });
+    network.echo(1, 0, 10);
+    for _ in 0..200 {
+        (0..20).for_each(|_| _ = push(&mut network, 1, &large, MAX_TIMEOUT));
+        pass(&mut network, MS);
+    }
+    let let_in = 4_000 - held(&network, 1);
+    assert!(let_in < 1_000, "{let_in} were let in");
+    network.assert_nothing_is_left();
+}
+
+/// Rule A4. The caller's threads always wake a millisecond late, and its push gets no grant.
+#[test]
+fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() {
+    let mut network = late_server(false);
+    network.echo(1, 0, 10);
+    network.hosts[0].frozen = true;
+    let (deadline, mut wakings) = (network.now + MAX_TIMEOUT, 0);
+    push(&mut network, 1, &payload(100_000), MAX_TIMEOUT);
+    network.run(Duration::ZERO);
+    while let Some(due) = network.hosts[1].bulk.poll_timeout() {
+        (network.now, wakings) = (due + MS, wakings + 1);
+        network.hosts[1].bulk.handle_timeout(network.now);
+    }
+    assert!(wakings < 50, "it woke {wakings} times");
+    assert!((deadline..deadline + 15 * MS).contains(&network.now));
+}
+
 /// All the echoes that host 0 has sent in its first session.
 fn echoes(network: &Network) -> Vec<Echo> {
     let of_kind = |kind| network.sent.iter().map(|packet| &packet.bytes).filter(move |it| it[0] == kind);

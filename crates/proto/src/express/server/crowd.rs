@@ -14,6 +14,8 @@ const LONG_WAIT: Duration = Duration::from_millis(100);
 const FEW_REQUESTS: usize = 256;
 /// A host is behind if heads lie in its socket for this long on average, as in rule B5.
 const BEHIND_AFTER: Duration = Duration::from_micros(500);
+/// A host that is a scheduler's tick behind cannot wait to see if a crowd stands. It would by then have more than it can finish.
+const FAR_BEHIND_AFTER: Duration = Duration::from_millis(4);
 /// The average goes back about so many heads.
 const MEMORY_HEADS: u32 = 64;
 /// A crowd that returns within this time of one that has stood is no new burst. All callers then yield to it at once, or those
@@ -68,6 +70,7 @@ impl Crowd {
     pub fn stands(&self, now: Time) -> bool {
         self.is_crowded()
             && (now >= self.clear_at + CROWD_STANDS_AFTER
+                || self.socket_wait > FAR_BEHIND_AFTER
                 || self.stood_at.is_some_and(|at| now < at + RETURNS_WITHIN))
     }
 
