@@ -99,6 +99,24 @@ fn a_server_that_is_far_behind_lets_no_more_in_than_it_can_finish() {
     network.assert_nothing_is_left();
 }
 
+/// The pushes are four times what the server takes.
+#[test]
+fn in_a_lasting_overload_pushes_arrive_with_time_to_spare() {
+    let (mut network, large, mut spare) = (late_server(false), payload(100_000), Vec::new());
+    for tick in 0..450 {
+        (0..50).for_each(|_| _ = push(&mut network, 1, &large, MAX_TIMEOUT));
+        network.run(10 * MS);
+        if tick >= 300 {
+            spare.extend(network.executed.iter().map(|(_, request)| request.deadline - network.now));
+        }
+        pass(&mut network, Duration::ZERO);
+    }
+    // The link has time for 1,750.
+    assert!(spare.len() > 1_500, "{} arrived", spare.len());
+    assert!(spare.iter().min() > Some(&(500 * MS)), "one had {:?} left", spare.iter().min());
+    network.assert_nothing_is_left();
+}
+
 /// Rule A4. The caller's threads always wake a millisecond late, and its push gets no grant.
 #[test]
 fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() {

@@ -36,6 +36,8 @@ const SENIORITY: f32 = 0.75;
 /// A push that its server has whole so soon has passed any crowd, unless so many of its kind are out that they are one.
 const PROMPT: Duration = Duration::from_millis(50);
 const FEW_PUSHES: usize = 256;
+/// An overload lasts while pushes are shed at least this often.
+const OVERLOAD_LASTS: Duration = Duration::from_millis(100);
 /// So many methods are remembered.
 const METHODS: usize = 16;
 /// The order in which a call passes the windows.
@@ -78,8 +80,12 @@ struct Window {
     out: usize,
     /// `None` unless a crowd has stood since the queue was last empty.
     limit: Option<usize>,
-    /// A call that ends while it is here is removed only when it gets to the front.
-    queue: VecDeque<CallHandle>,
+    /// How many have been out, and are no longer.
+    done: usize,
+    /// Each call, with what `done` was when it came. One that ends while it is here is removed only when its turn comes.
+    queue: VecDeque<(CallHandle, usize)>,
+    /// Until when an overload counts as lasting, and how many pushes were done in all the time that one could wait.
+    overload: (Time, usize),
     /// What the latest echo of a push has said. A server tells only of a crowd that stands.
     server_is_crowded: bool,
     /// When the receiver was last seen without a crowd.
@@ -89,6 +95,16 @@ struct Window {
     /// The part of its time that the latest push to leave had waited, and what such waits have earned towards keeping a place.
     waited: f32,
     earned: f32,
+}
+
+impl Window {
+    /// The call whose turn it is. In a lasting overload that is the oldest of the latest calls that can all have a turn. If the
+    /// very oldest went, each would leave with its last moments, and any delay at the server would waste them all.
+    fn take_next(&mut self, now: Time) -> Option<CallHandle> {
+        let (until, turns) = self.overload;
+        let passed = if now < until { self.queue.len().saturating_sub(turns.max(1)) } else { 0 };
+        self.queue.remove(passed).map(|(call, _)| call)
+    }
 }
 
 /// The least limit of a window whose calls are `served` by their handlers in so long.
@@ -112,7 +128,7 @@ impl Backpressure {
 
     /// The pulls and then the pushes that wait for a peer, each oldest first.
     pub fn queued(&self, peer: PeerKey) -> impl DoubleEndedIterator<Item = CallHandle> {
-        self.windows.range(windows_of(peer)).flat_map(|(_, window)| &window.queue).copied()
+        self.windows.range(windows_of(peer)).flat_map(|(_, window)| &window.queue).map(|&(call, _)| call)
     }
 
     /// Takes a peer's echo for a push.
@@ -196,7 +212,7 @@ impl<T> Caller<T> {
         }
         let waits = !window.queue.is_empty() || window.limit.is_some_and(|limit| window.out >= limit);
         if waits {
-            window.queue.push_back(handle);
+            window.queue.push_back((handle, window.done));
             *match leg {
                 Leg::Request => &mut shared.counters.pushes_held,
                 Leg::Response => &mut shared.counters.pulls_held,
@@ -241,7 +257,7 @@ impl<T> Caller<T> {
         for kind in kinds.into_iter().flatten() {
             let is_crowded = self.is_crowded((peer, kind));
             let Some(window) = self.backpressure.windows.get_mut(&(peer, kind)) else { continue };
-            window.out -= 1;
+            (window.out, window.done) = (window.out - 1, window.done + 1);
             let is_crowded = is_crowded && !(was_prompt && window.out < FEW_PUSHES);
             let timing = timing();
             let least = least_window(kind.leg(), timing.served);
@@ -276,16 +292,25 @@ impl<T> Caller<T> {
             self.backpressure.windows.get_mut(&key).filter(|window| has_room(window, parts))
         {
             parts = usize::MAX;
-            let Some(handle) = window.queue.pop_front() else {
+            let Some(&(oldest, done_before)) = window.queue.front() else {
                 if window.out == 0 {
                     self.backpressure.windows.remove(&key);
                 }
                 return;
             };
-            let Some(call) = self.calls.get_mut(handle) else { continue };
-            if call.deadline - now < (2 * (now - window.left_at)).min(call.timeout() / 3) {
-                self.end(handle, Err(SHED), shared);
-            } else {
+            let needed = 2 * (now - window.left_at);
+            let Some(call) = self.calls.get(oldest) else {
+                window.queue.pop_front();
+                continue;
+            };
+            if call.deadline - now < needed.min(call.timeout() / 3) {
+                if kind != Kind::Pull {
+                    window.overload = (now + OVERLOAD_LASTS, window.done - done_before);
+                }
+                self.end(oldest, Err(SHED), shared);
+            } else if let Some(handle) = window.take_next(now)
+                && let Some(call) = self.calls.get_mut(handle)
+            {
                 (window.out, call.counts_as[kind.leg() as usize]) = (window.out + 1, Some(kind));
                 if kind != Kind::Pull {
                     window.waited = 1.0 - (call.deadline - now).div_duration_f32(call.timeout()).min(1.0);
