@@ -117,6 +117,19 @@ fn in_a_lasting_overload_pushes_arrive_with_time_to_spare() {
     network.assert_nothing_is_left();
 }
 
+/// Rule D1. The caller does not run in the last 50 ms.
+#[test]
+fn pushes_that_a_crowded_server_has_no_time_for_end_not_executed_at_a_late_caller() {
+    let (mut network, large) = (late_server(false), payload(100_000));
+    let calls = Vec::from_iter((0..3_000).map(|_| push(&mut network, 1, &large, MAX_TIMEOUT)));
+    (0..37).for_each(|_| pass(&mut network, 50 * MS));
+    network.now = network.now + 50 * MS;
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    assert!(failures.len() > 500, "CONTROL: it is no overload");
+    assert_eq!(failures.iter().filter(|it| it.outcome() != Outcome::NotExecuted).count(), 0);
+    network.assert_nothing_is_left();
+}
+
 /// Rule A4. The caller's threads always wake a millisecond late, and its push gets no grant.
 #[test]
 fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() {

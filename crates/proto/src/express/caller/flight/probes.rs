@@ -26,6 +26,8 @@ const RARE_REQUEST_POLL_WITHIN: Duration = Duration::from_millis(200);
 const REOPEN_PARTS: u32 = 4;
 /// An unfinished request is withdrawn when one part in this many of its time is left.
 const LAST_CHANCE_PARTS: u32 = 128;
+/// The same at a crowded server. Threads that lack cores would miss so brief a chance.
+const CROWDED_LAST_CHANCE_PARTS: u32 = 16;
 
 impl Flight {
     /// When the next probe falls due, if nothing is heard from now on.
@@ -167,6 +169,7 @@ impl Flight {
         if !self.sending || self.cancelled.is_some() {
             return Time::NEVER;
         }
-        self.deadline - (self.deadline - self.issued) / LAST_CHANCE_PARTS
+        let parts = if self.has_met_crowd { CROWDED_LAST_CHANCE_PARTS } else { LAST_CHANCE_PARTS };
+        self.deadline - (self.deadline - self.issued) / parts
     }
 }
