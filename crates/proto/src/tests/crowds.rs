@@ -130,7 +130,7 @@ fn pushes_that_a_crowded_server_has_no_time_for_end_not_executed_at_a_late_calle
     network.assert_nothing_is_left();
 }
 
-/// Rule A4. The caller's threads always wake a millisecond late, and its push gets no grant.
+/// Rule A4. The caller's threads always wake 5 ms late, and its push gets no grant.
 #[test]
 fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() {
     let mut network = late_server(false);
@@ -140,11 +140,11 @@ fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() 
     push(&mut network, 1, &payload(100_000), MAX_TIMEOUT);
     network.run(Duration::ZERO);
     while let Some(due) = network.hosts[1].bulk.poll_timeout() {
-        (network.now, wakings) = (due + MS, wakings + 1);
+        (network.now, wakings) = (due + 5 * MS, wakings + 1);
         network.hosts[1].bulk.handle_timeout(network.now);
     }
     assert!(wakings < 50, "it woke {wakings} times");
-    assert!((deadline..deadline + 15 * MS).contains(&network.now));
+    assert!((deadline..deadline + 20 * MS).contains(&network.now));
 }
 
 /// All the echoes that host 0 has sent in its first session.
