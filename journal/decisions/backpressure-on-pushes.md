@@ -46,11 +46,41 @@ Calls that finished, in one run each on a machine that others kept busy. The fir
 In the last three, another caller's 1,000 short calls to that server all succeeded. On that busier machine, the first, third and fourth versions finished 2,372, 2,455 and 1,503 of 20,000, and left 346, 1,327 and 1,766 unknown.
 So it is the machine that differs most between the rows, but the later changes may cost something too.
 
-**A host that carries only a few hundred a second still collapses in part.** Probably what gets in during the first 150 ms is then more than it can finish in time.
+## What still collapsed, and four more changes
+
+At 8 Gbit/s the server finished under 60 pushes a second while the load lasted, and 900 a second once it had stopped. Its two bulk threads were always runnable, and got 1.2 s of the 12.
+The callers' threads woke 120,000 times, at about 80 us each on that busy virtual machine. The kernel shares cores by thread, so the server gets what twenty callers leave.
+
+| Change | Why | By itself, at 8 Gbit/s |
+|---|---|---|
+| A crowd stands at once if heads wait over 4 ms | More got in during the 150 ms than could be finished | Of 40,000, 6,048 and 5,859 finished, for 3,845 and 5,091. One each was unknown, for 977 and 112 |
+| A sender that lacks a core does not wake for its plans | Each of forty threads woke every 10 ms, with no grant to order | A draft, which spaced all plans by 50 ms, finished 8,436 and 7,424 in those runs |
+| In a lasting overload newer pushes leave first | The oldest had only their last moments, so one delay wasted all that were out | With the two above, in six runs at three rates: no call made after the first half second was unknown, for 383. No more finished |
+| A push at a crowded server is withdrawn in the last 16th of its time | Late threads missed the last 15 ms, and the outcome was unknown | With the three above: none unknown in six runs, for 689 |
+
+All four together, for 5 s, in turn with 8d487d07 and plain TCP. The machine was very busy, and like runs differed by a third.
+
+| Gbit/s | Calls | Finished at 8d487d07 | With them | Unknown at 8d487d07 | With them | TCP's slowest call |
+|---|---|---|---|---|---|---|
+| 2 | 12,500 | 5,687 | 9,950 | 181 | 0 | 0.04 s |
+| 4 | 25,000 | 7,214 | 7,842 | 4 | 0 | 0.8 s |
+| 8 | 50,000 | 4,281 | 6,766 | 1,596 | 0 | 4.5 s |
+
+So twice and four times the load finish 79% and 68% as many, **which misses the aim of 85%.** The callers share the server's cores, and merely making the calls took 3.4, 4.0 and 5.3 s of them. Over TCP that took 3.1 to 4.7 s.
+
+Tried, and not kept:
+
+| | Result |
+|---|---|
+| A sender rests its plans once it is 500 us late | As many finished or more: 10,136, 9,767 and 8,725. But it acts on hosts that have cores to spare, and a simulated load of another open bug then passed its ceiling. Over eight seeds that load varies as much without it |
+| It rests only while each plan is 4 ms late | It woke nearly as often as before |
+| A crowd from 64 requests, and least windows of 2 or 3 | Within the noise |
+| Fewer polls; no room for pushes that have waited; a first window of 16 or 64 | Each within the noise. A first window would also hold back every burst |
 
 ## Cost
 
-A push that is held back gets no byte, and leaves by age rather than shortest first. In that simulated load the slowest call takes 1.4 s, most of it unsent, which is part of [an open bug](../bugs/open/bug-pages-wait-at-a-caller-that-is-behind.md).
+A push that is held back gets no byte, and leaves by age [among those of its kind](../bugs/fixed/bug-a-crowd-of-pushes-shut-out-smaller-requests.md). The end of a burst may be held back too, if its beginning has left the server 4 ms behind.
+In a crowd a push loses the last 16th of its time. In that simulated load the slowest call takes 1.4 s, most of it unsent, which is part of [an open bug](../bugs/open/bug-pages-wait-at-a-caller-that-is-behind.md).
 A step with such a push may be shed in part. The main job has 50 long messages, and so is never crowded. It was not timed again.
 
 ## Callers of 44806875

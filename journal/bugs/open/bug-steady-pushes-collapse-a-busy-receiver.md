@@ -4,7 +4,7 @@ Found as: pages-4
 
 Kind: Calls that fail though their load fits
 
-Users see: Hosts that are short of cores can fail most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, nine calls in ten failed when last measured, where TCP failed none. Cores that a hypervisor or other programs take away do the same.
+Users see: Hosts that are short of cores can refuse most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, six calls in ten failed when last measured, where TCP failed one of 27,000. Cores that a hypervisor or other programs take away do the same.
 
 ## How it showed
 
@@ -37,7 +37,8 @@ In a trace the rate stayed at 2 Gbit/s while 17,000 messages gathered, and the e
 | | What it did |
 |---|---|
 | The fixes for [the backlog of pages](../fixed/bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md) | Kept. The simulated run fails no call. [The whole scenario on 32 idle cores](#after-the-profile-of-the-backlog-of-pages) fails none on plain hosts, and some in about one tuned run of eight |
-| [Backpressure on pushes](../../decisions/backpressure-on-pushes.md) | Kept. Of record-4's 50,000 calls, 13,842 finished for 22, and nearly all others were not executed. On a busier machine only 1,981 did, and 2,411 ended unknown. TCP finishes all. `starve` on four cores was not measured again |
+| [Backpressure on pushes](../../decisions/backpressure-on-pushes.md) | Kept. Of record-4's 50,000 calls, 13,842 finished for 22, and nearly all others were not executed. On a busier machine only 1,981 did, and 2,411 ended unknown. TCP finishes all. |
+| [Four more changes to it](../../decisions/backpressure-on-pushes.md#what-still-collapsed-and-four-more-changes) | Kept. Of record-4's calls none ended unknown, and four times the load finished 68% as many. [`starve` on four cores](#on-four-cores-with-backpressure) gained a fifth |
 | [Ignoring marks while the link has room](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room) | Undone, since [it fails loads that had passed](#review-of-that-attempt) |
 | [A narrower rule](#review-of-that-attempt), by which only the ceiling ignores them | Not kept, since it showed no gain on real cores |
 
@@ -121,3 +122,18 @@ So the narrower rule was not kept either. Of 875 simulated loads none gained err
 ## Review of the backpressure
 
 An independent review found three loads whose calls it failed, and that had failed none before: [two beside a crowd](../fixed/bug-a-crowd-of-pushes-shut-out-smaller-requests.md), and [one at a full link](../fixed/bug-a-backlog-at-a-full-link-was-taken-for-a-crowd.md).
+
+## On four cores, with backpressure
+
+    taskset -c 0-3 unshare -Ur lanebreak figures starve-plain --quick --scale 1 --runs 3 --against OLD/lanebreak
+
+| Three runs, while a hypervisor took 3 to 9% | Failed, of about 27,300 | Gbit/s |
+|---|---|---|
+| 8d487d07 | 18,569 to 18,924 | 1.9 to 2.0 |
+| With the four changes, and plans that rest from 500 us | 16,343 to 17,850 | 2.3 to 2.5 |
+| `tcp-dscp` | 1 | 8.4 to 8.6 |
+
+At 0.3 and 0.5 of that load it carried 1.5 and 1.6 Gbit/s, though the hypervisor then took 12 to 14%. So more load no longer finishes less. What is left is that a push costs more than over TCP.
+
+The profile is flat. Bulk threads had 44% of the samples, and the kernel 57%. The dearest functions were the kernel's `finish_task_switch` (8%) and its unlocking (8%), and the cipher took 4%.
+In record-4 a push that finishes costs about 20 switches of threads, and 3 over TCP. Six of those are of the server's workers. Only cheaper pushes can close that gap.

@@ -110,7 +110,7 @@ fn steady_pushes_beside_a_long_one_fail_no_call() {
     let history = lanebreak_workload::History::read(&folders.out(), &workload).unwrap();
     let report = lanebreak_workload::Report::new(&workload, &history).to_string();
     assert!(report.contains("Whole kept") && report.contains("Once kept"), "{report}");
-    // How many fail depends on the machine, and is nine in ten on a calm one.
+    // How many fail depends on the machine, and was six in ten on a busy one.
     let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
     let limits = 0..=history.calls.len() - 1;
     lanebreak_test_support::expect_excess(
