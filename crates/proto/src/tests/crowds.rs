@@ -83,6 +83,29 @@ fn a_backlog_at_a_full_link_is_no_crowd() {
     assert_eq!((failed(&mut network, calls), held(&network, 1) + held(&network, 2)), (0, 0));
 }
 
+#[test]
+fn a_burst_of_pushes_holds_back_no_request_that_is_a_third_as_long() {
+    let (mut network, large, small) = (late_server(false), payload(60_000), payload(20_000));
+    let mut calls = Vec::from_iter((0..1_700).map(|_| push(&mut network, 1, &large, 1_000 * MS)));
+    for _ in 0..50 {
+        pass(&mut network, 20 * MS);
+        calls.push(push(&mut network, 1, &small, 520 * MS));
+    }
+    assert_eq!((failed(&mut network, calls), held(&network, 1)), (0, 0));
+    network.assert_nothing_is_left();
+}
+
+/// The pushes are three times what the link carries.
+#[test]
+fn many_thousands_of_requests_are_a_crowd_even_at_a_full_link() {
+    let (mut network, page) = (late_server(true), payload(20_000));
+    for _ in 0..80 {
+        (0..180).for_each(|_| _ = push(&mut network, 1, &page, MAX_TIMEOUT));
+        pass(&mut network, 10 * MS);
+    }
+    assert!(held(&network, 1) > 5_000, "{} were held back", held(&network, 1));
+}
+
 /// The pushes are sixteen times what the server takes.
 #[test]
 fn a_server_that_is_far_behind_lets_no_more_in_than_it_can_finish() {

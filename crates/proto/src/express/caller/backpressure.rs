@@ -38,6 +38,11 @@ const PROMPT: Duration = Duration::from_millis(50);
 const FEW_PUSHES: usize = 256;
 /// An overload lasts while pushes are shed at least this often.
 const OVERLOAD_LASTS: Duration = Duration::from_millis(100);
+/// A push passes a window if its length or its timeout is under this part of the usual one there, but at most so many windows.
+const PASSES_UNDER: f32 = 0.875;
+const MOST_PASSES: u8 = 2;
+/// What is usual goes back about so many pushes.
+const USUAL_PUSHES: f32 = 16.0;
 /// So many methods are remembered.
 const METHODS: usize = 16;
 /// The order in which a call passes the windows.
@@ -57,13 +62,14 @@ type WindowKey = (PeerKey, Kind);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
     Pull,
-    /// Requests whose lengths have the same logarithm to base 4, and their timeouts to base 2.
-    Push(u8, u8),
+    /// Requests whose lengths have the same logarithm to base 4, and their timeouts to base 2, and that have passed so many
+    /// windows of such requests.
+    Push(u8, u8, u8),
 }
 
 impl Kind {
-    fn of_push(bytes: usize, timeout: Duration) -> Self {
-        Self::Push(bytes.ilog(4) as u8, timeout.as_millis().max(1).ilog2() as u8)
+    fn of_push(bytes: usize, timeout: Duration, passes: u8) -> Self {
+        Self::Push(bytes.ilog(4) as u8, timeout.as_millis().max(1).ilog2() as u8, passes)
     }
 
     fn leg(self) -> Leg {
@@ -71,8 +77,13 @@ impl Kind {
     }
 }
 
+/// What a server orders requests by.
+fn measures(bytes: usize, timeout: Duration) -> [f32; 2] {
+    [bytes as f32, timeout.as_secs_f32()]
+}
+
 fn windows_of(peer: PeerKey) -> RangeInclusive<WindowKey> {
-    (peer, Kind::Pull)..=(peer, Kind::Push(u8::MAX, u8::MAX))
+    (peer, Kind::Pull)..=(peer, Kind::Push(u8::MAX, u8::MAX, MOST_PASSES))
 }
 
 #[derive(Default)]
@@ -80,6 +91,8 @@ struct Window {
     out: usize,
     /// `None` unless a crowd has stood since the queue was last empty.
     limit: Option<usize>,
+    /// The mean length and timeout of its latest pushes.
+    usual: [f32; 2],
     /// How many have been out, and are no longer.
     done: usize,
     /// Each call, with what `done` was when it came. One that ends while it is here is removed only when its turn comes.
@@ -136,6 +149,16 @@ impl Backpressure {
         self.windows.entry((peer, kind)).and_modify(|it| it.server_is_crowded = echo.is_crowded);
     }
 
+    fn kind_of_push(&self, peer: PeerKey, bytes: usize, timeout: Duration) -> Kind {
+        let passes = |window: &Window| {
+            std::iter::zip(measures(bytes, timeout), window.usual)
+                .any(|(own, usual)| own < PASSES_UNDER * usual)
+        };
+        let kind = |passes| Kind::of_push(bytes, timeout, passes);
+        let stops = |&kind: &Kind| !self.windows.get(&(peer, kind)).is_some_and(passes);
+        (0..MOST_PASSES).map(kind).find(stops).unwrap_or(kind(MOST_PASSES))
+    }
+
     /// It goes by a call's buffer, or else by its method. One short response counts for more than any number of long ones,
     /// since short calls must not wait behind pages.
     fn is_pull(&self, now: Time, call: &NewCall, config: &Config) -> bool {
@@ -186,7 +209,7 @@ impl<T> Caller<T> {
         match leg {
             _ if call.counts_as[leg as usize].is_some() || call.slot.is_held() => None,
             Leg::Request => (self.session_with(call.peer)?.channel.theirs.head_bytes(bytes) < bytes)
-                .then(|| Kind::of_push(bytes, *timeout)),
+                .then(|| self.backpressure.kind_of_push(call.peer, bytes, *timeout)),
             Leg::Response => self.backpressure.is_pull(now, request, &shared.config).then_some(Kind::Pull),
         }
     }
@@ -204,6 +227,11 @@ impl<T> Caller<T> {
         let is_crowded = self.is_crowded(key);
         let new = || Window { uncrowded_at: now, left_at: now, ..Window::default() };
         let window = self.backpressure.windows.entry(key).or_insert_with(new);
+        if let Stage::Unsent(Unsent { request: Some(request), timeout, .. }) = &self.calls[handle].stage {
+            for (usual, own) in window.usual.iter_mut().zip(measures(request.body.len(), *timeout)) {
+                *usual += (own - *usual) / USUAL_PUSHES;
+            }
+        }
         if !is_crowded {
             window.uncrowded_at = now;
             window.limit.take_if(|&mut limit| limit > 2 * window.out && window.queue.is_empty());

@@ -1,7 +1,7 @@
 //! Policy: whether a server has more long requests than cores for them, so that callers should hold theirs back (rule R8).
 //!
 //! A request that waits for the link is harmless. One that waits for a core takes the time, in polls, plans and fairness
-//! grants, that the others need. So a crowd is a long queue at a host that is behind, and whose link is not full.
+//! grants, that the others need. So a crowd is a long queue at a host that is behind, unless its full link explains that.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use crate::units::Time;
 const LONG_WAIT: Duration = Duration::from_millis(100);
 /// So few cost little, however long they wait.
 const FEW_REQUESTS: usize = 256;
+/// So many are a crowd even at a full link.
+const MANY_REQUESTS: usize = 2_500;
 /// A host is behind if heads lie in its socket for this long on average, as in rule B5.
 const BEHIND_AFTER: Duration = Duration::from_micros(500);
 /// A host that is a scheduler's tick behind cannot wait to see if a crowd stands. It would by then have more than it can finish.
@@ -77,6 +79,6 @@ impl Crowd {
     fn is_crowded(&self) -> bool {
         self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
             && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
-            && !self.is_link_full
+            && (!self.is_link_full || self.waiting > MANY_REQUESTS)
     }
 }
