@@ -14,6 +14,8 @@ const LONG_WAIT: Duration = Duration::from_millis(100);
 const FEW_REQUESTS: usize = 256;
 /// So many are a crowd even at a full link.
 const MANY_REQUESTS: usize = 2_500;
+/// A link that brings so many within a `LONG_WAIT` would soon have that many waiting.
+const MANY_RECEIVED: usize = 400;
 /// A host is behind if heads lie in its socket for this long on average, as in rule B5.
 const BEHIND_AFTER: Duration = Duration::from_micros(500);
 /// A host that is a scheduler's tick behind cannot wait to see if a crowd stands. It would by then have more than it can finish.
@@ -35,8 +37,6 @@ pub(super) struct Crowd {
     /// The scheduler has found the host behind since the queue was last nearly empty.
     lacks_cores: bool,
     is_link_full: bool,
-    /// There have been too many even for that, and a crowd has kept returning since.
-    has_had_many: bool,
     /// When a request last came while there was no crowd, and when one last met a crowd that stood.
     clear_at: Time,
     stood_at: Option<Time>,
@@ -47,7 +47,6 @@ impl Crowd {
     pub fn enter(&mut self, now: Time, waited: Duration, flows: &Flows) {
         self.is_link_full = flows.is_link_full();
         self.waiting += 1;
-        self.has_had_many = self.waiting > MANY_REQUESTS || self.has_had_many && self.has_just_stood(now);
         self.socket_wait = (self.socket_wait * (MEMORY_HEADS - 1) + waited) / MEMORY_HEADS;
         self.lacks_cores = (self.lacks_cores || flows.is_crowded()) && self.waiting > FEW_REQUESTS;
         if self.stands(now) {
@@ -76,16 +75,13 @@ impl Crowd {
         self.is_crowded()
             && (now >= self.clear_at + CROWD_STANDS_AFTER
                 || self.socket_wait > FAR_BEHIND_AFTER
-                || self.has_just_stood(now))
-    }
-
-    fn has_just_stood(&self, now: Time) -> bool {
-        self.stood_at.is_some_and(|at| now < at + RETURNS_WITHIN)
+                || self.stood_at.is_some_and(|at| now < at + RETURNS_WITHIN))
     }
 
     fn is_crowded(&self) -> bool {
-        self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
+        let received = self.received[0].max(self.received[1]);
+        self.waiting > received.max(FEW_REQUESTS)
             && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
-            && (!self.is_link_full || self.has_had_many)
+            && (!self.is_link_full || self.waiting > MANY_REQUESTS || received > MANY_RECEIVED)
     }
 }
