@@ -26,4 +26,4 @@ It failed without the fix:
 
 ## Cost
 
-None was seen.
+It made [another bug](bug-a-full-link-let-any-number-of-pushes-in.md), so it now applies only to a backlog of up to 2,500 requests that are long for their link.

@@ -1,6 +1,6 @@
 # A crowd of pushes shut out its caller's smaller requests
 
-Found as: an independent review, pushes-1 and pushes-3
+Found as: an independent review, pushes-1, pushes-3 and lanes-3
 
 ## How it showed
 
@@ -22,12 +22,15 @@ All of a peer's pushes waited in one queue, by age. A server takes shorter and m
 Each kind of push has a window of its own, by its length and its timeout. A push that arrives within 50 ms has passed the crowd, so its window grows, while under 256 are out.
 Without that bound, prompt pushes overfilled their session, and `thirty_bursts_of_long_requests_that_run_into_each_other_are_served` failed 24,232 calls.
 
+That left requests of one kind in one queue (lanes-3): beside 1,500 pushes of 60 KB, 9 to 16 of 50 requests of 20 KB failed.
+So a push that is an eighth shorter or more urgent than is usual in its window goes on to another. None then failed in three runs, nor in three beside a lasting overload.
+
 ## Test
 
-Both failed without the fix:
+All three failed without the fix:
 
-    cargo test -p lanebreak-proto --lib -- holds_back_no_shorter fails_none_of_its_shorter
+    cargo test -p lanebreak-proto --lib -- holds_back_no_shorter fails_none_of_its_shorter a_third_as_long
 
 ## Cost
 
-A caller with many kinds of push has a least window for each. Requests within a factor of four in length may still share a queue.
+A caller with many kinds of push has a least window for each. A push passes at most two windows, so it can still wait if three floods have longer requests of its kind.

@@ -4,7 +4,7 @@ Found as: pages-4
 
 Kind: Calls that fail though their load fits
 
-Users see: Hosts that are short of cores can refuse most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, six calls in ten failed when last measured, where TCP failed one of 27,000. Cores that a hypervisor or other programs take away do the same.
+Users see: Hosts that are short of cores can refuse most of a steady flood of long requests. With all 22 hosts of `starve` on four cores, six calls in ten failed when last measured, where TCP failed one of 27,000. Cores that a hypervisor or other programs take away do the same. When thousands of requests of 20 KB a second overload a link, up to 6% can end *unknown*.
 
 ## How it showed
 
