@@ -83,6 +83,93 @@ fn a_backlog_at_a_full_link_is_no_crowd() {
     assert_eq!((failed(&mut network, calls), held(&network, 1) + held(&network, 2)), (0, 0));
 }
 
+#[test]
+fn a_burst_of_pushes_holds_back_no_request_that_is_a_third_as_long() {
+    let (mut network, large, small) = (late_server(false), payload(60_000), payload(20_000));
+    let mut calls = Vec::from_iter((0..1_700).map(|_| push(&mut network, 1, &large, 1_000 * MS)));
+    for _ in 0..50 {
+        pass(&mut network, 20 * MS);
+        calls.push(push(&mut network, 1, &small, 520 * MS));
+    }
+    assert_eq!((failed(&mut network, calls), held(&network, 1)), (0, 0));
+    network.assert_nothing_is_left();
+}
+
+/// The pushes are three times what the link carries.
+#[test]
+fn many_thousands_of_requests_are_a_crowd_even_at_a_full_link() {
+    let (mut network, page) = (late_server(true), payload(20_000));
+    for _ in 0..80 {
+        (0..180).for_each(|_| _ = push(&mut network, 1, &page, MAX_TIMEOUT));
+        pass(&mut network, 10 * MS);
+    }
+    assert!(held(&network, 1) > 5_000, "{} were held back", held(&network, 1));
+}
+
+/// The pushes are sixteen times what the server takes.
+#[test]
+fn a_server_that_is_far_behind_lets_no_more_in_than_it_can_finish() {
+    let (mut network, large) = (late_server(false), payload(100_000));
+    network.hosts[0].socket_wait = 10 * MS;
+    network.script = Box::new(|packet| if packet.to == address(0) { vec![10 * MS] } else { on_time() });
+    network.echo(1, 0, 10);
+    for _ in 0..200 {
+        (0..20).for_each(|_| _ = push(&mut network, 1, &large, MAX_TIMEOUT));
+        pass(&mut network, MS);
+    }
+    let let_in = 4_000 - held(&network, 1);
+    assert!(let_in < 1_000, "{let_in} were let in");
+    network.assert_nothing_is_left();
+}
+
+/// The pushes are four times what the server takes.
+#[test]
+fn in_a_lasting_overload_pushes_arrive_with_time_to_spare() {
+    let (mut network, large, mut spare) = (late_server(false), payload(100_000), Vec::new());
+    for tick in 0..450 {
+        (0..50).for_each(|_| _ = push(&mut network, 1, &large, MAX_TIMEOUT));
+        network.run(10 * MS);
+        if tick >= 300 {
+            spare.extend(network.executed.iter().map(|(_, request)| request.deadline - network.now));
+        }
+        pass(&mut network, Duration::ZERO);
+    }
+    // The link has time for 1,750.
+    assert!(spare.len() > 1_500, "{} arrived", spare.len());
+    assert!(spare.iter().min() > Some(&(500 * MS)), "one had {:?} left", spare.iter().min());
+    network.assert_nothing_is_left();
+}
+
+/// Rule D1. The caller does not run in the last 50 ms.
+#[test]
+fn pushes_that_a_crowded_server_has_no_time_for_end_not_executed_at_a_late_caller() {
+    let (mut network, large) = (late_server(false), payload(100_000));
+    let calls = Vec::from_iter((0..3_000).map(|_| push(&mut network, 1, &large, MAX_TIMEOUT)));
+    (0..37).for_each(|_| pass(&mut network, 50 * MS));
+    network.now = network.now + 50 * MS;
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    assert!(failures.len() > 500, "CONTROL: it is no overload");
+    assert_eq!(failures.iter().filter(|it| it.outcome() != Outcome::NotExecuted).count(), 0);
+    network.assert_nothing_is_left();
+}
+
+/// Rule A4. The caller's threads always wake 5 ms late, and its push gets no grant.
+#[test]
+fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() {
+    let mut network = late_server(false);
+    network.echo(1, 0, 10);
+    network.hosts[0].frozen = true;
+    let (deadline, mut wakings) = (network.now + MAX_TIMEOUT, 0);
+    push(&mut network, 1, &payload(100_000), MAX_TIMEOUT);
+    network.run(Duration::ZERO);
+    while let Some(due) = network.hosts[1].bulk.poll_timeout() {
+        (network.now, wakings) = (due + 5 * MS, wakings + 1);
+        network.hosts[1].bulk.handle_timeout(network.now);
+    }
+    assert!(wakings < 50, "it woke {wakings} times");
+    assert!((deadline..deadline + 20 * MS).contains(&network.now));
+}
+
 /// All the echoes that host 0 has sent in its first session.
 fn echoes(network: &Network) -> Vec<Echo> {
     let of_kind = |kind| network.sent.iter().map(|packet| &packet.bytes).filter(move |it| it[0] == kind);

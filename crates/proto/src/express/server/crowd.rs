@@ -1,7 +1,7 @@
 //! Policy: whether a server has more long requests than cores for them, so that callers should hold theirs back (rule R8).
 //!
 //! A request that waits for the link is harmless. One that waits for a core takes the time, in polls, plans and fairness
-//! grants, that the others need. So a crowd is a long queue at a host that is behind, and whose link is not full.
+//! grants, that the others need. So a crowd is a long queue at a host that is behind, unless its full link explains that.
 
 use std::time::Duration;
 
@@ -12,8 +12,14 @@ use crate::units::Time;
 const LONG_WAIT: Duration = Duration::from_millis(100);
 /// So few cost little, however long they wait.
 const FEW_REQUESTS: usize = 256;
+/// So many are a crowd even at a full link.
+const MANY_REQUESTS: usize = 2_500;
+/// A link that brings so many within a `LONG_WAIT` would soon have that many waiting.
+const MANY_RECEIVED: usize = 400;
 /// A host is behind if heads lie in its socket for this long on average, as in rule B5.
 const BEHIND_AFTER: Duration = Duration::from_micros(500);
+/// A host that is a scheduler's tick behind cannot wait to see if a crowd stands. It would by then have more than it can finish.
+const FAR_BEHIND_AFTER: Duration = Duration::from_millis(4);
 /// The average goes back about so many heads.
 const MEMORY_HEADS: u32 = 64;
 /// A crowd that returns within this time of one that has stood is no new burst. All callers then yield to it at once, or those
@@ -68,12 +74,14 @@ impl Crowd {
     pub fn stands(&self, now: Time) -> bool {
         self.is_crowded()
             && (now >= self.clear_at + CROWD_STANDS_AFTER
+                || self.socket_wait > FAR_BEHIND_AFTER
                 || self.stood_at.is_some_and(|at| now < at + RETURNS_WITHIN))
     }
 
     fn is_crowded(&self) -> bool {
-        self.waiting > self.received.into_iter().fold(FEW_REQUESTS, usize::max)
+        let received = self.received[0].max(self.received[1]);
+        self.waiting > received.max(FEW_REQUESTS)
             && (self.lacks_cores || self.socket_wait > BEHIND_AFTER)
-            && !self.is_link_full
+            && (!self.is_link_full || self.waiting > MANY_REQUESTS || received > MANY_RECEIVED)
     }
 }
