@@ -5,7 +5,7 @@
 - [The frozen promises of 44806875](the-frozen-promises-of-44806875.md), with the conditions that its guides set
 - [An independent record of 44806875, judged against each promise](a-record-of-44806875-under-faults.md)
 - [The first searches and fixes](the-first-searches-and-fixes.md), with the tests that changed
-- [The second searches and fixes](the-second-searches-and-fixes.md)
+- [The second searches and fixes](the-second-searches-and-fixes.md), and [the third](the-third-searches-and-fixes.md)
 - [What the first fixes cost calls](what-the-first-fixes-cost-calls.md)
 - [20,000 closes in each language](twenty-thousand-closes.md)
 
