@@ -17,7 +17,7 @@ One that starts sooner, has the name and accepts the key is just what a restart 
 
 ## Test
 
-`a_server_that_lacks_the_key_is_called_by_a_name_that_the_member_had` in `crates/lanebreak/tests/services/former_members.rs`, and the second in `roles/claims_tests.rs`.
+`a_new_server_is_shown_the_first_key_by_a_name_that_the_member_had` in `crates/lanebreak/tests/services/former_members.rs`, and the second in `roles/claims_tests.rs`.
 
 ## Cost
 

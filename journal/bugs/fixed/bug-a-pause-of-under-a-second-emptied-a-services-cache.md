@@ -22,3 +22,4 @@ At first only rule 6 had that. If one server restarted during such a pause, rule
 ## Cost
 
 A store that waits for a handover waits 1.5 s, where it waited 1.25 s. The first one of a service's cache does.
+With a member coming or going every 1.4 s, 7 batches of 11 then failed in part, where 2 of 18 had.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanebreak::{Endpoint, Handler, Key, Keys, Service, ToPeer};
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 
 use crate::name_server::SystemFile;
 use crate::{eventually, silent_peer, who};
@@ -114,8 +114,8 @@ fn a_server_that_lacks_the_key_is_called_at_once_though_it_came_while_its_addres
 }
 
 #[test]
-fn a_server_that_lacks_the_key_is_called_by_a_name_that_the_member_had() {
-    in_own_network(|| Scene::play(test, &[&["admin"]]));
+fn a_new_server_is_shown_the_first_key_by_a_name_that_the_member_had() {
+    in_own_network(|| Scene::play(test, &[&["admin"], BOTH]));
 
     fn test(scene: &Scene<'_>, roles: &[&str]) {
         let member = endpoint(MEMBER, BOTH);
@@ -123,7 +123,12 @@ fn a_server_that_lacks_the_key_is_called_by_a_name_that_the_member_had() {
         member.close();
         scene.unlist();
         let _stranger = endpoint(MEMBER, roles);
-        assert_eq!(scene.role_by("pod:7400"), "admin");
+        let role = scene.role_by("pod:7400");
+        let judge = || assert_eq!(role, "admin");
+        match roles {
+            ["admin"] => judge(),
+            _ => expect_failure("bug-a-new-server-passes-for-a-former-members-restart", "kv", judge),
+        }
     }
 }
 
