@@ -12,6 +12,7 @@ use lanebreak_proto::Time;
 use super::Job;
 use super::accounting::Charge;
 use crate::callbacks::Guarded;
+use crate::express::Lanes;
 use crate::health::Unfinished;
 use crate::watchdog::Deadline;
 
@@ -28,7 +29,7 @@ pub struct Relief {
 
 impl Relief {
     /// Gives `take`, on another thread, each job that has waited for `after` and whose body it `is_for`. `take` must not block.
-    /// The future that it returns runs in the job's turn.
+    /// The future that it returns runs in the job's turn, unless the endpoint has closed.
     pub fn new<F>(
         is_for: fn(&[u8]) -> bool,
         after: Duration,
@@ -67,10 +68,12 @@ impl Waiting {
     pub async fn turn(self) -> Option<Job> {
         match self.0.map_or_else(|watched| watched.state().take(), |job| Some(State::Job(job)))? {
             State::Job(job) => return Some(job),
-            State::Taken { rest, charge, unfinished } => {
+            State::Taken { rest, charge, unfinished, lanes } => {
                 drop(charge);
                 unfinished.into_iter().for_each(Unfinished::finish);
-                rest.into_inner().await;
+                if !lanes.is_closed() {
+                    rest.into_inner().await;
+                }
             }
         }
         None
@@ -86,7 +89,7 @@ struct Watched {
 #[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum State {
     Job(Job),
-    Taken { rest: Guarded<Rest>, charge: Charge, unfinished: Option<Unfinished> },
+    Taken { rest: Guarded<Rest>, charge: Charge, unfinished: Option<Unfinished>, lanes: Arc<Lanes> },
 }
 
 impl Watched {
@@ -105,7 +108,8 @@ impl Deadline for Watched {
         if let Some(State::Job(mut job)) = state.take_if(|state| matches!(state, State::Job(_))) {
             let (charge, unfinished) =
                 (job.responder.charge.leave_waiting(), job.responder.unfinished.take());
-            *state = Some(State::Taken { rest: Guarded::new((self.take)(job)), charge, unfinished });
+            let lanes = job.responder.partition.lanes().clone();
+            *state = Some(State::Taken { rest: Guarded::new((self.take)(job)), charge, unfinished, lanes });
         }
     }
 

@@ -201,3 +201,22 @@ fn a_stream_lives_while_its_clients_runtime_does_not_run() {
         assert_eq!(opening.expect("its `Open` had left"), "done");
     });
 }
+
+#[test]
+fn a_stream_that_waits_for_its_servers_runtime_does_not_start_after_a_close() {
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let begun = Arc::<AtomicU64>::default();
+    let counted = begun.clone();
+    let server = Server::new(move |_: Exchange| {
+        let counted = counted.clone();
+        async move { (counted.fetch_add(1, SeqCst), Ok(())).1 }
+    });
+    let serving = builder().handle("talk", server.handler_on(own.handle().clone())).bind("127.0.0.1:0");
+    let (serving, calling) = (serving.unwrap(), builder().bind("127.0.0.1:0").unwrap());
+    let (client, clients) =
+        (Client::new(&calling, serving.address(), "talk"), tokio::runtime::Runtime::new());
+    let _open = clients.as_ref().unwrap().block_on(client.stream("")).unwrap();
+    serving.close();
+    own.block_on(async { sleep(Duration::from_millis(100)).await });
+    assert_eq!(begun.load(SeqCst), 0);
+}

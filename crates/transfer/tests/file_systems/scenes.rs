@@ -30,7 +30,8 @@ fn main() {
         panic!("see the top of this file")
     };
     let site = &|| {
-        let folder = format!("{:x}", fastrand::u64(..));
+        // Two runs that share a folder draw the same numbers, if they start in one tick of a coarse clock.
+        let folder = format!("{name}-{:x}", fastrand::u64(..));
         let [truth, one, other] = [truth, one, other].map(|path| Path::new(path).join(&folder));
         fs::create_dir(&one).and_then(|()| fs::write(one.join("a"), "old")).unwrap();
         Site { is_shared: one != other, truth, hosts: [one, other] }
