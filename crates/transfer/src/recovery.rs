@@ -1,8 +1,11 @@
 //! What others do about a [commit](crate::turn) that has stopped half way: free its turn, and put back a file that its
 //! rename has removed. Each step is safe even if that commit goes on.
+//!
+//! A user may have emptied the name instead. So others put a file back only on the commit's own word, and otherwise refuse to read it.
 
 use std::io;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
@@ -11,8 +14,14 @@ use crate::descriptors::is_shortage;
 use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
 use crate::file_version::{version_of, watched_version_of};
+use crate::rights::Rights;
 use crate::store::if_found;
-use crate::turn::{NEW, OLD, TURN, may_remove_the_object, unless_links_are_forbidden};
+use crate::turn::{
+    EMPTIED, MOVED, NEW, TRY_EVERY, TURN, may_remove_the_object, old_file_at_risk, unless_links_are_forbidden,
+};
+
+/// How long a reader waits for a rename to fill an empty name. Its call must not run out of time.
+const LONGEST_RENAME: Duration = Duration::from_secs(1);
 
 impl Drafts<'_> {
     /// Takes the turn from a process of this host that has died. It fails with `WouldBlock` if that process is known to live.
@@ -41,14 +50,53 @@ impl Drafts<'_> {
         Ok(())
     }
 
-    /// Puts the object back if the holder of the turn has stopped in the middle of its rename. Anybody may, at any time.
+    /// Puts the object back, once, if the holder of the turn has recorded that it emptied the name. Anybody may, at any time.
     pub fn repair(self) -> io::Result<()> {
-        let had_a_file = |id: &String| self.list("").is_ok_and(|names| names.contains(&format!("{id}{OLD}")));
-        let is_due = self.place.occupant(self.folder)?.is_none() && self.spare()?.is_some();
-        if is_due && self.list(TURN)?.iter().any(had_a_file) { self.put_back() } else { Ok(()) }
+        if self.place.occupant(self.folder)?.is_some() || self.spare()?.is_none() {
+            return Ok(());
+        }
+        let (holders, mut records) = (self.list(TURN)?, self.list("")?);
+        records
+            .retain(|name| holders.iter().any(|id| matches!(name.strip_prefix(id), Some(EMPTIED | MOVED))));
+        for record in records {
+            self.put_back()?;
+            if_found(self.folder.remove_file(self.path(&record)))?;
+        }
+        Ok(())
     }
 
-    /// Gives the object its name again, if a rename may have taken that.
+    /// For a reader that has found no object. It waits for a commit that may have emptied the name, and fails if that has stopped.
+    pub fn wait_for_a_rename(self) -> io::Result<()> {
+        let began = Instant::now();
+        while self.has_hidden_folder()?
+            && let Some(old) = old_file_at_risk(&self.list("")?)
+            && self.place.occupant(self.folder)?.is_none()
+        {
+            if began.elapsed() > LONGEST_RENAME {
+                let hidden = self.place.path_of_folder().join(self.path(""));
+                return Err(io::Error::other(format!(
+                    "a commit of it has stopped half way; push it again, or copy {hidden}/{old} to its name, \
+                     or if it was deleted on purpose remove the folder {hidden}",
+                    hidden = hidden.display()
+                )));
+            }
+            std::thread::sleep(TRY_EVERY);
+        }
+        Ok(())
+    }
+
+    /// Those of the object, or else of the file that stands for it.
+    pub fn rights(self) -> io::Result<Option<Rights>> {
+        let mut place = self.place.clone();
+        if place.occupant(self.folder)?.is_none()
+            && let Some((spare, _)) = self.spare()?
+        {
+            place.name = spare.into();
+        }
+        Rights::of(self.folder, &place)
+    }
+
+    /// Gives the object its name again, after a rename has taken that.
     pub fn put_back(self) -> io::Result<()> {
         let mut tried = None;
         while self.place.occupant(self.folder)?.is_none()
@@ -79,11 +127,10 @@ impl Drafts<'_> {
 
     /// A second name that stands for the object while no file has the first. No later file has been renamed into place,
     /// since its commit would first have removed this name.
-    fn spare(self) -> io::Result<Option<(String, Version)>> {
+    pub fn spare(self) -> io::Result<Option<(String, Version)>> {
         let mut tried = Vec::new();
         loop {
-            self.refresh(&self.path(""))?;
-            if !if_found(self.folder.symlink_metadata(self.path("")))?.is_some_and(|facts| facts.is_dir()) {
+            if !self.has_hidden_folder()? {
                 return Ok(None);
             }
             let names = self.list("")?;
@@ -98,6 +145,11 @@ impl Drafts<'_> {
             }
             tried.push(name.clone());
         }
+    }
+
+    fn has_hidden_folder(self) -> io::Result<bool> {
+        self.refresh(&self.path(""))?;
+        Ok(if_found(self.folder.symlink_metadata(self.path("")))?.is_some_and(|facts| facts.is_dir()))
     }
 
     /// Whether the commit of the draft `id` has given it a second name.
@@ -119,15 +171,10 @@ impl Drafts<'_> {
     }
 }
 
-/// Whether the commit that has the turn in the folder `hidden` may have left its object's name empty.
+/// Whether a commit in the folder `hidden` may have left its object's name empty.
 pub(crate) fn may_have_taken_its_object(root: &Dir, hidden: &Path) -> bool {
-    let list = |path: &Path| {
-        let entries = root.read_dir(path).into_iter().flatten().flatten();
-        Vec::from_iter(entries.flat_map(|entry| entry.file_name().into_string()))
-    };
-    let names = list(hidden);
-    may_remove_the_object(&names)
-        && list(&hidden.join(TURN)).iter().any(|id| names.contains(&format!("{id}{OLD}")))
+    let entries = root.read_dir(hidden).into_iter().flatten().flatten();
+    old_file_at_risk(&Vec::from_iter(entries.flat_map(|entry| entry.file_name().into_string()))).is_some()
 }
 
 #[cfg(test)]

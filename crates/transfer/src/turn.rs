@@ -7,6 +7,7 @@
 //! | `ID.taken.old` | The same, once a later commit has seen to it that `ID` cannot put that file back |
 //! | `ID.moved.old` | On SMB, the first name of that file, if it is open |
 //! | `ID.intent` | An empty file. `ID` may still issue its rename |
+//! | `ID.emptied` | An empty file. The rename of `ID` has removed the object and failed |
 //! | `ID.new` | A second name of the file that `ID` commits |
 //!
 //! 1. **One committer.** A commit renames its draft's folder to `turn`, which the file system refuses while `turn` has
@@ -43,15 +44,16 @@ use crate::room::check_length;
 use crate::store::{again_if_gone, if_found};
 
 pub(crate) const TURN: &str = "turn";
-pub(crate) const OLD: &str = ".old";
+const OLD: &str = ".old";
 const TAKEN: &str = ".taken.old";
-const MOVED: &str = ".moved.old";
+pub(crate) const MOVED: &str = ".moved.old";
+pub(crate) const EMPTIED: &str = ".emptied";
 const INTENT: &str = ".intent";
 const PART: &str = ".part";
 pub(crate) const NEW: &str = ".new";
 /// A turn lasts for a few dozen requests to the file system, and for no sync.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
-const TRY_EVERY: Duration = Duration::from_millis(5);
+pub(crate) const TRY_EVERY: Duration = Duration::from_millis(5);
 
 /// One attempt to make a draft the object.
 pub(crate) struct Commit<'a> {
@@ -112,7 +114,7 @@ impl Commit<'_> {
         let in_turn = self.drafts.path(&format!("{TURN}/{}", self.id));
         let has_old = patiently(|| self.look())?;
         if has_old {
-            patiently(|| self.drafts.put_back().and_then(|()| self.set_old_aside()))?;
+            patiently(|| self.set_old_aside())?;
         } else if place.is_served() {
             patiently(|| check_absent(folder, place))?;
         }
@@ -184,7 +186,12 @@ impl Commit<'_> {
                         && if_found(self.drafts.open_plain(&place.name, false))
                             .is_ok_and(|file| file.is_none())
                 };
-                *is_stranded = put_back.is_err() || is_removed();
+                let is_empty = || patiently(|| place.occupant(folder)).is_ok_and(|file| file.is_none());
+                let has_emptied = put_back.is_err() && is_empty() || is_removed();
+                if has_emptied {
+                    let _ = patiently(|| self.create(EMPTIED));
+                }
+                *is_stranded = put_back.is_err() || has_emptied;
                 return Err(error);
             }
             // If somebody has put the spare in place meanwhile, both names led to one file, and the rename did nothing.
@@ -226,13 +233,15 @@ impl Commit<'_> {
     /// The old file is linked, and never held open, since the client of NFS would then move it out of the way.
     fn set_old_aside(&self) -> io::Result<()> {
         let (Drafts { folder, place }, aside) = (self.drafts, self.drafts.path(&self.own(OLD)));
-        if unless_links_are_forbidden(folder.hard_link(&place.name, folder, &aside))? {
+        let spare = if place.occupant(folder)?.is_none() { self.drafts.spare()? } else { None };
+        let old = spare.as_ref().map_or(Path::new(&place.name), |(path, _)| path.as_ref());
+        if unless_links_are_forbidden(folder.hard_link(old, folder, &aside))? {
             return if place.is_served() { check_linked(folder, place, &aside) } else { Ok(()) };
         }
-        if let Ok(target) = folder.read_link_contents(&place.name) {
+        if let Ok(target) = folder.read_link_contents(old) {
             return folder.symlink_contents(target, &aside);
         }
-        self.copy(Path::new(&place.name), &aside).map_err(|error| match error.kind() {
+        self.copy(old, &aside).map_err(|error| match error.kind() {
             _ if is_shortage(&error) => error,
             kind => io::Error::new(
                 kind,
@@ -300,6 +309,7 @@ impl Commit<'_> {
         let is_spent = |name: &&String| {
             name.ends_with(OLD)
                 || name.ends_with(PART)
+                || name.ends_with(EMPTIED)
                 || name.strip_suffix(INTENT).is_some_and(renames_wholly)
         };
         let _ = self.remove_all(earlier.iter().filter(is_spent));
@@ -359,6 +369,12 @@ impl Commit<'_> {
 /// gone was deleted, and stays so.
 pub(crate) fn may_remove_the_object(names: &[String]) -> bool {
     names.iter().filter_map(|name| name.strip_suffix(INTENT)).any(|id| !renames_wholly(id))
+}
+
+/// Among these names, a file that such a rename was to replace, and that no commit has replaced since.
+pub(crate) fn old_file_at_risk(names: &[String]) -> Option<String> {
+    let ids = names.iter().filter_map(|name| name.strip_suffix(INTENT)).filter(|id| !renames_wholly(id));
+    ids.flat_map(|id| [OLD, TAKEN].map(|suffix| format!("{id}{suffix}"))).find(|old| names.contains(old))
 }
 
 fn has_an_intent(names: &[String]) -> bool {

@@ -149,7 +149,8 @@ impl World {
                 SetOldAside
             }
             (SetOldAside, 0) => {
-                host.old = if design == Design::NoOldFileAside { 0 } else { self.object };
+                let old = if self.object == 0 { self.spares() & host.claim } else { self.object };
+                host.old = if design == Design::NoOldFileAside { 0 } else { old };
                 TakeTheTurn
             }
             (TakeTheTurn, 0) if self.turn.is_none() || design == Design::NoTurn => {

@@ -13,7 +13,7 @@ Any empty name beside a stopped commit was taken for the work of a rename that h
 ## Fix
 
 A draft's ID says whether its file system is local, where a rename does all or nothing. Such a commit gives no reason to put anything back. That covers ext4, XFS, tmpfs, btrfs, ZFS and overlays.
-It still declares its intent, which keeps others from tidying its old file away. [Network file systems](../open/bug-a-deleted-object-returns-on-a-network-file-system.md) are left.
+It still declares its intent, which keeps others from tidying its old file away. [Network file systems](bug-a-deleted-object-returns-on-a-network-file-system.md) were mended later.
 
 ## Test
 

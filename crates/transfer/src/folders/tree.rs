@@ -155,7 +155,7 @@ impl Tree {
             let mut names = found.iter().filter_map(|(entry, _)| entry.path.strip_prefix(&folder));
             if !names.any(|name| hidden_name(name) == hidden) {
                 return Err(io::Error::other(format!(
-                    "a file is missing, since its commit has stopped half way; pull or push that file, which is kept in {folder}{hidden}"
+                    "a file is missing, since its commit has stopped half way; it is kept in {folder}{hidden}: push it again, or if it was deleted on purpose remove that folder"
                 )));
             }
         }

@@ -1,9 +1,10 @@
 //! Commits on network file systems, and beside other servers.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::Command;
 
-use lanebreak_test_support::{expect_failure, in_own_network};
+use lanebreak_test_support::in_own_network;
 
 use crate::remote_file::{RemoteFile, Request, SMB_ACL};
 use crate::turns::{contents, with_an_old_file};
@@ -20,11 +21,51 @@ fn an_object_that_is_deleted_while_a_commit_on_a_network_file_system_has_stopped
         }) else {
             return;
         };
-        let found = told.recv().unwrap();
-        assert!(found.as_ref().is_none_or(|whole| whole == "first"));
-        expect_failure("bug-a-deleted-object-returns-on-a-network-file-system", "is back", || {
-            assert!(found.is_none(), "it is back")
+        assert_eq!(told.recv().unwrap(), None, "it is back");
+    });
+}
+
+/// What a host leaves that is killed at its rename of "first" over a private file, once the name has been emptied.
+fn after_a_killed_commit() -> Option<TempDir> {
+    let (there, copy) = (with_an_old_file(), TempDir::new().unwrap());
+    fs::set_permissions(there.path().join("a"), PermissionsExt::from_mode(0o600)).unwrap();
+    let to = copy.path().to_owned();
+    let copy_all = move |path: &Path| _ = Command::new("cp").arg("-aT").args([path, &to]).status();
+    crate::turns::commit_held(there.path(), copy_all)?.unwrap();
+    fs::remove_file(copy.path().join("a")).unwrap();
+    Some(copy)
+}
+
+#[test]
+fn a_pull_neither_finds_nor_misses_an_object_that_a_killed_commit_may_have_removed() {
+    in_own_network(|| {
+        let Some(there) = after_a_killed_commit() else { return };
+        let (servers, client) = ([folder(&there), folder(&there).read_only()].map(serve), bind(builder()));
+        let pull = |server: &Endpoint| client.pull(server.address(), "a").wait();
+        for error in servers.iter().map(|server| pull(server).unwrap_err().to_string()) {
+            let old = error.split(' ').find(|word| word.ends_with(".old")).expect(&error);
+            assert_eq!(fs::read(there.path().join(old)).unwrap(), b"old");
+        }
+        fs::remove_dir_all(drafts_in(there.path())[0].ancestors().nth(2).unwrap()).unwrap();
+        assert!(matches!(pull(&servers[0]), Err(TransferError::NotFound { .. })));
+    });
+}
+
+#[test]
+fn the_push_after_a_killed_commit_never_shows_that_ones_file_and_keeps_its_rights() {
+    in_own_network(|| {
+        let (Some(there), (tell, told)) = (after_a_killed_commit(), std::sync::mpsc::channel()) else {
+            return;
+        };
+        crate::turns::remove_the_turn(there.path());
+        let path = there.path().join("a");
+        let mounted = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |_| {
+            tell.send(fs::read_to_string(&path).ok()?).ok().and(None)
         });
+        written(&Folder::open(mounted.as_ref().unwrap().path()).unwrap(), "a", b"next").commit().unwrap();
+        assert_eq!(told.try_iter().find(|seen| seen != "next"), None);
+        let mode = fs::metadata(there.path().join("a")).unwrap().mode() & 0o777;
+        assert_eq!((&*contents(there.path()), mode), ("next", 0o600));
     });
 }
 

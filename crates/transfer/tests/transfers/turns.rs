@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::sync::mpsc::channel;
 
 use lanebreak_test_support::{in_own_network, in_own_process, skip};
 
@@ -31,14 +32,14 @@ pub fn commit_held(
     Some(written(&Folder::open(held.path()).unwrap(), "a", b"first").commit())
 }
 
-fn remove_the_turn(folder: &Path) {
+pub fn remove_the_turn(folder: &Path) {
     fs::remove_dir_all(drafts_in(folder)[0].parent().unwrap()).unwrap();
 }
 
 #[test]
 fn a_turn_of_another_host_fails_a_push_that_says_what_to_remove_and_its_holder_then_commits_nothing() {
     in_own_network(|| {
-        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let (there, (tell, told)) = (with_an_old_file(), channel());
         let Some(result) = commit_held(there.path(), move |path| {
             let (server, client) = (serve(Folder::open(path).unwrap()), bind(builder()));
             let push =
@@ -84,7 +85,7 @@ fn a_late_rename_that_removes_its_target_and_then_fails_loses_no_confirmed_file(
 #[test]
 fn an_earlier_push_does_not_take_the_name_while_a_late_rename_has_left_it_empty() {
     in_own_network(|| {
-        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
+        let (there, (tell, told)) = (with_an_old_file(), channel());
         let Some(_) = commit_held(there.path(), move |path| {
             let store = Folder::open(path).unwrap();
             remove_the_turn(path);
@@ -101,18 +102,30 @@ fn an_earlier_push_does_not_take_the_name_while_a_late_rename_has_left_it_empty(
 }
 
 #[test]
-fn a_pull_finds_a_file_that_a_stopped_commit_has_moved_out_of_its_way() {
+fn a_pull_finds_a_file_that_a_slow_commit_has_moved_out_of_its_way() {
     in_own_network(|| {
-        let (there, (tell, told)) = (with_an_old_file(), std::sync::mpsc::channel());
-        let Some(result) = commit_held(there.path(), move |path| {
-            fs::remove_file(path.join("a")).unwrap();
-            let other_host = RemoteFile::mount(File::open(path).unwrap()).unwrap();
-            let server = serve(Folder::open(other_host.path()).unwrap());
-            tell.send(bind(builder()).pull(server.address(), "a").wait().ok()).unwrap();
+        let (there, (tell, told), (ask, asked)) = (with_an_old_file(), channel(), channel());
+        let (finish, finished) = channel::<()>();
+        // The rename goes on once the reader has found the name empty many times, and the reader once the commit has ended.
+        let mut requests = 0;
+        let Some(other_host) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |_| {
+            requests += 1;
+            if requests == 100 {
+                _ = (ask.send(()), finished.recv());
+            }
+            None
         }) else {
             return;
         };
-        assert_eq!(told.recv().unwrap().unwrap(), "first");
+        let server = serve(Folder::open(other_host.path()).unwrap());
+        let peer = server.address();
+        let result = commit_held(there.path(), move |path| {
+            fs::remove_file(path.join("a")).unwrap();
+            tell.send(bind(builder()).pull(peer, "a")).unwrap();
+            _ = asked.recv_timeout(Duration::from_secs(20));
+        });
+        let (result, ()) = (result.unwrap(), drop(finish));
+        assert_eq!(told.recv().unwrap().wait().unwrap(), "first");
         assert_eq!((result.is_ok(), &*contents(there.path())), (true, "first"));
         assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
     });
@@ -299,6 +312,8 @@ fn a_rename_that_removes_its_target_where_nothing_can_be_put_back_frees_no_file(
             assert!(error.to_string().contains("is kept in"), "{error}");
             folder(&there).version("a").unwrap();
             assert_eq!(contents(there.path()), "new");
+            fs::remove_file(there.path().join("a")).and_then(|()| folder(&there).version("a")).unwrap();
+            assert!(!there.path().join("a").exists(), "it is back after it was deleted");
         }
     });
 }
