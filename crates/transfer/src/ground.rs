@@ -101,11 +101,6 @@ impl Ground {
         self.run == earlier.run && self.path != earlier.path
     }
 
-    /// For a server at another address. With fewer mounts, it is more likely the same one without its volume.
-    pub fn may_be_a_replica_of(&self, earlier: &Self) -> bool {
-        self.mounts >= earlier.mounts
-    }
-
     pub fn is_the_folder_of(&self, other: &Self) -> bool {
         self.folder == other.folder
     }

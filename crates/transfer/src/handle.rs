@@ -16,10 +16,10 @@ use atomic_waker::AtomicWaker;
 use lanebreak::{CallError, Doubt, Endpoint, Failure, ToPeer, block_for};
 
 use crate::commit::Decision;
+use crate::ground::Ground;
 use crate::home::Home;
 use crate::link::Link;
 use crate::outage::Outage;
-use crate::pull::PulledFrom;
 use crate::route::Route;
 use crate::watchdog::{Watchdog, Watched};
 use crate::withdrawal::AskedCommit;
@@ -75,12 +75,12 @@ pub(crate) struct Controls {
     pub commits_not_withdrawn: AtomicUsize,
     /// Of a push. It outlasts a run that fails, so that a cancellation after that still reaches the peer.
     pub unanswered_commit: Mutex<Option<AskedCommit>>,
-    /// How many runs have ended because the peer was silent.
-    pub silences: AtomicUsize,
+    /// How many runs have ended because the peer was silent, or lacked a volume.
+    pub addresses_passed: AtomicUsize,
     pub outage: Outage,
     /// Where a push has its draft.
     pub home: Mutex<Option<(SocketAddr, Home)>>,
-    pub pulled_from: Mutex<Option<PulledFrom>>,
+    pub pulled_from: Mutex<Option<Ground>>,
     /// See [`Transfer::require_name`].
     pub required_name: OnceLock<(String, Duration)>,
     /// The transfer's thread.
@@ -231,7 +231,7 @@ impl<T: Send + 'static> Job<T> {
 
     fn end(&self, result: Result<T, TransferError>) {
         if matches!(result, Err(TransferError::Silent { .. })) {
-            self.controls.silences.fetch_add(1, SeqCst);
+            self.controls.addresses_passed.fetch_add(1, SeqCst);
         }
         let done_bytes = self.controls.progress().done_bytes;
         let result = self.controls.outage.on_end_of_run(result, done_bytes);

@@ -84,17 +84,15 @@ fn request(link: &Link<'_>, ticket: Ticket) -> Vec<u8> {
 #[derive(Default)]
 pub(crate) struct Tether {
     ground: Option<Ground>,
-    early: Option<(SocketAddr, Call)>,
+    early: Option<Call>,
 }
 
 impl Tether {
     /// For each run to call first, since a ticket can take minutes to get. It does not wait.
     pub fn ask_early(&mut self, link: &Link<'_>) {
         if !link.is_inherited {
-            self.early = Some((
-                link.peer,
-                link.endpoint.call(link.peer, METHOD, request(link, Ticket::default())).detached(),
-            ));
+            self.early =
+                Some(link.endpoint.call(link.peer, METHOD, request(link, Ticket::default())).detached());
         }
     }
 
@@ -102,7 +100,7 @@ impl Tether {
     pub fn check(&mut self, link: &mut Link<'_>) -> Result<Option<Home>, AttemptError> {
         let home = Home::parse(&link.ask(&request(link, Ticket::default()))?);
         let now = home.and_then(|home| home.ground);
-        let earlier = self.early_ground(link, now).or(self.ground);
+        let earlier = self.early_ground().or(self.ground);
         if now.zip(earlier).is_some_and(|(now, earlier)| now.lacks_a_volume_of(&earlier)) {
             self.ground = earlier;
             return Err(link.unmounted());
@@ -112,11 +110,7 @@ impl Tether {
         Ok(home)
     }
 
-    /// Until it has a draft, a push may move on to any other server of its peer's name.
-    fn early_ground(&mut self, link: &Link<'_>, now: Option<Ground>) -> Option<Ground> {
-        let (at, mut call) = self.early.take()?;
-        let (early, has_moved_on) =
-            (Home::parse(&call.try_result()?.ok()?)?.ground, at != link.peer && link.addresses.contains(&at));
-        early.filter(|early| !(has_moved_on && now.is_some_and(|now| now.may_be_a_replica_of(early))))
+    fn early_ground(&mut self) -> Option<Ground> {
+        Home::parse(&self.early.take()?.try_result()?.ok()?)?.ground
     }
 }

@@ -373,7 +373,13 @@ impl<'a> Link<'a> {
         self.refused("its answer is malformed; run the same version at both ends".into())
     }
 
+    /// Has the next run try the name's next address.
+    pub fn pass_over(&self) {
+        self.controls.addresses_passed.fetch_add(1, SeqCst);
+    }
+
     pub fn unmounted(&self) -> AttemptError {
+        self.pass_over();
         self.refused(crate::ground::UNMOUNTED.into())
     }
 

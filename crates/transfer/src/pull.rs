@@ -2,7 +2,6 @@
 //! meanwhile, the pass is made again against the new one.
 
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -10,7 +9,6 @@ use bytes::Bytes;
 
 use crate::destination::{Destination, Landing};
 use crate::error::AttemptError;
-use crate::ground::Ground;
 use crate::link::{Link, Pending};
 use crate::message::{Offer, Ticket, Verb, length_of};
 use crate::pass::{self, Direction};
@@ -62,26 +60,15 @@ pub(crate) fn run<D: Destination>(
     })
 }
 
-/// Where a pull has its bytes from.
-#[derive(Clone, Copy)]
-pub(crate) struct PulledFrom {
-    peer: SocketAddr,
-    ground: Ground,
-    sample: u64,
-}
-
-/// Fails if `object` may lie under a bare mount point, unless it seems to be a replica at another address.
+/// Fails if `object` may lie under a bare mount point. Nothing tells such a file from a replica of one that was never read whole.
 fn check_ground(link: &Link<'_>, object: &Offer) -> Result<(), AttemptError> {
-    let (Some((ground, sample)), mut from) = (object.ground, lock(&link.controls.pulled_from)) else {
+    let (Some(ground), mut from) = (object.ground, lock(&link.controls.pulled_from)) else {
         return Ok(());
     };
-    let is_a_replica = |of: PulledFrom| {
-        of.peer != link.peer && of.sample == sample && ground.may_be_a_replica_of(&of.ground)
-    };
-    if from.is_some_and(|earlier| ground.is_bare_after(&earlier.ground) && !is_a_replica(earlier)) {
+    if from.is_some_and(|earlier| ground.is_bare_after(&earlier)) {
         return Err(link.unmounted());
     }
-    *from = Some(PulledFrom { peer: link.peer, ground, sample });
+    *from = Some(ground);
     Ok(())
 }
 

@@ -85,8 +85,8 @@ impl Route {
             }
         };
         let preferred = preferred.filter(|it| addresses.contains(it));
-        let peer =
-            preferred.unwrap_or_else(|| choose(addresses.clone(), controls.silences.load(SeqCst), endpoint));
+        let peer = preferred
+            .unwrap_or_else(|| choose(addresses.clone(), controls.addresses_passed.load(SeqCst), endpoint));
         let location = Location { peer, addresses: addresses.into() };
         *lock(&self.0) = Known { last: Some(location.clone()), ..known };
         Ok(location)
@@ -160,9 +160,9 @@ fn may_be_restarting(failure: &Failure) -> bool {
 }
 
 /// One of a name's addresses. As with calls, each silence moves it on to the next. A suspect is the last resort.
-fn choose(mut addresses: Vec<SocketAddr>, silences: usize, endpoint: &Endpoint) -> SocketAddr {
+fn choose(mut addresses: Vec<SocketAddr>, passed: usize, endpoint: &Endpoint) -> SocketAddr {
     let count = addresses.len();
-    addresses.rotate_left(silences % count);
+    addresses.rotate_left(passed % count);
     let suspects = if count > 1 { endpoint.suspects() } else { Vec::new() };
     *addresses.iter().find(|address| !suspects.contains(address)).unwrap_or(&addresses[0])
 }

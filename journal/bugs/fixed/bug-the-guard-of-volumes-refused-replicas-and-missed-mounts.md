@@ -16,12 +16,13 @@ Found as: an independent review of [its fix](bug-a-transfer-went-on-without-its-
 | volumes-13 | A pull of a replaced file gave up amid outages | It had to beat the old file's progress | It need only beat the last outage's |
 | volumes-14 | A late overlay was not missed | Overlays were excused | Only another overlay may take an overlay's place |
 
-[A file with the same sample still passes for a replica](../open/bug-a-similar-file-passes-for-a-replica.md).
+[A file with the same sample still passed for a replica](bug-a-similar-file-passes-for-a-replica.md), so the first two rows were later undone.
 
 ## Test
 
 `crates/transfer/tests/transfers/replicas.rs`, the last three tests of `crates/transfer/tests/folders/volumes.rs`, and `crates/transfer/src/outage_tests.rs`.
-Those of volumes-1, 5, 6, 7 and 14 were seen to fail without the fix. Only the review's scripts show volumes-2 and volumes-12.
+Those of volumes-1, 5, 6, 7 and 14 were seen to fail without the fix.
+The test of volumes-2 is `a_folders_pull_goes_on_from_a_replica_though_it_had_no_manifest_yet`. Those of volumes-12 end in `takes_no_bare_mount_point_at_another_address`, and failed when any other address was excused.
 
 ## Cost
 

@@ -6,7 +6,6 @@
 //! longer than [a removal would pause](longest_pause). It takes no version whose [`Ground`] lacks a volume, and no smaller one
 //! that may be an old disk's.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -34,8 +33,6 @@ pub struct Origin {
     glimpsed: Option<(Name, u64)>,
     /// Of the chosen version, or else of the first glimpse.
     ground: Option<Ground>,
-    /// Where that glimpse was had, and of how many bytes.
-    glimpsed_at: Option<(SocketAddr, u64)>,
     chosen: Option<Chosen>,
     /// The last folder that was seen to lose files.
     going: Option<Name>,
@@ -83,14 +80,8 @@ impl Origin {
         let manifest = fetch_manifest(link, id, manifest_bytes)?;
         let mut now = Chosen { folder, manifest, settles_at, relisted_at };
         let (has_shrunk, earlier_bytes) = self.compare(&now);
-        let is_alike_elsewhere = self.chosen.is_none()
-            && self
-                .glimpsed_at
-                .is_some_and(|(at, bytes)| at != link.peer && bytes == now.manifest.total_bytes());
-        let is_bare = |(now, earlier): (Ground, Ground)| {
-            now.is_bare_after(&earlier) && !(is_alike_elsewhere && now.may_be_a_replica_of(&earlier))
-        };
-        if ground.zip(self.ground).is_some_and(is_bare) {
+        if ground.zip(self.ground).is_some_and(|(now, earlier)| now.is_bare_after(&earlier)) {
+            link.pass_over();
             return Err(TransferError::Changed.into());
         } else if self.going.as_ref() == Some(&now.folder) {
             let bytes = now.manifest.total_bytes();
@@ -162,9 +153,7 @@ impl Origin {
             self.glimpsed
                 .take_if(|(folder, bytes)| *folder != self.resolved || *bytes <= details.total_bytes);
             self.glimpsed.get_or_insert((self.resolved.clone(), details.total_bytes));
-            if self.ground.is_none() {
-                (self.ground, self.glimpsed_at) = (details.ground, Some((link.peer, details.total_bytes)));
-            }
+            self.ground = self.ground.or(details.ground);
         }
     }
 }
