@@ -51,6 +51,7 @@ impl Push {
                 }
                 draft => draft?,
             };
+            self.last_commit.release = Some((METHOD, link.header(Verb::Release, draft.ticket, 0..0).into()));
             let may_pull = self.tether.check(link)?.is_none_or(|home| home.may_pull);
             if self.settles_at.is_none() && self.source.settles_at().is_some() {
                 link.at_disk(|_| self.source.hash(&(0..self.source.length.min(1))))??;

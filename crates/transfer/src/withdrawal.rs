@@ -1,6 +1,9 @@
 //! Taking back a commit that a push has asked for. The peer may be in a sync of minutes, and would replace the object after it.
+//!
+//! A push that stops before its commit only has the peer close its draft, which can then make way on a full disk.
 
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -8,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::{CallError, Endpoint, Failure, Fault};
+use lanebreak::{CallError, Endpoint, Failure, Fault, block_for};
 
 use crate::error::{AttemptError, ServerError};
 use crate::link::Link;
@@ -19,6 +22,8 @@ use crate::{TransferError, lock};
 const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
 /// If a withdrawal is too late, how long a push waits for the rest of the commit. The tests of that must not race a clock.
 const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
+/// How long a push that has stopped waits for its draft to be closed, since its process may be about to exit.
+const RELEASE_WITHIN: Duration = Duration::from_millis(50);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
 /// The commit that a push of a file or a folder last asked for, with the method and the request that did so.
@@ -26,6 +31,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 pub(crate) struct LastCommit {
     asked: Option<(AskedCommit, &'static str, Vec<u8>)>,
     is_withdrawn: bool,
+    /// The method and the request that close its draft, until it asks for the commit of that.
+    pub release: Option<(&'static str, Bytes)>,
 }
 
 impl LastCommit {
@@ -48,7 +55,7 @@ impl LastCommit {
         }
         let commit = AskedCommit::new(link.peer, link.addresses.clone(), ticket);
         *lock(&link.controls.unanswered_commit) = Some(commit.clone());
-        *self = Self { asked: Some((commit, method, request.into())), is_withdrawn: false };
+        *self = Self { asked: Some((commit, method, request.into())), ..Self::default() };
         link.controls.commits_not_withdrawn.fetch_add(1, SeqCst);
         let result = link.ask_of(method, request);
         use TransferError::{Call, Cancelled, Silent, Stalled};
@@ -65,6 +72,12 @@ impl LastCommit {
         link: &Link<'_>,
         result: Result<(), TransferError>,
     ) -> Result<(), TransferError> {
+        if let Err(TransferError::Cancelled | TransferError::Changed | TransferError::Local(_)) = result
+            && let Some((method, request)) = self.release.take()
+        {
+            let mut call = link.endpoint.call(link.peer, method, request).detached();
+            block_for(Pin::new(&mut call), RELEASE_WITHIN);
+        }
         let is_due = matches!(result, Err(TransferError::Cancelled)) && !self.is_withdrawn;
         let Some((asked, method, request)) = self.asked.as_ref().filter(|_| is_due) else { return result };
         // It may have moved on from a dead address to another server, or to the same one.

@@ -12,7 +12,7 @@ The failed push's draft stayed open until the server forgot the push, and only a
 
 ## Fix
 
-A draft is closed once a write has found no room. [A cancelled push's is not](../open/bug-a-cancelled-push-keeps-its-room-for-half-a-minute.md).
+A draft is closed once a write has found no room. [A cancelled push's was mended later](bug-a-cancelled-push-keeps-its-room-for-half-a-minute.md).
 
 ## Test
 

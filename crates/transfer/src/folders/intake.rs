@@ -122,6 +122,10 @@ impl Intake {
             }
             Push::Put(part) => return put(part, 0).map(|()| Bytes::new()),
             Push::Slice { part, offset } => return put(part, offset).map(|()| Bytes::new()),
+            Push::Release => {
+                lock(&self.pushes).by_ticket.remove(&ticket);
+                return Ok(Bytes::new());
+            }
             // A server that has begun to drain would take no further request.
             Push::Commit if pushed.begins_to_commit() => hold = MAX_TIMEOUT,
             Push::Commit | Push::Status => {}

@@ -138,6 +138,7 @@ fn attempt(
     let (ticket, controls, total_bytes) = (Ticket::random().0, link.controls, manifest.total_bytes());
     let (name, manifest_bytes) = (link.name.trim_end_matches('/'), manifest.encoded.len());
     let ask = |link: &mut Link<'_>| wire::ask(link, PUSH, &wire::encode(&(ticket, Push::Status)));
+    last_commit.release = Some((PUSH, wire::encode(&(ticket, Push::Release))));
     let mut pace = Pace::new();
     let (mut stage, mut first_held, (headway, backoff, begun)) =
         (Stage::Manifest(0), None, Default::default());

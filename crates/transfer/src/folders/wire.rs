@@ -132,6 +132,8 @@ pub enum Push<'a> {
         part: Part,
         offset: usize,
     },
+    /// The push has stopped, and may be forgotten. The answer is empty.
+    Release,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -34,6 +34,26 @@ pub fn amid_steady_writes<T>(
     tries.find(|(_, is_steady)| *is_steady).expect("it was never written steadily").0
 }
 
+/// Whether the one copy in `folder` has them.
+fn has_the_model_and_whole_lines(folder: &Path, source: &Host) -> bool {
+    let copy = folder.join(names(folder).into_iter().rfind(|name| name.starts_with("copy")).unwrap());
+    let [mut copy, mut model] = [copy, source.path("model")].map(|folder| contents(&folder));
+    let [copied, log] = [&mut copy, &mut model].map(|it| it.remove(Path::new("log")).flatten().unwrap());
+    copy == model && log.starts_with(&copied) && copied.ends_with(b"\n")
+}
+
+#[test]
+fn a_folder_with_a_live_log_is_pulled_though_lines_come_meanwhile() {
+    let (host, other) = (Host::slow_server(), Host::client());
+    let result =
+        amid_steady_writes(&host.path("model/log"), b"line\n", |name| other.pull(&host, "model", name));
+    assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
+    assert!(result.is_err() || has_the_model_and_whole_lines(&other.path(""), &host));
+    expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
+    finish(other.pull(&host, "model", "at rest")).unwrap();
+    assert!(other.has("at rest", &contents(&host.path("model"))));
+}
+
 /// The next test does the very same to a folder, and demands the opposite.
 #[test]
 fn a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile() {
@@ -41,6 +61,7 @@ fn a_folder_with_a_live_log_is_copied_though_lines_come_meanwhile() {
     let result =
         amid_steady_writes(&host.path("model/log"), b"line\n", |name| host.push(&other, "model", name));
     assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
+    assert!(result.is_err() || has_the_model_and_whole_lines(&other.path(""), &host));
     expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
     finish(host.push(&other, "model", "at rest")).unwrap();
     assert!(other.has("at rest", &contents(&host.path("model"))));
@@ -94,16 +115,35 @@ fn a_file_with_a_logs_name_that_is_replaced_by_a_longer_one_makes_a_new_version(
     });
 }
 
+/// Its `model` is an overlay.
+fn host_with_an_overlay() -> Option<Host> {
+    let host = Host { root: TempDir::new_in("/var/tmp").unwrap(), ..Host::client() };
+    let mount = "mkdir l u w model && mount -t overlay o -o lowerdir=l,upperdir=u,workdir=w model";
+    if !sh(host.root.path(), mount) {
+        skip("it needs an overlay");
+        return None;
+    }
+    Some(host)
+}
+
+#[test]
+fn a_live_log_on_an_overlay_is_pushed_by_itself() {
+    in_own_network(|| {
+        let (Some(host), other) = (host_with_an_overlay(), Host::server(builder())) else { return };
+        let log = host.path("model/log");
+        let result = amid_steady_writes(&log, b"line\n", |name| {
+            host.endpoint.push(other.endpoint.address(), name, Source::file(&log).unwrap())
+        });
+        sh(host.root.path(), "umount -l model");
+        expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
+    });
+}
+
 /// A process that the sender cannot see may have it mapped.
 #[test]
 fn on_an_overlay_a_file_has_to_settle_whatever_its_name() {
     in_own_network(|| {
-        let (host, other) =
-            (Host { root: TempDir::new_in("/var/tmp").unwrap(), ..Host::client() }, Host::server(builder()));
-        let mount = "mkdir l u w model && mount -t overlay o -o lowerdir=l,upperdir=u,workdir=w model";
-        if !sh(host.root.path(), mount) {
-            return skip("it needs an overlay");
-        }
+        let (Some(host), other) = (host_with_an_overlay(), Host::server(builder())) else { return };
         for name in ["model/log", "model/table"] {
             let began = Instant::now();
             append(&host.path(name), b"line\n");

@@ -58,6 +58,19 @@ fn a_push_does_not_replace_a_long_file_that_was_patched_with_its_time_kept() {
     assert!(!is_a_rewrite_lost(&format!("{start}1{end}"), &format!("{start}2{end}")));
 }
 
+/// As by `touch -m -r a a`.
+#[test]
+fn a_push_replaces_a_file_that_was_only_given_the_time_that_it_had() {
+    let there = TempDir::new().unwrap();
+    unpack(&there.path().join("a"), &"0".repeat(8 * MB));
+    let draft = written(&folder(&there), "a", b"pushed");
+    File::open(there.path().join("a")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let goes_on = draft.commit().is_ok();
+    expect_failure("bug-a-touch-that-changes-nothing-supersedes-a-push", "has failed", || {
+        assert!(goes_on, "it has failed")
+    });
+}
+
 #[test]
 fn a_patch_while_no_server_runs_gives_a_long_file_another_version() {
     in_own_process(|| {
@@ -127,8 +140,22 @@ fn the_draft_of_a_cancelled_push_is_idle_at_once() {
     eventually("the push moves", || push.progress().done_bytes > 0);
     push.cancel();
     push.wait().unwrap_err();
-    expect_failure("bug-a-cancelled-push-keeps-its-room-for-half-a-minute", "WouldBlock", || {
-        folder(&there).draft("a", 1).map(drop).unwrap()
+    eventually("the draft is closed", || folder(&there).draft("a", MB as u64).is_ok_and(|it| it.held() > 0));
+}
+
+#[test]
+fn the_draft_of_a_folders_cancelled_push_makes_way_at_once() {
+    in_own_network(|| {
+        let (Some(disk), here) = (Disk::new(SMALL), TempDir::new().unwrap()) else { return };
+        let (server, client) = (serve(Folder::open(disk.path()).unwrap()), bind(builder()));
+        fs::write(here.path().join("a"), object(40 * MB, 1)).unwrap();
+        let mut push = bind(builder().link_gbps(0.02)).push_folder(server.address(), "big", here.path());
+        eventually("the push moves", || push.progress().done_bytes > 4 * MB as u64);
+        push.cancel();
+        push.wait().unwrap_err();
+        eventually("there is room", || {
+            client.push(server.address(), "next", object(11 * MB, 2)).wait().is_ok()
+        });
     });
 }
 
@@ -228,5 +255,63 @@ fn of_two_pushes_that_reach_one_file_by_two_names_the_later_wins() {
         client.push(server.address(), second, "later").wait().unwrap();
         assert!(matches!(earlier.wait(), Err(TransferError::Superseded)));
         assert_eq!(fs::read(there.path().join(first)).unwrap(), b"later");
+    }
+}
+
+/// Whether the later wins, though the earlier has sent all of its bytes by then.
+fn does_the_later_win_in_a_wrapped_folder(gives_its_folder: bool) -> bool {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
+    fs::create_dir(there.path().join("step"))
+        .and_then(|()| symlink("step", there.path().join("latest")))
+        .unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    let store = gate.before(folder(&there));
+    let server = serve(Telling { store, tell, folder: gives_its_folder.then(|| folder(&there)) });
+    let mut earlier = client.push(server.address(), "step/a", "earlier");
+    gate.wait_until_reached();
+    earlier.cancel();
+    earlier.wait().unwrap_err();
+    let mut later = client.push(server.address(), "latest/a", "later");
+    gate.open();
+    assert_eq!(told.iter().take(2).count(), 2);
+    earlier.resume();
+    let (earlier, later) = (earlier.wait(), later.wait());
+    assert!(later.is_ok() || earlier.is_ok() && matches!(later, Err(TransferError::Superseded)));
+    assert_eq!(contents(&there.path().join("step")), if later.is_ok() { "later" } else { "earlier" });
+    later.is_ok()
+}
+
+#[test]
+fn of_two_pushes_that_reach_one_file_by_two_names_the_later_wins_in_a_store_that_wraps_a_folder() {
+    assert!(does_the_later_win_in_a_wrapped_folder(true));
+    let has_won = does_the_later_win_in_a_wrapped_folder(false);
+    expect_failure("bug-a-store-that-hides-its-folder-lets-the-earlier-push-win", "has failed", || {
+        assert!(has_won, "the later has failed")
+    });
+}
+
+/// Says when it is asked for a draft.
+struct Telling<S> {
+    store: S,
+    tell: std::sync::mpsc::Sender<()>,
+    folder: Option<Folder>,
+}
+
+impl<S: Store> Store for Telling<S> {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        self.store.source(name)
+    }
+
+    fn version(&self, name: &str) -> std::io::Result<Option<lanebreak_transfer::Version>> {
+        self.store.version(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
+        let _ = self.tell.send(());
+        self.store.draft(name, length)
+    }
+
+    fn folder(&self) -> Option<Folder> {
+        self.folder.clone()
     }
 }

@@ -198,12 +198,12 @@ fn two_groups_that_a_user_namespace_cannot_name_are_not_taken_for_one() {
     });
 }
 
-#[test]
+/// `check` is given the owner, the group and the mode of the new file.
 #[allow(unsafe_code)]
-fn nobody_keeps_its_file_in_a_user_namespace_that_maps_it() {
+fn replace_nobodys_file_in_a_user_namespace(mode: u32, check: impl FnOnce((u32, u32, u32))) {
     in_own_process(|| {
         let there = TempDir::new().unwrap();
-        let path = file_with_mode(&there, 0o640);
+        let path = file_with_mode(&there, mode);
         if chown(&path, Some(NOBODY), Some(NOBODY)).is_err() {
             return skip("it needs root");
         }
@@ -221,6 +221,23 @@ fn nobody_keeps_its_file_in_a_user_namespace_that_maps_it() {
             written(&folder(&there), "a", b"new").commit().unwrap();
         }));
         let facts = fs::metadata(&path).unwrap();
-        assert_eq!((facts.uid(), facts.gid(), mode_of(&path)), (NOBODY, NOBODY, 0o640));
+        check((facts.uid(), facts.gid(), mode_of(&path)));
+    });
+}
+
+#[test]
+fn nobody_keeps_its_file_in_a_user_namespace_that_maps_it() {
+    replace_nobodys_file_in_a_user_namespace(0o640, |rights| assert_eq!(rights, (NOBODY, NOBODY, 0o640)));
+}
+
+#[test]
+fn nogroup_keeps_its_right_to_write_in_a_user_namespace_that_maps_it() {
+    replace_nobodys_file_in_a_user_namespace(0o660, |(owner, group, mode)| {
+        assert_eq!((owner, mode & !0o060), (NOBODY, 0o600));
+        lanebreak_test_support::expect_failure(
+            "bug-nogroup-loses-its-rights-in-a-user-namespace",
+            "is lost",
+            || assert!((group, mode) == (NOBODY, 0o660), "it is lost"),
+        );
     });
 }
