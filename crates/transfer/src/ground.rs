@@ -32,7 +32,7 @@ pub(crate) struct Ground {
     mounted: u64,
     /// How many there are from `/` to the folder, and within it.
     mounts: usize,
-    /// The top folders of its own mount and of those within it, if any of them can outlast a restart.
+    /// The tops of its own mount and of those within it, if any of them can outlast a restart.
     volumes: Option<u64>,
     /// The folder itself, and the mounts within it.
     folder: u64,
@@ -68,7 +68,10 @@ impl Ground {
             } else {
                 let file =
                     if_any(base.open_with(path, OpenOptions::new().read(true).custom_flags(libc::O_PATH)))?;
-                mounts.extend(file.filter(|file| is_mounted(file)).map(mount_of));
+                if let Some(file) = file.map(|file| file.into_std()).filter(|file| is_mounted(file)) {
+                    mounts.insert(mount_of(&file));
+                    inner.extend(volume_of(&file, || lasting_id(&file))?);
+                }
             }
         }
         let (folder, volume) = last.ok_or(io::ErrorKind::NotFound)?;
@@ -128,12 +131,16 @@ fn climb(folder: &File, mounts: &mut BTreeSet<Mount>) -> io::Result<Option<u64>>
         }
         path.push("..");
     }
-    match kind_of(folder) {
+    volume_of(folder, || lasting_id(&open(&top)?))
+}
+
+fn volume_of(file: &File, id_of_its_top: impl FnOnce() -> io::Result<u64>) -> io::Result<Option<u64>> {
+    match kind_of(file) {
         // It goes with its container, so a new one is no sign that the old one is late.
         Some(TMPFS) => Ok(None),
         // These may number their inodes anew at each mount.
         Some(kind @ (FUSE | OVERLAY)) => Ok(Some(kind.into())),
-        _ => if_any(open(&top).and_then(|top| lasting_id(&top))),
+        _ => if_any(id_of_its_top()),
     }
 }
 

@@ -276,6 +276,22 @@ fn a_pull_misses_a_volume_of_its_own_that_went_before_it_had_a_draft() {
 }
 
 #[test]
+fn no_pull_takes_a_containers_mounted_file_whose_hosts_disk_is_late() {
+    with_a_contained_server(|client, server| {
+        write(server.path("disk/weights"), 24 * MIB);
+        let bind = |file| format!("umount -l data/model/shard; mount --bind {file} data/model/shard");
+        serve_after(server, &bind("disk/weights"));
+        let mut pull = client.endpoint.pull(server.endpoint.address(), "model/shard");
+        assert!(interrupted_by(&bind("bare/model/shard"), server, &mut pull).is_err());
+        serve_after(server, &bind("disk/weights"));
+        pull.resume();
+        assert!(pull.wait().unwrap() == fs::read(server.path("disk/weights")).unwrap());
+        let mut pull = client.pull(server, "model", "copy");
+        assert!(interrupted_by(&bind("bare/model/shard"), server, &mut pull).is_err());
+    });
+}
+
+#[test]
 fn no_pull_takes_what_lies_under_a_file_that_was_mounted() {
     with_a_contained_server(|client, server| {
         let [mount, unmount] =
