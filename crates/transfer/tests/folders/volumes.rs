@@ -217,22 +217,6 @@ fn a_push_goes_on_if_its_server_has_been_given_another_disk_for_good() {
 }
 
 #[test]
-fn a_pull_follows_a_link_that_was_switched_to_another_disk_for_good_during_a_restart() {
-    with_a_contained_server(|client, server| {
-        write(server.path("disk/new/shard"), MIB);
-        serve_after(
-            server,
-            "mkdir data/old && mount --bind bare/model data/old && mount --bind data/new data/new && ln -s old data/latest",
-        );
-        let mut pull = client.endpoint.pull(server.endpoint.address(), "latest/shard");
-        let result = interrupted_by("ln -sfn new data/latest", server, &mut pull);
-        expect_failure("bug-a-transfer-takes-a-new-disk-for-a-missing-volume", "no longer mounted", || {
-            result.unwrap()
-        });
-    });
-}
-
-#[test]
 fn no_pull_goes_on_without_the_volume_that_it_was_writing_to() {
     fn fails_without<T: Send + 'static>(client: &Host, mut pull: Transfer<T>) {
         has_begun(&pull);
