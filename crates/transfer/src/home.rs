@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lanebreak::{Call, block_for};
 use serde::{Deserialize, Serialize};
 
-use crate::drafts::hidden_name;
+use crate::drafts::{Drafts, hidden_name};
 use crate::error::AttemptError;
 use crate::fence::Claim;
 use crate::folders::drafts_of;
@@ -21,6 +21,7 @@ use crate::name_cache::refresh_name;
 use crate::ping::PING_TIMEOUT;
 use crate::place::Place;
 use crate::root::Root;
+use crate::turn::TURN;
 
 /// As the ticket of a request for a [`Home`].
 const SEEK_A_DRAFT: Ticket = Ticket(1);
@@ -33,8 +34,8 @@ pub(crate) struct Home {
     /// A store that is no folder has none.
     ground: Option<Ground>,
     pub may_pull: bool,
-    /// If that was [asked](SEEK_A_DRAFT). A clone of a disk has the same folder, but not the push's draft.
-    has_a_draft: bool,
+    /// If that was [asked](SEEK_A_DRAFT). A clone of a disk has the same folder, and may have older drafts.
+    drafts: Option<u64>,
 }
 
 impl Home {
@@ -44,17 +45,32 @@ impl Home {
         request: &Header<'_>,
         may_pull: bool,
     ) -> io::Result<Self> {
-        let Some(root) = root else { return Ok(Self { server, ground: None, may_pull, has_a_draft: false }) };
+        let Some(root) = root else { return Ok(Self { server, ground: None, may_pull, drafts: None }) };
         let path = root.resolve_folders_of(request.name.as_ref())?;
         let above = path.parent().unwrap_or("".as_ref());
         let seek = || {
             let place = Place::served(root.clone(), &path)?;
             let folder = place.fresh_folder()?;
             refresh_name(&folder, hidden_name(&place.name))?;
-            io::Result::Ok(folder.exists(hidden_name(&place.name)) || !drafts_of(&folder, &place).is_empty())
+            let mut names = Drafts { folder: &folder, place: &place }.list("")?;
+            names.extend(drafts_of(&folder, &place).iter().map(|name| {
+                format!(
+                    "{name} {:?}",
+                    folder
+                        .metadata(name)
+                        .and_then(|it| it.created())
+                        .ok()
+                        .and_then(|at| at.into_std().duration_since(std::time::UNIX_EPOCH).ok())
+                )
+            }));
+            names.extend(Drafts { folder: &folder, place: &place }.list(TURN)?);
+            // A commit moves the draft into its turn, and adds names with a further part.
+            names.retain(|name| name != TURN && name.split('.').count() <= 4);
+            names.sort();
+            io::Result::Ok((!names.is_empty()).then(|| xxhash_rust::xxh3::xxh3_64(names.concat().as_bytes())))
         };
-        let has_a_draft = request.ticket == SEEK_A_DRAFT && seek().unwrap_or(false);
-        Ok(Self { server, ground: Some(Ground::of(root, above, &[])?), may_pull, has_a_draft })
+        let drafts = if request.ticket == SEEK_A_DRAFT { seek().unwrap_or(None) } else { None };
+        Ok(Self { server, ground: Some(Ground::of(root, above, &[])?), may_pull, drafts })
     }
 
     /// Whether `peer` is the same server, or serves the same folder. Its answer is no sign of life of the push's own server.
@@ -65,7 +81,8 @@ impl Home {
         let answer = waits.take_while(|_| !link.controls.is_cancelled()).flatten().next();
         answer.and_then(|answer| Self::parse(&answer.ok()?)).is_some_and(|other| {
             other.server == self.server
-                || other.has_a_draft
+                || other.drafts.is_some()
+                    && other.drafts == self.drafts
                     && other.ground.zip(self.ground).is_some_and(|(other, own)| other.is_the_folder_of(&own))
         })
     }
@@ -98,7 +115,8 @@ impl Tether {
 
     /// For each attempt to call once it has a ticket, which a later restart would make stale.
     pub fn check(&mut self, link: &mut Link<'_>) -> Result<Option<Home>, AttemptError> {
-        let home = Home::parse(&link.ask(&request(link, Ticket::default()))?);
+        let ticket = if link.addresses.len() > 1 { SEEK_A_DRAFT } else { Ticket::default() };
+        let home = Home::parse(&link.ask(&request(link, ticket))?);
         let now = home.and_then(|home| home.ground);
         let earlier = self.early_ground().or(self.ground);
         if now.zip(earlier).is_some_and(|(now, earlier)| now.lacks_a_volume_of(&earlier)) {

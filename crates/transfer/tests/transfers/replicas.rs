@@ -192,3 +192,38 @@ fn a_push_does_not_take_a_clone_of_its_servers_disk_for_a_shared_folder() {
         assert!(matches!(push.wait(), Err(TransferError::Silent { .. })) && !two.path().join("a").exists());
     });
 }
+
+#[test]
+fn a_push_does_not_move_to_a_clone_that_has_an_older_pushs_draft() {
+    in_own_network(|| {
+        let (Some([first, second]), Some(one)) = (name_with_two_addresses(), Disk::new(NEW)) else { return };
+        drop(written(&Folder::open(one.path()).unwrap(), "a", b"older"));
+        assert!(one.run("sync -f disk"));
+        let two = Disk::new(&format!("cp {}/pool/image pool", one.0.path().display())).unwrap();
+        let (server, _other) = (slow_server(&one, first), slow_server(&two, second));
+        let mut push = bind(builder()).push("two.test:7400", "a", object(10 * MB, 1));
+        outlive(server, &mut push);
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })), "it has moved");
+    });
+}
+
+#[test]
+fn a_folders_push_does_not_move_to_a_clone_that_has_its_draft() {
+    in_own_network(|| {
+        let (Some([first, second]), Some(one)) = (name_with_two_addresses(), Disk::new(NEW)) else { return };
+        let (server, here) = (slow_server(&one, first), TempDir::new().unwrap());
+        fs::write(here.path().join("a"), object(16 * MB, 1)).unwrap();
+        let start = || bind(builder()).push_folder("two.test:7400", "pushed", here.path());
+        let mut older = start();
+        eventually("it moves", || older.progress().done_bytes > 0);
+        older.cancel();
+        assert!(older.wait().is_err() && one.run("sync -f disk"));
+        let two = Disk::new(&format!("cp {}/pool/image pool", one.0.path().display())).unwrap();
+        let (_other, mut push) = (slow_server(&two, second), start());
+        outlive(server, &mut push);
+        let has_moved = !matches!(push.wait(), Err(TransferError::Silent { .. }));
+        expect_failure("bug-a-folders-push-moves-to-a-clone-that-has-its-draft", "has moved", || {
+            assert!(!has_moved, "it has moved")
+        });
+    });
+}
