@@ -46,3 +46,27 @@ fn a_held_call_that_is_refused_cancelled_or_forgotten_never_runs() {
     assert!(network.executed.is_empty());
     network.assert_nothing_is_left();
 }
+
+/// Rules S8 and F2. The successor's session is newer than the lookup, and the name now leads to a dead host.
+#[test]
+fn a_call_that_has_moved_to_a_successor_still_fails_fast() {
+    for (fail_fast, movable) in [(true, false), (false, true)] {
+        let (mut network, _) = with_held_calls(0);
+        network.hosts[2].frozen = true;
+        for _ in 0..2 {
+            let call = network.call(0, 2, ECHO, payload(10));
+            assert!(network.finish(call).is_err());
+        }
+        network.echo(0, 1, 10);
+        LOOKED_UP_AT.set(network.now);
+        network.restart(1);
+        let call = NewCall { fail_fast, movable, ..network.new_call(1, ECHO, payload(10)) };
+        let (call, handle) = network.start(0, call);
+        network.run(10 * MS);
+        assert_eq!(network.hosts[0].express.counters().calls_moved, 1);
+        network.hosts[0].express.release(network.now, handle, Ok(address(2)));
+        network.run(MS);
+        assert!(network.has_ended(call), "movable: {movable}");
+        assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+    }
+}

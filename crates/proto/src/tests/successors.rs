@@ -272,3 +272,18 @@ fn a_quiet_session_needs_no_handshake_if_either_end_has_many() {
         2..=4,
     );
 }
+
+/// Rule R6. Only the successor's welcome arrives, so a call that waits for a window never leaves.
+#[test]
+fn urgent_calls_still_pass_the_windows_once_they_have_moved_to_a_successor() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.restart(1);
+    network.script = Box::new(|packet| if packet.bytes[0] == kind::FROM_SERVER { vec![] } else { on_time() });
+    for _ in 0..3_000 {
+        network.start(0, NewCall { urgent: true, ..network.new_call(1, ECHO, payload(10)) });
+    }
+    network.run(MS);
+    assert_eq!(network.hosts[0].express.counters().calls_moved, 3_000);
+    assert_eq!(network.executed.len(), 3_001);
+}
