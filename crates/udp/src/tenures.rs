@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_route::RouteNetlinkMessage::{self, GetAddress, NewAddress};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
-use netlink_sys::{Socket, SocketAddr};
+use netlink_sys::Socket;
 
 use crate::netlink;
 
@@ -36,8 +36,8 @@ type Stamp = u32;
 impl Tenures {
     /// The addresses that the host has count from now.
     pub fn follow() -> io::Result<Self> {
-        let (news, mut known) = (Socket::new(libc::NETLINK_ROUTE)?, Known::default());
-        news.bind(&SocketAddr::new(0, (libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR) as u32))?;
+        let news = netlink::subscribe((libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR) as u32)?;
+        let mut known = Known::default();
         known.renew()?;
         Ok(Self { news, known: known.into() })
     }
