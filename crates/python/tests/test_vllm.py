@@ -8,7 +8,9 @@ import socket
 import subprocess
 import sys
 import threading
+from contextlib import ExitStack, closing
 from functools import reduce
+from http.client import HTTPConnection
 from types import SimpleNamespace
 
 import numpy
@@ -35,6 +37,7 @@ from lanebreak.vllm._introductions import Introductions
 from lanebreak.vllm._offer import Engine, Offer
 from lanebreak.vllm._prefill import OPEN, READ, READ_REQUEST
 from lanebreak.vllm._scheduler import Scheduler
+from lanebreak.vllm._worker import Worker
 
 MINE = [5, 60, 1, 2, 33, 17, 48, 12, 50, 8]
 either_pool = pytest.mark.parametrize("pool", [in_place, staged])
@@ -497,3 +500,16 @@ def test_copies_from_the_gpu_overlap_with_sending(start_engine, decode):
     decode.decode(prefill.prefill(), MINE)
     assert decode.wait("d") == "loaded"
     assert numpy.array_equal(decode.kv, right)
+
+
+def test_each_rank_of_an_engine_that_prefills_and_decodes_has_one_admin_port():
+    host, port = own_address().split(":")
+    engine, pool = Engine(host, int(port), 2), in_place(stand_ins.random_kv(0))
+    settings = {"admin": engine.address(0)}
+    with ExitStack() as workers:
+        for rank in range(2):
+            worker = Worker(engine, rank, {}, source=pool, destination=pool, lease_s=600, settings=settings)
+            workers.callback(worker.close)
+            with closing(HTTPConnection(engine.address(rank))) as connection:
+                connection.request("GET", "/healthz")
+                assert connection.getresponse().status == 200

@@ -15,7 +15,7 @@ from .. import AsyncEndpoint, Settings
 from ._decode import Decode
 from ._layout import Layout
 from ._leases import Leases
-from ._offer import Engine
+from ._offer import PORTS_PER_RANK, Engine
 from ._pools import Pool
 from ._prefill import Prefill
 from ._scheduler import Abort, Claim, Drop, Hold, Load, Order
@@ -108,14 +108,19 @@ class Worker:
             await self._closing.wait()
 
     async def _start(self, endpoints: AsyncExitStack) -> None:
+        settings = self._settings.copy()
+        host, _, port = (settings.get("admin") or "").rpartition(":")
+        if port.isdecimal() and int(port):
+            settings["admin"] = f"{host}:{int(port) + PORTS_PER_RANK * self._rank}"
         if self._source:
             handlers = Prefill(self._source, self._layout, self._leases).handlers()
-            server = AsyncEndpoint(self._engine.address(self._rank), handlers, **self._settings)
+            server = AsyncEndpoint(self._engine.address(self._rank), handlers, **settings)
             await endpoints.enter_async_context(server)
+            settings.pop("admin", None)
         if self._destination:
             anywhere = "[::]:0" if ":" in self._engine.host else "0.0.0.0:0"
             client = await endpoints.enter_async_context(
-                AsyncEndpoint(anywhere, fail_fast=True, **self._settings)
+                AsyncEndpoint(anywhere, fail_fast=True, **settings)
             )
             renew_every_s = self._lease_s / RENEWALS_PER_LEASE
             self._decode = Decode(client, self._destination, self._layout, renew_every_s, self._report)
