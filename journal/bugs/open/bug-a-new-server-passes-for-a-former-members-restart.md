@@ -4,7 +4,7 @@ Found as: an independent review, what is left of threads-4 and second-3
 
 Kind: Security holes
 
-Users see: If a service with a role lists nobody, and within a minute another server that also holds the role's key takes a member's address and host name, calls by that name keep the role. The other way round, a former member that restarts is shown the first key by a name that was never called.
+Users see: If a service with a role lists nobody, and within a minute another server that also holds the role's key takes a member's address and host name, calls by that name keep the role. The other way round, a former member that restarts is shown the first key by a name that was never called. By reading, so is one by any unlisted name, if an outsider on the path forges its rejection of the role's key.
 
 ## Cause
 
