@@ -23,7 +23,7 @@ Each scene had four cores of a busy machine, so the library's loads were scaled 
 | Code and seed | Scenes | Broken rules |
 |---|---|---|
 | 8d487d07, 9701 | All of `programs` | `pages.needless`: 53 steps of 150 had pages refused (P22). Not traced, and it held in a later run |
-| 8d487d07, 9701 | All of `library` | In `marks`, [a session kept its marks](../bugs/fixed/bug-marks-were-never-given-up-after-an-outage.md), and one rerun of two had a wait of 592 ms. In `mtu`, 11 requests waited up to 813 ms. In `crash`, 18 calls ended up to 134 ms late by `ends.beside` (P2). Only the first was traced. `quiet.packets` (P221) |
+| 8d487d07, 9701 | All of `library` | In `marks`, [a session kept its marks](../bugs/fixed/bug-marks-were-never-given-up-after-an-outage.md), and one rerun of two had a wait of 592 ms. In `mtu`, 11 requests waited up to 813 ms. In `crash`, 18 calls ended up to 134 ms late by `ends.beside` (P2). Only the first was traced. In one later run on four busy cores, `crash` and `mtu` held, and 14 requests of `marks` waited 513 ms. On the virtual network, 3 ms of jitter makes either kind of hop cost about 830 ms, since a sign of congestion puts off path tests for 800 ms (`MAX_EXPLAINED`). `quiet.packets` (P221) |
 | a238004d, 9702 | `transfers`, `heal`, `heirs`, `trees`, `chores`, `tampering`, `outages`, `movers` | `quiet.packets` |
 
 ## Real engines

@@ -23,6 +23,8 @@ On the virtual network, with the same times, the call ends "not executed" if its
 ## What was tried
 
 The margin is now that of any other call. A larger one would only move the limit, and fail calls that now succeed.
+An eighth of the timeout was tried, for calls that have waited for a handshake. Of 100 short calls whose server came after 1.5 to 1.9 s, 14 then succeeded, for 80.
+Where answers took 100 ms, it spared 7 unknown outcomes and cost 59 successes. At 300 ms it spared 66 and cost none. It was not kept.
 
 Kept: when the bulk lane stops a request whose last chunk has never left, it says so. It has then dropped the message, so no server can ever have all of it. If the deadline comes before a verdict, the call ends "not executed" (rule O4).
 The caller goes by that report alone, and not by its own order to stop, so a bulk thread that is late leaves the call unknown. If the server has answered anything sent since the call left and in its last 250 ms and two round trips, the refusal is what its verdict would have been: `Expired`, or `Cancelled`.

@@ -81,11 +81,7 @@ impl Test {
             priority: Priority::from_low_bits(self.way),
             ecn_capable: self.way & Self::ECT != 0,
             is_marked: self.way & Self::UNMARKED == 0,
-            ..Transmit::control(from, to, self.path(), self.bytes.get().into())
+            ..Transmit::control(from, to, Path::from_low_bits(self.way >> 3), self.bytes.get().into())
         }
-    }
-
-    pub fn path(&self) -> Path {
-        Path::from_low_bits(self.way >> 3)
     }
 }

@@ -11,7 +11,6 @@ use super::session::Session;
 use super::{CallHandle, Caller, Stage};
 use crate::express::Shared;
 use crate::express::channel::Addressing;
-use crate::path::Path;
 use crate::units::{Priority, SessionId, Time};
 use crate::wire::terms::{Terms, Test};
 use crate::wire::{Dropped, kind};
@@ -145,10 +144,6 @@ impl Session {
     }
 
     fn send_probes<T>(&mut self, shared: &mut Shared<T>) {
-        self.send_probes_by(self.channel.path, shared);
-    }
-
-    fn send_probes_by<T>(&mut self, path: Path, shared: &mut Shared<T>) {
         let (Some(prober), channel) = (&mut self.prober, &self.channel) else { return };
         let (top, unmarked) =
             (Priority::TOP.level() as u8, if channel.terms().is_marked { 0 } else { Test::UNMARKED });
@@ -160,7 +155,7 @@ impl Session {
                 Probe::Marks { is_top } => (Test::BYTES as u16, Test::ECT | (top - u8::from(!is_top))),
             };
             let (session, id, way) =
-                (channel.id.0.into(), prober.round.into(), way | (path.index() as u8) << 3);
+                (channel.id.0.into(), prober.round.into(), way | (channel.path.index() as u8) << 3);
             let test = Test { kind: kind::TEST, session, id, bytes: bytes.into(), way };
             shared.counters.path_tests_sent += 1;
             // A full queue loses it as the network might.
@@ -228,8 +223,7 @@ impl<T> Caller<T> {
         if has_shrunk || has_lost_marks {
             self.doubts.on_finding(now);
         }
-        // Stuck calls keep putting other paths on trial, and those may be closed.
-        session.send_probes_by(test.path(), shared);
+        session.send_probes(shared);
         if has_shrunk && let Some(peer) = self.peers.find(session.callee()) {
             self.congestion.on_narrow_path(now, peer, session.rtt);
         }
