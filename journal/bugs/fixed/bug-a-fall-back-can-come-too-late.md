@@ -21,3 +21,7 @@ The seed, 50000000929, is among the thousand that `lab/sim/tests/sim/swarm.rs` r
 ## Fix
 
 It has passed since an unmarked hello became the twin of a marked one. That may be chance, since the cause was never traced.
+
+## Measured again
+
+An independent review listed this as journal-30. **It still shows:** at d84114cc, one of 400 draws of the seed fails. That is draw 398, whose row 35 ends as not executed after 1,863 ms. It was not traced, and has no expected failure.

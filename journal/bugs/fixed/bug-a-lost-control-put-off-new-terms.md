@@ -23,3 +23,7 @@ Once a round has failed, the control goes twice. The chance of giving up good te
 ## Cost
 
 Seven more small packets for each check that fails.
+
+## Measured again
+
+An independent review listed this as journal-29. **It still shows:** at d84114cc, 27 of the 400 draws fail.

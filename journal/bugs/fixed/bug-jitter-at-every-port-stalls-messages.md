@@ -68,3 +68,7 @@ None was kept.
 - 60009375 stalls for 555 ms, with 27 ms. A quiet caller's window stays at one for half a second. It barely fits, if at all: `tcp-dscp` took 1.23 s. With twelve other draws it stalls in five, and at 3947977a in three.
 
 30009501, with 15 ms beside a neighbour and a busy core, stalls for 515 ms, as it does at 8abcd68a. It was not traced.
+
+## Measured again
+
+An independent review listed this as journal-33. At d84114cc, eight draws each of 30009384, 60009375, 30009501 and 60008042, their own among them, fail no call. Their longest stalls are 294, 152, 113 and 296 ms.

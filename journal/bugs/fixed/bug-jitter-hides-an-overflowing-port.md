@@ -68,3 +68,7 @@ Two changes were built. Calls that end unknown, of 336,000 on eight new seeds:
 
 A margin of four or eight round trips does no better than two. **Neither was kept.** Together they still leave a fifth of the calls unknown at 3 ms, and harm idle links that are merely lossy. There they fail 3,484 of 36,000 calls with 30% of loss and 3 ms of jitter,
 and 1,209 with 20% and 10 ms, where none fails now. The first alone spares those, and changes 115 overloads by under 1% in all. But it leaves two fifths unknown, and it was not tried after outages, where a round trip that is long out of date could withhold retries that would succeed.
+
+## Measured again
+
+An independent review listed this as journal-32. At d84114cc, with 2 ms of jitter, none of seeds 1 to 100 leaves more than 6 calls unknown.

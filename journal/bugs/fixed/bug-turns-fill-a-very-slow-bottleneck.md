@@ -36,3 +36,8 @@ Turns still take their share of at least 1 Gbit/s, and the short calls' delay wa
 In `lab/sim/tests/sim/pages.rs`: `waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck`.
 
     cargo test -p lanebreak-sim --test sim very_slow_bottleneck
+
+## Measured again
+
+An independent review listed this as journal-35. At d84114cc, on one seed, no load of the table fails a call or stalls for 500 ms. With a known rate, the short calls' P99 is 0.5 ms at 400 Mbit/s, 0.6 at 200 and 1.1 at 50.
+**It still shows at 100 Mbit/s:** 28.6 ms, for 0.9 with no known rate. That has no expected failure.

@@ -26,3 +26,7 @@ An expected failure in `lab/sim/tests/sim/long_messages.rs`. **It is weaker than
 The change did not make such draws more common. Of 160, 44806875 fails a call on two and stalls on two, and 8d487d07 fails one on three and stalls on one.
 
     cargo test -p lanebreak-sim --test sim neighbour_amid_jitter_on_any_draw
+
+## Measured again
+
+At d84114cc, of draws 1 to 160, draws 37, 101 and 108 each fail the same call, whose response has 1 MB. Draw 93 stalls for 594 ms. No cure was tried.

@@ -68,3 +68,8 @@ So on such cores even the echo misses the promise. But its tail is only 18 to 41
 `short_calls_stay_fast_in_an_incast_at_plain_hosts` in `lab/sim/tests/sim/scenarios.rs` is an expected failure, also without priorities, and its twin for tuned hosts passes. They play only the start of the first wave, in which tuned hosts without priorities keep the promise. So that case has only its command.
 
     cargo test -p lanebreak-sim --test sim stay_fast
+
+## A later attempt
+
+In the simulator's model of a host, the background thread took over a neglected socket after 200 us. The ratios of the two expected failures were then 16 to 17, for 12 to 18.
+With that thread's tick at 250 us too, they were 14 to 20. So nothing was built in the library.

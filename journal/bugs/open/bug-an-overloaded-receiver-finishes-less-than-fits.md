@@ -79,3 +79,7 @@ An expected failure in `lab/sim/tests/sim/overload.rs`.
 ## Cost
 
 None yet.
+
+## A later attempt
+
+While most messages were deferred, only the best flow got credit, and no deferred one had a trial. Of the test's 40 floods, 7 then finished too few, for 6. With the best two flows it was 6. Neither was kept.

@@ -78,3 +78,9 @@ On the final code three new seeds again failed no call in any form. The kernel's
 
 In a simulated trace the test's first losses are found only as startup ends, so ending it on loss changes nothing: 274 drops in the mean of four seeds, and 525 at most.
 Cutting for any three packets lost in a row, and then growing by 1% a round trip, dropped 425 and 1,089.
+
+## A fifth attempt
+
+On seeds 1 to 8 the test's load drops 87 to 607 packets. Pacing startup at 1.25 times the rate once the delay is over the target dropped 81 to 1,103.
+Letting startup raise the cap by at most 64 KB over its steady value dropped 8 to 117 and failed no call, which meets the aim in simulation. It probably slows startup on long, fast paths.
+**It is not in the code**, since time ran out before any other test or the scoreboard had judged it.

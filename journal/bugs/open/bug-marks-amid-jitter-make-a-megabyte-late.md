@@ -13,11 +13,18 @@ With [the probing flow's changes](../fixed/bug-busy-cores-kept-a-fast-sender-out
 
 ## Cause
 
-Not traced. By reading, marks may cut the endpoint's window to one chunk, and jitter passes for the queue that lets a mark count (rule B1).
+In a trace of the seed's own draw, marks hold the endpoint's window mostly at 10 to 35 KB. The target is about 3 ms and jitter gives delays of up to 8, so jitter passes for the queue that lets a mark count (rule B1).
 
 ## What was tried
 
-Nothing new. [A floor that covers the ambient delay](../../decisions/the-bulk-controller.md) once made a shared uplink drop more.
+| Rule | Draws of 101 that fail a call |
+|---|---|
+| As it is | 43 |
+| While time is short, marks cut the endpoint's window no lower than losses may | 8 |
+| They never cut it lower | 0 |
+| While time is short, a mark counts only with more delay than the target plus the pacer's `noise` | 0 |
+
+**None is in the code**, since time ran out before any other test or the scoreboard had judged them. [A floor that covers the ambient delay](../../decisions/the-bulk-controller.md) once made a shared uplink drop more.
 
 ## Test
 

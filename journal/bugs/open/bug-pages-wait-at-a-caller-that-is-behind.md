@@ -23,3 +23,8 @@ A caller knows a pull only by its buffer, or by its method's latest responses. S
 `no_page_waits_half_a_second_at_a_caller_that_is_behind` and `a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too`, in `lab/sim/tests/sim/pages.rs`, are expected failures.
 
     cargo test -p lanebreak-sim --test sim pages::
+
+## A later attempt
+
+A method with responses of both kinds was made to count as a pull while its caller has over 4,096 calls open. The test's flood then failed no call, for 30,904. That method's short calls would wait behind its pages, which was not measured.
+**It is not in the code**, since time ran out before any other test or the scoreboard had judged it. The other test's stall stayed at 1,172 ms, and nothing was tried for it.
