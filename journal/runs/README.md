@@ -6,6 +6,7 @@
 - [An independent record of 44806875, judged against each promise](a-record-of-44806875-under-faults.md)
 - [The first searches and fixes](the-first-searches-and-fixes.md), with the tests that changed
 - [The second searches and fixes](the-second-searches-and-fixes.md), and [the third](the-third-searches-and-fixes.md)
+- [The fourth searches and fixes](the-fourth-searches-and-fixes.md), with the latest audit
 - [What the first fixes cost calls](what-the-first-fixes-cost-calls.md)
 - [20,000 closes in each language](twenty-thousand-closes.md)
 

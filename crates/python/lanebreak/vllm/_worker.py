@@ -119,9 +119,7 @@ class Worker:
             settings.pop("admin", None)
         if self._destination:
             anywhere = "[::]:0" if ":" in self._engine.host else "0.0.0.0:0"
-            client = await endpoints.enter_async_context(
-                AsyncEndpoint(anywhere, fail_fast=True, **settings)
-            )
+            client = await endpoints.enter_async_context(AsyncEndpoint(anywhere, fail_fast=True, **settings))
             renew_every_s = self._lease_s / RENEWALS_PER_LEASE
             self._decode = Decode(client, self._destination, self._layout, renew_every_s, self._report)
 

@@ -47,6 +47,11 @@ fn a_folder_with_a_live_log_is_pulled_though_lines_come_meanwhile() {
     let (host, other) = (Host::slow_server(), Host::client());
     let result =
         amid_steady_writes(&host.path("model/log"), b"line\n", |name| other.pull(&host, "model", name));
+    // Either end may be the first to give up.
+    let result = result.map_err(|error| match error {
+        TransferError::Refused { reason, .. } if reason.contains("keeps changing") => TransferError::Changed,
+        other => other,
+    });
     assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
     assert!(result.is_err() || has_the_model_and_whole_lines(&other.path(""), &host));
     expect_failure("bug-a-folder-that-never-rests-cannot-be-copied", "Changed", || result.unwrap());
