@@ -25,7 +25,7 @@ Both runs shared their cores with other work. Neither broke a rule on bytes, out
 
 ## The reproductions of 44806875's bugs
 
-At d84114cc, 105 of 117 held. stress-1 held in ten runs of ten.
+At d84114cc, 107 of 119 held. stress-1 held in ten runs of ten.
 drafts-9, field-3, grpc-7, layers-4, record-4, record-7 and stress-2 still show.
 operator-6, operator-11, operator-12, clients-14 and grpc-15 fail as written. [Adapted copies](the-first-searches-and-fixes.md#reproductions-that-needed-a-change) held earlier, and were not run again.
 
