@@ -2,9 +2,9 @@
 
 Found as: an independent review, doors-3 and loads-2
 
-Kind: Wrong answers
+## How it showed
 
-Users see: If a call's peer and backup are two addresses of one server, and one address falls silent or the server is paused or restarts, the call can run there twice.
+If a call's peer and backup are two addresses of one server, and one address falls silent or the server is paused or restarts, the call could run there twice.
 
 ## Cause
 
@@ -19,8 +19,21 @@ Nor was sending the first leg's own packets to the second address. A server answ
 
 A pause can be told from a cut, since it silences both addresses. In a trial, the second leg waited for two welcomes at its address, 25 ms apart.
 Of 59 pauses on the virtual network none then ran the call twice, for 57. But a cut cost 50 ms, for 25, and 775 ms if the second address had no session yet, so calls with short timeouts failed. It was not kept.
-**Left to try:** force both handshakes, and spare them a call that has little time left.
+
+## Fix
+
+The choice is reversed: a call that fails is the lesser harm, since its error is true. A leg no longer leaves for the other leg's server, whatever is silent.
+That deletes the withheld leg and its timer, 30 lines.
+
+A restart needed a second rule, because a successor has another `incarnation`. A leg does not leave for a server that began after the other leg left, by the age that its WELCOME states.
+Only such a server can be the successor of one that ran the other leg. Remembering each address's earlier incarnations was the rival: it misses a caller that never used the second address, and a host that restarted twice.
 
 ## Test
 
-    cargo test -p lanebreak-proto --lib first_address_cannot_answer
+    cargo test -p lanebreak-proto --lib returns::
+
+Three of those failed before: `first_address_cannot_answer`, `does_not_repeat_what_its_predecessor_ran` and `never_met_it_there`.
+
+## Cost
+
+A server's other address [no longer saves a call](../open/bug-a-servers-other-address-does-not-save-a-hedged-call.md), nor does a backup that restarts after the first leg has left for a dead peer.
