@@ -102,3 +102,12 @@ fn a_copy_of_the_folder_is_not_believed_though_it_was_made_in_the_instant_of_a_w
         assert_eq!(LastingFile::take(copy.path(), "a").unwrap().words(), 0);
     }
 }
+
+/// A successor of another format would make an upgrade after a crash end calls as unknown.
+#[test]
+fn the_format_is_that_of_the_last_release() {
+    let (words, serial, digest, done_by_ns) = ([5, 6, 7, 0, 0, 0, 0, 0], 3, 0x03bd_7d30_6087_be9f, 1_000);
+    let block = words.into_iter().chain([serial, digest, done_by_ns, 0, 0, 0, 0, 0]);
+    let file = Vec::from_iter(block.flat_map(u64::to_ne_bytes));
+    assert_eq!(Blocks::parse(&file, 42, Duration::from_nanos(done_by_ns)).unwrap().words(), words);
+}

@@ -28,6 +28,13 @@ That deletes the withheld leg and its timer, 30 lines.
 A restart needed a second rule, because a successor has another `incarnation`. A leg does not leave for a server that began after the other leg left, by the age that its WELCOME states.
 Only such a server can be the successor of one that ran the other leg. Remembering each address's earlier incarnations was the rival: it misses a caller that never used the second address, and a host that restarted twice.
 
+**A wrong guess:** that a WELCOME's 32-bit clock was enough for the age. Two of the swarm's 2,000 seeds with wrapping clocks failed at once: an old backup seemed new, and a call that it should have saved ended *unknown*.
+A spare bit of `succession` now says that the clock has wrapped. Older callers ignore it.
+
+**A second wrong guess:** that nothing else could make a backup seem new. In seed 55000000052 the backup began 200 us before the call, and its WELCOME lay in a queue for longer than that.
+Bounding the start from below, by when the HELLO left, would save that call, but would run one twice if a HELLO were delayed across a restart. Asking again until the bounds agree fails on clocks that drift.
+So the safe bound stays, and the case is an expected failure. The simulator's hosts now say that they were up before the trace's zero, as the lab's are. Its judge and seeds are unchanged.
+
 ## Test
 
     cargo test -p lanebreak-proto --lib returns::

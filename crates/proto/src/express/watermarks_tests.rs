@@ -40,3 +40,10 @@ fn a_crash_loop_keeps_a_watermark_for_a_minute_however_quick_it_is() {
     (0..600).for_each(|tenth| assert_eq!(start(tenth / 10), Some(Seq(9))));
     assert_eq!(start(60), None);
 }
+
+/// A successor of another layout would make an upgrade after a crash end calls as unknown.
+#[test]
+fn a_slot_has_the_layout_of_the_last_release() {
+    let memory = Arc::new(Mutex::new(vec![NAME_1.0, 5, 9, 0, 0, 0, 0, 0]));
+    assert_eq!(Watermarks::new(memory).inherited(NAME_1, 5), Some(Seq(9)));
+}

@@ -74,6 +74,8 @@ pub struct Host {
     pub cannot_send: bool,
     /// How far its clock is ahead of the network's.
     pub ahead: Duration,
+    /// How far it is behind, as the clock of a process that has started later is.
+    pub behind: Duration,
     /// If not, every packet seems to have come to the wildcard.
     pub knows_its_address: bool,
     /// Express packets have spent this much of their lateness in its socket.
@@ -175,6 +177,7 @@ impl Network {
             frozen: false,
             cannot_send: false,
             ahead: Duration::ZERO,
+            behind: Duration::ZERO,
             knows_its_address: true,
             socket_wait: Duration::ZERO,
             port_idle_at: Time(0),
@@ -191,7 +194,7 @@ impl Network {
     }
 
     pub fn clock(&self, host: usize) -> Time {
-        self.now + self.hosts[host].ahead
+        self.now + self.hosts[host].ahead - self.hosts[host].behind
     }
 
     pub fn new_call(&self, to: usize, method: Method, body: Bytes) -> NewCall {
@@ -293,7 +296,8 @@ impl Network {
             let running = self.hosts.iter_mut().filter(|host| !host.frozen);
             let timers = running
                 .flat_map(|host| {
-                    [host.express.poll_timeout(), host.bulk.poll_timeout()].map(|due| Some(due? - host.ahead))
+                    [host.express.poll_timeout(), host.bulk.poll_timeout()]
+                        .map(|due| Some(due? + host.behind - host.ahead))
                 })
                 .flatten();
             let next = timers.chain(self.in_flight.keys().next().map(|&(at, _)| at)).min();
@@ -303,7 +307,7 @@ impl Network {
                 let Some(host) = self.hosts.get_mut(host_at(packet.to)).filter(|host| !host.frozen) else {
                     continue;
                 };
-                let (now, Addresses { from, to }) = (self.now + host.ahead, packet.addresses());
+                let (now, Addresses { from, to }) = (self.now + host.ahead - host.behind, packet.addresses());
                 let to = if host.knows_its_address { to } else { ([0; 4], to.port()).into() };
                 match packet.to.port() {
                     7400 => host.express.handle_stale_packet(now, host.socket_wait, from, to, &packet.bytes),

@@ -246,7 +246,7 @@ fn a_successor_with_both_addresses_of_a_hedged_call_runs_it_once() {
 /// Starts a server's successor, whose clock begins at zero as a real one's does.
 fn restart_with_a_new_clock(network: &mut Network, host: usize) {
     network.restart(host);
-    network.hosts[host].ahead = Duration::from_micros(1 << 32) - (network.now - Time(0));
+    network.hosts[host].behind = network.now - Time(0);
 }
 
 /// Rule F4.
@@ -291,7 +291,32 @@ fn a_backup_that_began_just_before_the_call_saves_it() {
     assert!(network.finish(call).is_ok());
 }
 
-const ONE_SILENT_ADDRESS: &str = "bug-a-servers-other-address-does-not-save-a-hedged-call";
+/// Rules F4 and S8.
+#[test]
+fn a_backup_whose_clock_has_just_wrapped_is_not_taken_for_a_new_one() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.hosts[2].ahead = Duration::from_micros(1 << 32) - (network.now + MS - Time(0));
+    network.hosts[1].frozen = true;
+    let call = hedged(&mut network, [1, 2], ECHO);
+    assert!(network.finish(call).is_ok());
+}
+
+const WITHHELD_LEG: &str = "bug-a-servers-other-address-does-not-save-a-hedged-call";
+
+/// Rule F4. A caller cannot tell when on its way the welcome was delayed, so the backup seems younger than the call.
+#[test]
+fn a_new_backup_whose_first_welcome_is_delayed_saves_a_call() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    restart_with_a_new_clock(&mut network, 2);
+    network.run(MS);
+    network.hosts[1].frozen = true;
+    network.script = Box::new(|packet| if packet.is_callers { on_time() } else { vec![10 * MS] });
+    let call = hedged(&mut network, [1, 2], ECHO);
+    let result = network.finish(call);
+    expect_failure(WITHHELD_LEG, "Unknown", || assert_eq!(result, Ok(payload(10))));
+}
 
 /// Rule F4.
 #[test]
@@ -300,7 +325,7 @@ fn a_servers_other_address_saves_a_call_whose_first_is_cut_off() {
         network.script = Box::new(|packet| if packet.to == address(1) { vec![] } else { on_time() });
     });
     let result = network.finish(call);
-    expect_failure(ONE_SILENT_ADDRESS, "Unknown", || {
+    expect_failure(WITHHELD_LEG, "Unknown", || {
         assert_eq!((result, network.executed.len()), (Ok(payload(10)), 1));
     });
 }
@@ -318,5 +343,5 @@ fn a_hedged_call_runs_once_on_a_server_whose_first_address_cannot_answer() {
         });
     let result = network.finish(call);
     assert_eq!(network.executed.len(), 1);
-    expect_failure(ONE_SILENT_ADDRESS, "Unknown", || assert_eq!(result, Ok(payload(10))));
+    expect_failure(WITHHELD_LEG, "Unknown", || assert_eq!(result, Ok(payload(10))));
 }
