@@ -55,7 +55,11 @@ def new_engine_core():
             return [method]
 
         def sleep(self, level=1, mode="abort"):
-            pass
+            if level >= 1:
+                self.reset_prefix_cache(reset_running_requests=True, reset_connector=True)
+
+        def reset_prefix_cache(self, reset_running_requests=False, reset_connector=False):
+            return True
 
         def add_lora(self, lora_request):
             return True
@@ -312,10 +316,27 @@ def test_a_failed_load_is_recomputed_though_the_connector_has_only_a_copy_of_the
     assert scheduler.add_request("any") == "any" and scheduler.recompute_kv_load_failures
 
 
+@pytest.mark.parametrize("reset", [lambda core: core.reset_prefix_cache(), lambda core: core.sleep(1)])
+def test_an_engine_whose_prefix_cache_was_reset_neither_gives_nor_loads(engine, reset):
+    """A trainer that writes through `.data` leaves no other trace."""
+    trained = engine()
+    assert is_loaded(engine(), offer(trained))
+    reset(trained.core)
+    assert not is_loaded(engine(), offer(trained)) and not is_loaded(trained, offer(engine()))
+
+
+def test_tagged_engines_share_again_once_both_have_been_reset(engine):
+    prefill, decode = engine("tag"), engine("tag")
+    assert prefill.core.reset_prefix_cache() is True
+    assert not is_loaded(decode, offer(prefill))
+    decode.core.reset_prefix_cache()
+    assert is_loaded(decode, offer(prefill))
+
+
 def test_an_engine_that_discarded_its_weights_to_sleep_neither_gives_nor_loads(engine):
     """It wakes with whatever its memory then holds, and serves before it is given weights."""
     sleeper = engine()
-    sleeper.core.sleep()
+    sleeper.core.sleep(0)
     assert is_loaded(engine(), offer(sleeper))
     sleeper.core.sleep(2, "abort")
     assert not is_loaded(engine(), offer(sleeper)) and not is_loaded(sleeper, offer(engine()))

@@ -4,7 +4,7 @@ Found as: an independent review, what is left of C14
 
 Kind: Wrong answers
 
-Users see: If other code changes an engine's model through `.data`, NumPy or a kernel, or replaces a part of it, that engine still shares KV with unchanged ones, and tokens can be wrong. So can a `weights_tag` that is given to unequal weights.
+Users see: If other code changes an engine's model through `.data`, NumPy or a kernel, or replaces a part of it, and does not then reset vLLM's prefix cache, that engine still shares KV with unchanged ones, and tokens can be wrong. So can a `weights_tag` that is given to unequal weights.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ The weights are hashed once, as they load, and nothing tells a connector of such
 
 Calls of `load_weights`, and the writes that PyTorch counts, [are now seen](../fixed/bug-engines-shared-kv-after-a-trainer-had-given-one-new-weights.md). Among the latter, those to experts are not, since engines move experts themselves.
 Under LMCache, a worker in a process of its own then stores nothing, but its scheduler goes on loading.
+
+Under vLLM, [a reset of the prefix cache](../../decisions/a-reset-counts-as-new-weights.md) counts as new weights too. A trainer that skips the reset also gets old KV from vLLM's own cache.
 
 [The decision on weights](../../decisions/weights-as-loaded.md#what-no-connector-can-see) shows that no connector can see every write: one can be made and undone between any two looks.
 To sample the values would see a lasting one. It was not built: it would wait for the GPU at each step, and weights that are packed for a CPU cannot be read at all.

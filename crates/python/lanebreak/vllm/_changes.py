@@ -48,12 +48,13 @@ class Changes:
         def adding(lora_request: Any) -> None:
             self.of_adapter(lora_request)
 
-        def sleeping(level: int = 1, *_: object, **__: object) -> None:
-            if level >= 2:
-                self.begin_era("it has discarded its weights to sleep")
+        def resetting(*_: object, **__: object) -> None:
+            # A trainer's writes may leave no other trace, but it must reset this cache or vLLM itself reuses old KV.
+            # vLLM also resets it to sleep, which may discard the weights.
+            self.begin_era("its prefix cache has been reset")
 
         wrap(engine_core, "collective_rpc", call)
-        watch(engine_core, "sleep", sleeping)
+        watch(engine_core, "reset_prefix_cache", resetting)
         watch(engine_core, "add_lora", adding)
 
     def begin_era(self, why: str, changes: int = 1) -> None:
