@@ -16,9 +16,9 @@ use std::{io, thread};
 
 use lanebreak_proto::{Damage, Keys, ParseKeyError, Time};
 
-use crate::BindError;
 use crate::express::{Lanes, Reload};
 use crate::roles::Freshness;
+use crate::{BindError, key_paths};
 
 const READ_EVERY: Duration = Duration::from_millis(250);
 /// How often the clock is looked at during a reading.
@@ -47,6 +47,9 @@ impl KeyFile {
         if file.text.is_err() && path.to_string_lossy().parse::<Keys>().is_ok() {
             let reason = "that is a key; put it in a file, and give the file's path".into();
             return Err(BindError::KeyFile { path: "(not shown)".into(), reason });
+        }
+        if file.keys().is_ok() {
+            key_paths::note(&file.path);
         }
         Ok(file)
     }
@@ -140,7 +143,10 @@ impl Reader {
         let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         spawn("lb-keys-reader", lanes, move || {
             let identify = || path.metadata().ok().map(|facts| (facts.ino(), facts.created().ok()));
-            _ = asked.iter().try_for_each(|()| answer.send((KeyFile::read(path.clone()), identify())));
+            _ = asked.iter().try_for_each(|()| {
+                key_paths::note(&path);
+                answer.send((KeyFile::read(path.clone()), identify()))
+            });
         })?;
         Ok(Self { ask, answers })
     }

@@ -16,6 +16,7 @@
 //! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
 //! | Let a binding's runtime end amid one-way messages | [`Endpoint::outwait_receipts`] |
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
+//! | Keep the key file from peers | [`is_key_file`] and [`leads_to_key_file`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
 use std::any::Any;
@@ -30,6 +31,7 @@ use crate::express::dialled;
 use crate::found::KeptRole;
 #[cfg(feature = "tokio")]
 pub use crate::io_driver::this_thread_has_no_io_driver;
+pub use crate::key_paths::{is_key_file, leads_to_key_file};
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
 use crate::roles::{OwnRole, Way};

@@ -17,6 +17,7 @@ use super::tree::Tree;
 use crate::buffers::Buffers;
 use crate::descriptors::patiently;
 use crate::drafts::DRAFT_PREFIX;
+use crate::folder::unless_a_key_file;
 use crate::locality::open_on_this_mount;
 use crate::on_disk::next_data;
 
@@ -83,6 +84,8 @@ pub fn copy_from(
 
 fn read_if_right(tree: &Tree, manifest: &Manifest, block: usize, buffers: &Buffers) -> Option<Bytes> {
     let file = patiently(|| open_on_this_mount(&tree.root, manifest.path_of(block), OFlags::empty())).ok()?;
+    // A pusher chooses the length of a block and learns whether it was found, so it could guess a key digit by digit.
+    let file = unless_a_key_file(file).ok()?;
     read_if_written(&file, manifest.blocks[block], buffers).filter(|data| manifest.matches(block, data))
 }
 

@@ -9,6 +9,7 @@ mod folders;
 mod gate;
 #[path = "../../../lanebreak/tests/common/hosts.rs"]
 mod hosts;
+mod key_file;
 mod load;
 mod maps;
 mod moving;

@@ -1,0 +1,130 @@
+//! Where this process's key files are, so that a file server neither serves nor replaces one.
+//!
+//! A key file is known by its inode, so hard links, symbolic links and other spellings make no difference. A version that a rename
+//! has replaced may still hold keys that are in use, so it counts as a key file until it is written to.
+//!
+//! Each reading of a key file notes where it is. A question about the key file's own file system looks again. A question about any
+//! other uses the last note, so a key file on a mount that hangs stops no transfer elsewhere.
+
+use std::collections::VecDeque;
+use std::ffi::{OsStr, OsString};
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rustc_hash::FxHashMap;
+
+use crate::fork::PerProcess;
+
+/// The most versions of one key file that are remembered.
+const MAX_VERSIONS: usize = 256;
+/// Linux follows no more symbolic links in one path.
+const MAX_LINKS: usize = 40;
+
+static KEY_FILES: PerProcess<Mutex<FxHashMap<PathBuf, Location>>> = PerProcess::new();
+
+#[derive(Default)]
+struct Location {
+    /// Each directory entry that the path passes through, as a folder and a name. The last may be missing.
+    entries: Vec<(Inode, OsString)>,
+    /// Oldest first.
+    versions: VecDeque<Version>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Inode {
+    device: u64,
+    number: u64,
+}
+
+impl From<&Metadata> for Inode {
+    fn from(file: &Metadata) -> Self {
+        Self { device: file.dev(), number: file.ino() }
+    }
+}
+
+/// The length and the time tell a former key file from a new file that has been given its inode number.
+#[derive(PartialEq)]
+struct Version {
+    inode: Inode,
+    length: u64,
+    modified: (i64, i64),
+}
+
+impl From<&Metadata> for Version {
+    fn from(file: &Metadata) -> Self {
+        Self { inode: file.into(), length: file.len(), modified: (file.mtime(), file.mtime_nsec()) }
+    }
+}
+
+impl Location {
+    fn is_on(&self, device: u64) -> bool {
+        self.entries.last().is_some_and(|(folder, _)| folder.device == device)
+            || self.versions.back().is_some_and(|version| version.inode.device == device)
+    }
+
+    fn add(&mut self, file: &Metadata) {
+        if file.is_file() && !self.versions.contains(&file.into()) {
+            self.versions.push_back(file.into());
+            self.versions.drain(..self.versions.len().saturating_sub(MAX_VERSIONS));
+        }
+    }
+}
+
+/// Notes that the absolute `path` is that of a key file, and where it leads now.
+pub(crate) fn note(path: &Path) {
+    let (entries, file) = (entries_of(path), path.metadata());
+    let mut key_files = key_files();
+    let location = key_files.entry(path.into()).or_default();
+    location.entries = entries;
+    file.iter().for_each(|file| location.add(file));
+}
+
+/// Whether `file` is one from which this process has read keys, or has since taken the place of one.
+pub fn is_key_file(file: &Metadata) -> bool {
+    let is_current = |path: &PathBuf| {
+        let Ok(current) = path.metadata() else { return false };
+        key_files().entry(path.clone()).or_default().add(&current);
+        Inode::from(&current) == file.into()
+    };
+    file.is_file()
+        && (paths_on(file.dev()).iter().any(is_current)
+            || key_files().values().any(|location| location.versions.contains(&file.into())))
+}
+
+/// Whether the path of a key file passes through `name` in `folder`. Whoever could put something there would choose the keys.
+pub fn leads_to_key_file(folder: &Metadata, name: &OsStr) -> bool {
+    paths_on(folder.dev()).iter().for_each(|path| note(path));
+    let entry = (folder.into(), name.into());
+    key_files().values().any(|location| location.entries.contains(&entry))
+}
+
+fn paths_on(device: u64) -> Vec<PathBuf> {
+    key_files().iter().filter(|(_, location)| location.is_on(device)).map(|(path, _)| path.clone()).collect()
+}
+
+/// Resolves `path` as the kernel does, up to the first name that is missing.
+fn entries_of(path: &Path) -> Vec<(Inode, OsString)> {
+    let last_first = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
+    let (mut entries, mut folder, mut names, mut links) =
+        (Vec::new(), PathBuf::from("/"), last_first(path), 0);
+    while let Some(name) = names.pop()
+        && let Ok(facts) = folder.metadata()
+    {
+        match folder.join(&name).read_link() {
+            Ok(_) if links == MAX_LINKS => break,
+            Ok(target) => {
+                links += 1;
+                names.extend(last_first(&target));
+            }
+            Err(_) => folder.push(&name),
+        }
+        entries.push((Inode::from(&facts), name));
+    }
+    entries
+}
+
+fn key_files() -> MutexGuard<'static, FxHashMap<PathBuf, Location>> {
+    KEY_FILES.get().lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,99 @@
+//! A server whose key file lies in the folder that it serves.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::*;
+
+struct Scene {
+    served: TempDir,
+    server: Endpoint,
+    client: Endpoint,
+}
+
+fn key_text() -> String {
+    Key::from([7; 32]).to_hex()
+}
+
+impl Scene {
+    /// The server's key file is `cluster.key`, which leads to `secrets/first/key` by two links, as in a Kubernetes secret.
+    fn new() -> Self {
+        let served = TempDir::new().unwrap();
+        let at = |name| served.path().join(name);
+        fs::create_dir_all(at("secrets/first")).unwrap();
+        fs::write(at("secrets/first/key"), key_text()).unwrap();
+        fs::write(at("secrets/first/notes"), "public").unwrap();
+        symlink("first", at("secrets/current")).unwrap();
+        symlink("secrets/current/key", at("cluster.key")).unwrap();
+        fs::hard_link(at("secrets/first/key"), at("linked")).unwrap();
+        symlink("linked", at("alias")).unwrap();
+        let server = bind(Endpoint::builder().key_file(at("cluster.key")).serve(folder(&served)));
+        Self { served, server, client: bind(builder()) }
+    }
+
+    fn at(&self, name: &str) -> PathBuf {
+        self.served.path().join(name)
+    }
+
+    fn assert_guards(&self, name: &str) {
+        assert_refused(self.client.pull(self.server.address(), name).wait().map(drop), name);
+        assert_refused(self.client.push(self.server.address(), name, "new keys").wait(), name);
+    }
+
+    fn push_folder(&self, name: &str, file: &str, text: &str) -> Result<u64, TransferError> {
+        let source = TempDir::new().unwrap();
+        fs::write(source.path().join(file), text).unwrap();
+        let mut push = self.client.push_folder(self.server.address(), name, source.path());
+        push.wait().map(|()| push.progress().resumed_bytes)
+    }
+}
+
+fn assert_refused(result: Result<(), TransferError>, name: &str) {
+    let error = result.expect_err(name).to_string();
+    assert!(error.contains("key file"), "{name}: {error}");
+}
+
+#[test]
+fn the_key_file_is_neither_served_nor_replaced_by_any_name() {
+    let scene = Scene::new();
+    for name in ["cluster.key", "secrets/first/key", "secrets/current/key", "linked", "alias"] {
+        scene.assert_guards(name);
+        assert_eq!(fs::read_to_string(scene.at(name)).unwrap(), key_text());
+    }
+    scene.client.push(scene.server.address(), "secrets/current/other", "text").wait().unwrap();
+    assert_eq!(scene.client.pull(scene.server.address(), "secrets/first/other").wait().unwrap(), "text");
+}
+
+#[test]
+fn a_key_file_that_is_renewed_by_a_rename_is_guarded_at_once_and_so_is_the_old_one() {
+    let scene = Scene::new();
+    fs::write(scene.at("renewed"), key_text() + "\n# renewed\n").unwrap();
+    fs::hard_link(scene.at("renewed"), scene.at("linked-anew")).unwrap();
+    fs::rename(scene.at("renewed"), scene.at("secrets/first/key")).unwrap();
+    ["linked-anew", "cluster.key", "linked"].into_iter().for_each(|name| scene.assert_guards(name));
+
+    fs::write(scene.at("linked"), "no longer keys").unwrap();
+    assert_eq!(scene.client.pull(scene.server.address(), "linked").wait().unwrap(), "no longer keys");
+}
+
+#[test]
+fn no_push_takes_the_place_of_a_missing_key_file_or_of_a_folder_on_its_path() {
+    let scene = Scene::new();
+    let push =
+        |name| assert_refused(scene.client.push(scene.server.address(), name, "new keys").wait(), name);
+    fs::remove_dir_all(scene.at("secrets/first")).unwrap();
+    assert_refused(scene.push_folder("secrets/first", "key", "new keys").map(drop), "the folder");
+    ["secrets/current", "secrets/first/key", "cluster.key"].into_iter().for_each(push);
+    assert_refused(
+        scene.push_folder("secrets/first", "key", "new keys").map(drop),
+        "the folder that a push made",
+    );
+    assert!(!scene.at("cluster.key").exists());
+}
+
+#[test]
+fn a_pushed_folder_takes_no_block_from_the_key_file_beside_it() {
+    let scene = Scene::new();
+    assert_eq!(scene.push_folder("secrets/second", "notes", "pub").unwrap(), 3);
+    assert_eq!(scene.push_folder("secrets/third", "key", &key_text()[..3]).unwrap(), 0);
+}
