@@ -31,8 +31,8 @@ type bridge struct {
 	maxHeaderBytes     uint32
 }
 
-func newBridge(s *Server, local net.Addr) *bridge {
-	b := &bridge{server: s, local: local, isUnary: map[string]bool{}, needsHTTP2: s.needsHTTP2(), maxHeaderBytes: math.MaxUint32}
+func newBridge(s *Server, listener net.Listener) *bridge {
+	b := &bridge{server: s, local: listener.Addr(), isUnary: map[string]bool{}, needsHTTP2: s.needsHTTP2(listener), maxHeaderBytes: math.MaxUint32}
 	for name, service := range s.GetServiceInfo() {
 		for _, method := range service.Methods {
 			b.isUnary["/"+name+"/"+method.Name] = !method.IsClientStream && !method.IsServerStream
@@ -88,7 +88,7 @@ func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) {
 func (b *bridge) check(ctx context.Context, method string, md metadata.MD) (codes.Code, string) {
 	switch isUnary, isKnown := b.isUnary[method]; {
 	case b.needsHTTP2:
-		return codes.Unauthenticated, "the server's credentials check clients: call it by HTTP/2, or set its KeysReplaceCredentials"
+		return codes.Unauthenticated, "the server's listener or credentials may check clients: call it by HTTP/2, or set its KeysReplaceCredentials"
 	case b.server.running.Err() != nil:
 		return codes.Unavailable, "the server is stopping"
 	case !isUnary && (isKnown || !b.takesUnknownMethod):

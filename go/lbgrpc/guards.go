@@ -3,8 +3,10 @@ package lbgrpc
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"reflect"
+	"strconv"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -18,11 +20,15 @@ const roleHeader = "lanebreak-role"
 
 const lacksKey = "lbgrpc: a call by HTTP/2 has no key, and the server's AllowWithoutKey does not admit this method"
 
-// admitWithoutKey is the tap handle of the HTTP/2 listener, so it comes before all of the user's code.
+// admitWithoutKey is the tap handle of the HTTP/2 listener and of ServeHTTP, so it comes before all of the user's code.
 func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
-	// From grpc-go 1.86 on, ServeHTTP asks it too. The bridge has admitted its own calls already.
+	// The bridge has admitted its own calls already.
 	if runOf(ctx) != nil {
 		return ctx, nil
+	}
+	// The listener stays open while GracefulStop waits for the calls that came by Lanebreak.
+	if s.stopped.Load() {
+		return nil, status.Error(codes.Unavailable, "lbgrpc: the server is stopping")
 	}
 	if !s.allowsWithoutKey(call.FullMethodName) {
 		return nil, status.Error(codes.PermissionDenied, lacksKey)
@@ -31,24 +37,15 @@ func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.C
 	return s.admit(ctx, call)
 }
 
-// ServeHTTP is that of [grpc.Server], with the same rules for a caller that has no key as the HTTP/2 listener has.
+// ServeHTTP is that of [grpc.Server]. With a version of grpc-go that is not supported, each call's status says so.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	switch {
-	case s.unsupported != nil:
-		refuse(response, codes.FailedPrecondition, s.unsupported.Error())
-	case !s.allowsWithoutKey(request.URL.Path):
-		refuse(response, codes.PermissionDenied, lacksKey)
-	default:
-		request = request.Clone(request.Context())
-		request.Header.Del(roleHeader)
+	if s.unsupported == nil {
 		s.Server.ServeHTTP(response, request)
+		return
 	}
-}
-
-func refuse(response http.ResponseWriter, code codes.Code, why string) {
 	response.Header().Set("Content-Type", "application/grpc")
-	response.Header().Set("Grpc-Status", number(code))
-	response.Header().Set("Grpc-Message", why)
+	response.Header().Set("Grpc-Status", strconv.Itoa(int(codes.FailedPrecondition)))
+	response.Header().Set("Grpc-Message", s.unsupported.Error())
 }
 
 func (s *Server) allowsWithoutKey(method string) bool {
@@ -70,9 +67,11 @@ func (s *Server) admit(ctx context.Context, call *tap.Info) (context.Context, er
 	return ctx, err
 }
 
-// needsHTTP2 reports whether the server's credentials may refuse a client, which they can do only in their own handshake.
-func (s *Server) needsHTTP2() bool {
-	return !s.KeysReplaceCredentials && !s.admitsAnyClient()
+// needsHTTP2 reports whether the listener or the server's credentials may refuse a client, which they can do only as it connects.
+// A listener that wraps another does not tell whether it checks clients, as one of [tls.NewListener] may.
+func (s *Server) needsHTTP2(listener net.Listener) bool {
+	_, isPlain := listener.(*net.TCPListener)
+	return !s.KeysReplaceCredentials && !(isPlain && s.admitsAnyClient())
 }
 
 // admitsAnyClient reports whether the server's credentials are known to ask nothing of a client.

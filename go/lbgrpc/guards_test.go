@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -128,11 +131,20 @@ func TestARuleMayAllowAWholeService(t *testing.T) {
 }
 
 func TestACallThroughNetHTTPHasNoKeyEither(t *testing.T) {
+	checkHasNoKey(t, func(server *lbgrpc.Server) http.Handler { return server })
+}
+
+// Wrappers, such as those for gRPC-Web, take a [*grpc.Server].
+func TestACallThroughTheInnerServersServeHTTPHasNoKeyEither(t *testing.T) {
+	checkHasNoKey(t, func(server *lbgrpc.Server) http.Handler { return server.Server })
+}
+
+func checkHasNoKey(t *testing.T, mount func(*lbgrpc.Server) http.Handler) {
 	server := lbgrpc.NewServer()
 	server.Config.Allow = map[string][]string{"admin": {"*"}}
 	server.AllowWithoutKey = func(method string) bool { return method == pb.TestService_EmptyCall_FullMethodName }
 	pb.RegisterTestServiceServer(server, service{empty: tellRole})
-	front := httptest.NewUnstartedServer(server)
+	front := httptest.NewUnstartedServer(mount(server))
 	front.EnableHTTP2 = true
 	front.StartTLS()
 	defer front.Close()
@@ -142,5 +154,54 @@ func TestACallThroughNetHTTPHasNoKeyEither(t *testing.T) {
 	hears(metadata.AppendToOutgoingContext(t.Context(), "lanebreak-role", "admin"), t, client, `[] "" false`)
 	if _, err := client.UnaryCall(t.Context(), nil); status.Code(err) != codes.PermissionDenied {
 		t.Error(err)
+	}
+}
+
+func TestAListenerThatDemandsCertificatesIsGotRoundOnlyIfTheServerSaysSo(t *testing.T) {
+	source := httptest.NewTLSServer(nil)
+	source.Close()
+	both := &tls.Config{
+		Certificates: source.TLS.Certificates, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, NextProtos: []string{"h2"},
+	}
+	for _, keysSuffice := range []bool{false, true} {
+		address, server := freeAddress(t), lbgrpc.NewServer()
+		server.KeysReplaceCredentials = keysSuffice
+		pb.RegisterTestServiceServer(server, service{empty: tellRole})
+		go server.Serve(tls.NewListener(must(net.Listen("tcp", address)), both))
+		defer server.Stop()
+		conn := must(lbgrpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(both))))
+		defer conn.Close()
+		uncertified := connect(t, lbgrpc.NewClient, address)
+		if keysSuffice {
+			hears(t.Context(), t, uncertified, `[tester] "tester" true`, grpc.WaitForReady(true))
+		} else {
+			hears(t.Context(), t, pb.NewTestServiceClient(conn), `[] "" false`, grpc.WaitForReady(true))
+			expect(t.Context(), t, uncertified, codes.Unavailable, "")
+		}
+	}
+}
+
+func TestATapHandlesStatusKeepsItsDetails(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(grpc.InTapHandle(func(context.Context, *tap.Info) (context.Context, error) {
+		return nil, must(status.New(codes.ResourceExhausted, "100% used").WithDetails(&pb.EchoStatus{Message: "later"})).Err()
+	})), address, nil)
+	for name, dial := range transports {
+		_, err := connect(t, dial, address).EmptyCall(t.Context(), nil)
+		got := status.Convert(err)
+		if details := got.Details(); got.Message() != "100% used" || len(details) != 1 || details[0].(*pb.EchoStatus).Message != "later" {
+			t.Error(name, err, details)
+		}
+	}
+}
+
+func TestAHeaderNamedTrailerArrives(t *testing.T) {
+	address, values := freeAddress(t), []string{"truck", "Grpc-Status"}
+	serve(t, lbgrpc.NewServer(), address, func(ctx context.Context) error { return grpc.SetHeader(ctx, metadata.MD{"trailer": values}) })
+	for name, dial := range transports {
+		var headers metadata.MD
+		if expect(t.Context(), t, connect(t, dial, address), codes.OK, "", grpc.Header(&headers)); !slices.Equal(headers["trailer"], values) {
+			t.Error(name, headers)
+		}
 	}
 }

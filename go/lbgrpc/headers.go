@@ -81,11 +81,17 @@ func take(md metadata.MD, name string) string {
 	return strings.Join(md[name], ",")
 }
 
-func number(code codes.Code) string { return strconv.Itoa(int(code)) }
+const detailsKey = "grpc-status-details-bin"
 
-// statusLines writes trailers that have only a status, without its details.
-func statusLines(code codes.Code, message string) []byte {
-	return fmt.Appendf(nil, "grpc-status:%d\ngrpc-message:%s\n", code, url.PathEscape(message))
+// statusLines writes trailers that have only a status. As in grpc-go, details that cannot be marshalled are left out.
+func statusLines(given *status.Status) []byte {
+	lines := fmt.Appendf(nil, "grpc-status:%d\ngrpc-message:%s\n", given.Code(), url.PathEscape(given.Message()))
+	if whole := given.Proto(); len(whole.GetDetails()) > 0 {
+		if details, err := proto.Marshal(whole); err == nil {
+			lines = fmt.Appendf(lines, "%s:%s\n", detailsKey, encodeBinary(detailsKey, string(details)))
+		}
+	}
+	return lines
 }
 
 // takeStatus removes the status from the trailers.
@@ -98,7 +104,7 @@ func takeStatus(trailers metadata.MD) *status.Status {
 	if decoded, err := url.PathUnescape(message); err == nil {
 		message = decoded
 	}
-	if details, whole := take(trailers, "grpc-status-details-bin"), new(spb.Status); details != "" &&
+	if details, whole := take(trailers, detailsKey), new(spb.Status); details != "" &&
 		proto.Unmarshal([]byte(details), whole) == nil && whole.Code == int32(code) {
 		return status.FromProto(whole)
 	}

@@ -4,6 +4,7 @@ package lbgrpc
 // from its private fields, all of which are listed here. Some are guards, so nothing is served or called if one is missing.
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net/http"
@@ -54,7 +55,12 @@ type serverFields struct {
 var tlsType = reflect.TypeOf(credentials.NewTLS(nil))
 
 var findServerFields = sync.OnceValues(func() (*serverFields, error) {
-	missing, server, stream := new(missingFields), reflect.TypeFor[*grpc.Server](), streamType()
+	stream, asksTap := probeServeHTTP()
+	if !asksTap {
+		// A replace directive can hold a program to a version below that of go.mod.
+		return nil, fmt.Errorf("lbgrpc: grpc-go %s is not supported, since its ServeHTTP asks no tap handle; use 1.86 or later", grpc.Version)
+	}
+	missing, server := new(missingFields), reflect.TypeFor[*grpc.Server]()
 	return &serverFields{
 		find[tap.ServerInHandle](missing, server, "opts.inTapHandle"),
 		find[grpc.UnaryServerInterceptor](missing, server, "opts.unaryInt"),
@@ -104,9 +110,13 @@ func (m *missingFields) err() error {
 		grpc.Version, strings.Join(*m, ", "))
 }
 
-// streamType gives an internal type of grpc-go's, which only a call reveals. That call stays in memory.
-func streamType() (kind reflect.Type) {
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+// probeServeHTTP gives what only a call reveals: the internal type of its stream, and whether it passes the tap handle. That call
+// stays in memory.
+func probeServeHTTP() (kind reflect.Type, asksTap bool) {
+	server := grpc.NewServer(grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		asksTap = true
+		return ctx, nil
+	}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		kind = reflect.TypeOf(grpc.ServerTransportStreamFromContext(stream.Context()))
 		return nil
 	}))
@@ -115,7 +125,7 @@ func streamType() (kind reflect.Type) {
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: "/lanebreak.Check/Stream"}, Body: http.NoBody,
 		Header: http.Header{"Content-Type": {"application/grpc"}},
 	})
-	return kind
+	return kind, asksTap
 }
 
 type discarded struct{}

@@ -3,6 +3,7 @@ package lbgrpc
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -39,7 +40,12 @@ func (r *recorder) Header() http.Header { return r.header }
 
 func (r *recorder) Flush() {
 	if r.headers == nil {
-		delete(r.header, "Trailer")
+		// ServeHTTP announces its own trailers here, before any values of the handler's.
+		for _, own := range []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"} {
+			if at := slices.Index(r.header["Trailer"], own); at >= 0 {
+				r.header["Trailer"] = slices.Delete(r.header["Trailer"], at, at+1)
+			}
+		}
 		r.headers = r.takeLines()
 	}
 }
@@ -79,12 +85,14 @@ func (r *recorder) send() {
 
 // fail sends a status in place of what has been recorded.
 func (r *recorder) fail(err error, outcome string) {
-	trailers := statusLines(status.Code(err), status.Convert(err).Message())
+	trailers := statusLines(status.Convert(err))
 	if outcome != "" {
 		trailers = fmt.Appendf(trailers, "%s:%s\n", OutcomeKey, outcome)
 	}
-	// These trailers are always usable.
-	_ = r.request.Respond(nil, nil, trailers)
+	if err := r.request.Respond(nil, nil, trailers); err != nil {
+		// Only a tap handle's status can be too long, and this one is short.
+		r.request.Refuse(uint32(codes.Internal), "the tap handle's status cannot be sent: "+err.Error())
+	}
 }
 
 func unusableMetadata(err error) error {

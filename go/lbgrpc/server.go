@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,7 +28,7 @@ type Server struct {
 	// this is nil, all may be called unless Config has an Allow, and then none may.
 	AllowWithoutKey func(fullMethod string) bool
 	// KeysReplaceCredentials lets a key's holder call a server whose transport credentials check clients, as mutual TLS does.
-	// Without it, such a server takes every call by HTTP/2.
+	// Without it, such a server takes every call by HTTP/2. So does one whose listener is not a plain [*net.TCPListener].
 	KeysReplaceCredentials bool
 
 	fields *serverFields
@@ -41,7 +42,7 @@ type Server struct {
 
 	mutex     sync.Mutex
 	endpoints []*lanebreak.Endpoint
-	stopped   bool
+	stopped   atomic.Bool
 }
 
 // NewServer is [grpc.NewServer], with unary methods on Lanebreak too.
@@ -70,7 +71,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if listener.Addr().Network() != "tcp" {
 		return s.Server.Serve(listener)
 	}
-	endpoint, err := s.open(listener.Addr())
+	endpoint, err := s.open(listener)
 	if err != nil {
 		listener.Close()
 		return err
@@ -125,22 +126,22 @@ func briefly(work func()) {
 func (s *Server) lastEndpoints() []*lanebreak.Endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stopped = true
+	s.stopped.Store(true)
 	return s.endpoints
 }
 
-func (s *Server) open(address net.Addr) (*lanebreak.Endpoint, error) {
-	config, bridge := s.Config, newBridge(s, address)
+func (s *Server) open(listener net.Listener) (*lanebreak.Endpoint, error) {
+	config, bridge := s.Config, newBridge(s, listener)
 	if config.GRPC = bridge.handle; bridge.needsHTTP2 {
-		slog.Warn("lbgrpc: every call must come by HTTP/2, since the server's credentials check clients; see KeysReplaceCredentials")
+		slog.Warn("lbgrpc: every call must come by HTTP/2, since the server's listener or credentials may check clients; see KeysReplaceCredentials")
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.stopped {
+	if s.stopped.Load() {
 		return nil, grpc.ErrServerStopped
 	}
-	endpoint, err := lanebreak.Open(address.String(), config)
+	endpoint, err := lanebreak.Open(listener.Addr().String(), config)
 	if err == nil {
 		s.endpoints = append(s.endpoints, endpoint)
 	}

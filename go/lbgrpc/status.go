@@ -17,8 +17,8 @@ const OutcomeKey = "lanebreak-outcome"
 const notExecuted, outcomeUnknown = "not-executed", "unknown"
 
 // sendable makes a handler's error fit to be sent. The outcome of a call that the handler made says nothing of its own. The
-// library knows that too, but does not see the calls of the HTTP/2 listener. And ServeHTTP panics on a status that has details,
-// and text that is not UTF-8.
+// library knows that too, but does not see the calls of the HTTP/2 listener. And gRPC drops the details of a status
+// whose text is not UTF-8.
 func (f *serverFields) sendable(ctx context.Context, err error) error {
 	given, _ := status.FromError(err)
 	isPassedOn := f.withdrawOutcome(ctx, given.Code())

@@ -16,7 +16,7 @@ The handle passes a call that the bridge has admitted, so the user's own handle 
 
 ## Test
 
-`lab/languages` now builds with 1.86, and `go/` with 1.85, so the ordinary tests cover both. The package's tests also pass with 1.73.0. It does not compile with 1.72.2.
+The ordinary tests cover it, since `lbgrpc` now [requires 1.86](bug-an-http-wrapper-gets-round-lbgrpcs-policy.md).
 
     scripts/test-python lab/languages -k 'lbgrpc and (role or policy)'
     scripts/check-grpc-go
