@@ -1,4 +1,4 @@
-//! Endpoints in a sandbox that refuses socket options, as gVisor and strict seccomp profiles do.
+//! Endpoints in a sandbox that refuses socket options, as strict seccomp profiles do, or accepts and ignores them, as gVisor does.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -17,12 +17,17 @@ fn builder() -> Builder {
 
 /// Binds from a thread in which `setsockopt` fails for `option`, or for all. The endpoint's threads inherit that.
 fn bind_without(option: Option<(c_int, c_int)>, address: &'static str) -> Endpoint {
+    bind_where(option, libc::EPERM, address)
+}
+
+/// The same with any `errno`. With 0, `setsockopt` succeeds and does nothing.
+fn bind_where(option: Option<(c_int, c_int)>, errno: c_int, address: &'static str) -> Endpoint {
     let is = |argument, value| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64).unwrap()
     };
     let rule = option.map(|(level, name)| SeccompRule::new(vec![is(1, level), is(2, name)]).unwrap());
     let (rules, refuse) =
-        ([(libc::SYS_setsockopt, Vec::from_iter(rule))], SeccompAction::Errno(libc::EPERM as u32));
+        ([(libc::SYS_setsockopt, Vec::from_iter(rule))], SeccompAction::Errno(errno as u32));
     let architecture = std::env::consts::ARCH.try_into().unwrap();
     let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refuse, architecture).unwrap();
     let confined = std::thread::spawn(move || {
@@ -50,6 +55,29 @@ impl io::Write for Log {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+#[test]
+fn an_endpoint_finds_out_that_sorting_is_accepted_and_ignored() {
+    // The other test counts the warnings of its process.
+    lanebreak_test_support::in_own_process(|| {
+        let free = builder().bind("127.0.0.1:0").unwrap();
+        for name in [libc::SO_REUSEPORT, libc::SO_ATTACH_REUSEPORT_CBPF] {
+            let confined = bind_where(Some((SOL_SOCKET, name)), 0, "127.0.0.1:0");
+            assert!(confined.fallbacks().contains(&Fallback::NoSorting), "option {name}");
+            echo_short_and_long(&confined, &free);
+            echo_short_and_long(&free, &confined);
+        }
+    });
+}
+
+#[test]
+fn a_server_on_any_address_takes_ipv4_calls_though_only_ipv4s_option_tells_their_address() {
+    lanebreak_test_support::in_own_process(|| {
+        let server = bind_where(Some((libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO)), 0, "0.0.0.0:0");
+        let (client, port) = (builder().bind("127.0.0.1:0").unwrap(), server.address().port());
+        assert_eq!(client.call(format!("127.0.0.1:{port}").as_str(), "echo", "hi").wait().unwrap(), "hi");
+    });
 }
 
 /// One test, since a warning is given once in a process.

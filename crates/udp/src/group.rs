@@ -4,7 +4,7 @@
 //! must compute the same function. A relay steers by both ends instead, with [`Socket::steer_by_both_ends`].
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
@@ -31,12 +31,23 @@ pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
     (hash >> 16) as usize % n
 }
 
-/// Whether the kernel lets this thread sort a port's datagrams among sockets. A sandbox may not.
+/// Whether the kernel lets this thread sort a port's datagrams among sockets.
+///
+/// A sandbox may refuse the options, or accept and ignore them as gVisor does. So this binds two sockets, and sends to each.
 pub fn can_sort() -> bool {
-    let allows = |socket: socket2::Socket| {
-        socket.set_reuse_port(true).and_then(|()| steer(&socket, &mut [op(BPF_RET | libc::BPF_A, 0)])).is_ok()
+    let (options, by_first_byte) = (Options::default(), vec![op(BPF_LD | BPF_B | BPF_ABS, 0)]);
+    let pair = match Socket::bind_steered((Ipv4Addr::UNSPECIFIED, 0).into(), &options, 2, by_first_byte) {
+        Ok(pair) => pair,
+        // Binding the endpoint then fails too, and says why.
+        Err(error) => return matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)),
     };
-    socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok().is_none_or(allows)
+    let to = SocketAddr::from((Ipv4Addr::LOCALHOST, pair[0].local_addr().port())).into();
+    // Without a working loopback nothing arrives, which is no sign of a fault.
+    (0..2).for_each(|index| _ = pair[0].inner.send_to(&[index], &to));
+    pair.iter().zip(0..).all(|(socket, index)| {
+        (0..2)
+            .all(|_| !matches!(socket.receive_into(&mut [0]), Ok(Some(batch)) if *batch.bytes == [1 - index]))
+    })
 }
 
 /// Sorts datagrams among some sockets of a group, by one byte of their payload.

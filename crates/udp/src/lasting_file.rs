@@ -148,7 +148,9 @@ pub(crate) fn whole_file(kind: libc::c_int) -> libc::flock {
 
 fn open_locked(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    fcntl(&file, FcntlArg::F_OFD_SETLK(&whole_file(libc::F_WRLCK)))?;
+    fcntl(&file, FcntlArg::F_OFD_SETLK(&whole_file(libc::F_WRLCK))).map_err(|errno| {
+        io::Error::new(ErrorKind::Unsupported, format!("the kernel gives no F_OFD_SETLK lock there: {errno}"))
+    })?;
     Ok(file)
 }
 
