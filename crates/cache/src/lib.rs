@@ -36,7 +36,7 @@ pub use self::client::{Client, Options};
 pub use self::error::{Error, SetupError};
 pub use self::server::Server;
 pub use self::stats::Stats;
-pub use self::wire::MAX_KEY_BYTES;
+pub use self::wire::{IMMUTABLE_PREFIX, MAX_KEY_BYTES};
 
 /// How many lane threads to use when no link sets the limit: a power of two, so that streams fall evenly on them.
 fn parallelism() -> usize {

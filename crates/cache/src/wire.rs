@@ -58,6 +58,17 @@ pub const MAX_KEY_BYTES: usize = 1_024;
 /// A list of keys is no longer than this, so that it is a short message and stays in the express lane.
 pub const MAX_LIST_BYTES: usize = 8_000;
 
+/// A key that begins with this promises to name its contents, as a hash does: every value stored under it is as good as any other.
+///
+/// Such a value cannot be stale, so clients use it without agreeing on which server owns the key. It survives times with no
+/// client, and a store never waits for a change of members. In return, a server that comes back to the cache gives the value
+/// even if the key was deleted or cleared while that server was away.
+pub const IMMUTABLE_PREFIX: &str = "lanebreak/immutable/";
+
+pub fn is_immutable(key: &[u8]) -> bool {
+    key.starts_with(IMMUTABLE_PREFIX.as_bytes())
+}
+
 /// What a key adds to a list: its length as a `u16`, and itself.
 pub fn listed_bytes(key: &[u8]) -> usize {
     size_of::<u16>() + key.len()

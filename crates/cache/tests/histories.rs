@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Endpoint, Handler, Key, Keys, Outcome, Service};
-use lanebreak_cache::{Client, Error, Options, Server};
+use lanebreak_cache::{Client, Error, IMMUTABLE_PREFIX, Options, Server};
 use lanebreak_test_support::expect_failure;
 
 const KEYS: usize = 100;
@@ -497,4 +497,78 @@ fn a_batch_that_began_before_a_server_joined_leaves_no_value_with_a_keys_former_
     user.store("new");
     user.follow(&[a]);
     assert_eq!(user.count("old"), 0);
+}
+
+fn immutable_keys() -> impl Iterator<Item = String> {
+    keys().map(|key| format!("{IMMUTABLE_PREFIX}{key}"))
+}
+
+impl User {
+    /// Stores each immutable key as its own value. There is no second try, since no store of such a key is ever held back.
+    fn store_immutable(&self) {
+        let stored = block_on(self.0.set(immutable_keys().map(|key| (key.clone(), key))));
+        assert_eq!(stored, vec![Ok(()); KEYS]);
+    }
+
+    fn count_immutable(&self) -> usize {
+        let loaded = block_on(self.0.load(immutable_keys()));
+        loaded
+            .into_iter()
+            .zip(immutable_keys())
+            .filter(|(it, key)| *it == Ok(Some(key.clone().into())))
+            .count()
+    }
+}
+
+#[test]
+fn immutable_values_outlast_a_time_with_no_client_and_ordinary_ones_beside_them_do_not() {
+    let [a, b] = &nodes();
+    let writer = User::new("engine", &[a, b]);
+    writer.store_immutable();
+    writer.store("value");
+    drop(writer);
+    let_the_leases_run_out();
+    let reader = User::new("engine", &[a, b]);
+    assert_eq!((reader.count("value"), reader.count_immutable()), (0, KEYS));
+
+    let mixed = block_on(reader.0.exists(keys().zip(immutable_keys()).flat_map(<[_; 2]>::from)));
+    assert_eq!(mixed, Vec::from_iter((0..KEYS).flat_map(|_| [Ok(false), Ok(true)])));
+}
+
+#[test]
+fn a_server_that_died_while_no_client_was_open_costs_only_its_own_immutable_values() {
+    let [a, b] = &mut nodes();
+    let writer = User::new("engine", &[a, b]);
+    writer.store("value");
+    writer.store_immutable();
+    drop(writer);
+    b.silence();
+    let_the_leases_run_out();
+    let reader = User::new("engine", &[a, b]);
+    let on_a = immutable_keys().filter(|key| reader.0.server_of(key) == a.address.to_string()).count();
+    assert_eq!((reader.count("value"), reader.count_immutable()), (0, on_a));
+}
+
+#[test]
+fn a_client_of_immutable_keys_with_another_list_costs_no_value_of_either_kind() {
+    let [a, b, c] = &nodes();
+    let ordinary = User::with_fixed_list(&[a, b]);
+    ordinary.store("value");
+    ordinary.store_immutable();
+    User::with_fixed_list(&[b, c]).store_immutable();
+    let_the_leases_run_out();
+    assert_eq!((ordinary.count("value"), ordinary.count_immutable()), (KEYS, KEYS));
+}
+
+#[test]
+fn immutable_values_can_be_deleted_and_cleared_but_only_by_a_role_that_may() {
+    let [a, b] = &nodes();
+    let (admin, router) = (User::new("admin", &[a, b]), User::new("router", &[a, b]));
+    admin.store_immutable();
+    assert!(block_on(router.0.delete(immutable_keys())).iter().all(Result::is_err));
+    assert!(block_on(router.0.set(immutable_keys().map(|key| (key, "other")))).iter().all(Result::is_err));
+    assert_eq!(block_on(admin.0.delete(immutable_keys().take(10))), vec![Ok(true); 10]);
+    assert_eq!(router.count_immutable(), KEYS - 10);
+    eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
+    assert_eq!(router.count_immutable(), 0);
 }

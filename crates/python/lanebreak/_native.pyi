@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, Generic, SupportsIndex, TypeAlias, TypeVar, final
+from typing import Any, ClassVar, Generic, SupportsIndex, TypeAlias, TypeVar, final
 
 from ._buffers import Buffer, Buffers, Message
 from ._typing import Self
@@ -298,6 +298,7 @@ class Transfers:
 
 @final
 class CacheClient:
+    IMMUTABLE_PREFIX: ClassVar[str]
     def __new__(
         cls, servers: Sequence[str] | Service, timeout: float | None, streams: int | None, settings: Settings
     ) -> Self: ...

@@ -6,6 +6,8 @@ completes, well or badly, only when the lanes have let go of every buffer.
 
 LMCache's keys name the model, but not the settings that decide its KV. So a key of LMCache's is shared with other
 connectors only if the engine has added those, by `with_settings`, or if a `tag` vouches for the engines.
+Only a key with those settings names its contents, since the engine then adds its weights too. So only such a key is
+stored as immutable.
 """
 
 import hashlib
@@ -109,11 +111,11 @@ class Connector:
         return [self._name(key) for key in keys]
 
     def _name(self, key: str) -> str:
-        if self._tag:
-            return f"{self._tag}@{key}"
-        parts = _LMCACHES_KEY.match(key)
-        if not parts or _SETTINGS_MARK in parts[1]:
-            return key
+        parts, tagged = _LMCACHES_KEY.match(key), f"{self._tag}@{key}" if self._tag else key
+        if parts and _SETTINGS_MARK in parts[1]:
+            return _native.CacheClient.IMMUTABLE_PREFIX + tagged
+        if self._tag or not parts:
+            return tagged
         if not self._has_warned:
             self._has_warned = True
             with contained():

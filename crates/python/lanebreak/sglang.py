@@ -19,6 +19,7 @@ from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-fo
 )
 from sglang.srt.runtime_context import get_context, get_parallel  # type: ignore[import-not-found]
 
+from . import _native
 from ._alterations import Alterations
 from ._buffers import Buffer
 from ._cache import Cache
@@ -189,7 +190,9 @@ def _prefix(config: HiCacheStorageConfig, tag: str, weights_tag: str | None) -> 
     # Outside an engine there are no settings, and no model makes the pages.
     is_in_an_engine = get_context().is_config_namespace_published("model")
     model = digest_of([_settings(), _identity(weights_tag)]) if is_in_an_engine else config.model_name
-    return f"sglang/{tag}/{model}/tp-{tensor}/pp-{pipeline}/cp-{context}"
+    # A tag may stand for weights that no digest covers, so `clear` must reach even a server that has left the list.
+    kind = _native.CacheClient.IMMUTABLE_PREFIX if is_in_an_engine and not weights_tag else ""
+    return f"{kind}sglang/{tag}/{model}/tp-{tensor}/pp-{pipeline}/cp-{context}"
 
 
 def _settings() -> list[object]:

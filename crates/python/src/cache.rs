@@ -27,6 +27,9 @@ const CLOSED: CallError = CallError::new(None, Failure::NotExecuted(Refusal::Clo
 
 #[pymethods]
 impl CacheClient {
+    #[classattr]
+    const IMMUTABLE_PREFIX: &str = lanebreak_cache::IMMUTABLE_PREFIX;
+
     #[new]
     fn new(
         py: Python<'_>,

@@ -23,8 +23,8 @@ KEYS = [f"model@{number:08x}" for number in range(30)]
 class Adapter:
     """One batch at a time. A hit with wrong bytes, or a batch that hangs, fails the test."""
 
-    def __init__(self, servers, **settings):
-        self.connector = Connector([server.address for server in servers], timeout=1, **settings)
+    def __init__(self, servers, listed_by=list, **settings):
+        self.connector = Connector(listed_by([server.address for server in servers]), timeout=1, **settings)
 
     def close(self):
         self.connector.close()

@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+import time
 from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -11,6 +12,7 @@ from models import TRAININGS, Unset, loaded_model, model, vllm_config
 from test_connector import Adapter
 from test_vllm_connector import adapter_at, new_engine_core
 
+import lanebreak
 from lanebreak.lmcache import with_settings
 
 ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.lora.utils
@@ -399,3 +401,13 @@ def test_requests_share_nothing_if_a_prompt_is_attended_both_ways(engine):
 def test_a_request_for_statistics_may_end_before_it_is_scheduled(engine):
     request = Unset(request_id="r", kv_transfer_params={"cached_token_stats": True})
     assert engine().request_finished(request, []) == (True, None)
+
+
+def test_only_keys_that_name_their_contents_outlast_a_time_with_no_client(start_cache):
+    server = start_cache()
+    keys = [f"{model}@01000100@0@c0ffee" for model in [with_settings("model", {}), "model"]] + ["any key"]
+    with closing(Adapter([server], lanebreak.Service, tag="tag")) as writer:
+        assert writer.store(keys, 100)[0]
+    time.sleep(1.5)
+    with closing(Adapter([server], lanebreak.Service, tag="tag")) as reader:
+        assert reader.load(keys, 100) == [True, False, False]

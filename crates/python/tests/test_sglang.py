@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+import time
 from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
@@ -127,6 +128,18 @@ def test_a_page_is_one_value_and_is_sent_once(storage, server):
     with lanebreak.Cache([server.address], timeout=2) as cache:
         stats = cache.stats()[server.address]
     assert (stats["keys"], stats["stored_bytes"]) == (3, 3 * 6 * PAGE * 1_000)
+
+
+def test_pages_outlast_a_time_with_no_engine_unless_a_tag_stands_for_their_weights(storage, server):
+    def engines():
+        service = lanebreak.Service([server.address])
+        return [storage(Pool(1), {"servers": service, "weights_tag": tag}) for tag in [None, "tag"]]
+
+    for writer in engines():
+        assert writer.batch_set_v1(["a"], tokens(0)) == [True]
+        writer.close()
+    time.sleep(1.5)
+    assert [reader.exists("a") for reader in engines()] == [True, False]
 
 
 def test_only_engines_that_lay_a_page_out_alike_share_it(storage):

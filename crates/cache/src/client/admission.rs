@@ -1,4 +1,6 @@
 //! How an operation gets its permit. It asks for a round for each kind of obstacle, but only once, so it always ends.
+//!
+//! [Immutable keys](crate::IMMUTABLE_PREFIX) need no permit.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,6 +21,10 @@ pub(super) async fn open(
     method: Method,
     keys: &[Option<&[u8]>],
 ) -> Result<(Opening, Vec<bool>), Error> {
+    if keys.iter().all(|key| key.is_some_and(wire::is_immutable)) {
+        let list = wire::write_keys(keys.iter().copied().flatten());
+        return Ok((remote.open(method, list, None).await?, vec![true; keys.len()]));
+    }
     let usage = if method == wire::LOOK_UP { Use::Read } else { Use::Change };
     for agreement in [keeper.current(), None] {
         let (agreement, permit, admitted) = admit(keeper, agreement, remote, usage, keys).await?;
@@ -32,7 +38,7 @@ pub(super) async fn open(
                 Ok(()) => {}
             }
         }
-        match remote.open(method, wire::write_keys(keys().flatten()), permit).await {
+        match remote.open(method, wire::write_keys(keys().flatten()), Some(permit)).await {
             Err(Error::Moving) => {}
             opening => return Ok((opening?, admitted)),
         }

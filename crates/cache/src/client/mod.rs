@@ -47,6 +47,7 @@ impl Default for Options {
 /// Its futures run on any executor. Dropping one cancels its calls.
 ///
 /// From its first use, a thread of its own tells the servers of each change of members, even while it is idle.
+/// [Immutable keys](crate::IMMUTABLE_PREFIX) need no such thread, and changes of members and idle times do not expire them.
 pub struct Client {
     servers: Arc<Servers>,
     keeper: Arc<Keeper>,
@@ -197,7 +198,12 @@ impl Client {
         }
         let mut asking = Vec::new();
         for (remote, share) in remotes.iter().zip(shares) {
-            asking.push(in_batches(&self.keeper, remote, method, share, &finish));
+            // Immutable keys go apart, so that they never wait for the others' permit.
+            let (immutable, ordinary) =
+                share.into_iter().partition(|(_, (key, _))| wire::is_immutable(key.as_ref()));
+            asking.extend(
+                [immutable, ordinary].map(|part| in_batches(&self.keeper, remote, method, part, &finish)),
+            );
         }
         answers.extend(join_all(asking).await.into_iter().flatten());
         answers.sort_by_key(|&(position, _)| position);
