@@ -1,0 +1,35 @@
+# Two copies of a running process repeat nonces
+
+Found as: an independent review. The security guide already warned of it.
+
+Kind: Security holes
+
+Users see: If a snapshot of a running process or virtual machine is restored twice, or restored after the original has gone on, both copies encrypt with the same keys and nonces. Someone who records both can learn how their messages differ, and may forge packets. A call can also run once in each copy.
+
+What to do: Take the snapshot before the program binds its endpoint. Pausing a machine and resuming it once, as in a live migration, is safe.
+
+Proof: A snapshot can be taken between any check and the encryption or the handler that follows it, and both copies then go on from the same memory. Another cipher could limit what repeated nonces reveal, but nothing can keep both copies from running the call.
+
+Other tools: A TLS or QUIC connection that is open in a snapshot repeats its nonces too. Their later connections are safe if the library reseeds after a restore, whereas Lanebreak's later sessions are not.
+
+## Cause
+
+An endpoint draws one seed when it is bound. Its sessions' secrets come from that seed, and a packet's nonce comes from the packet's number (rules K2 and K4). A snapshot copies both, and the record of which calls have run.
+
+## What was considered
+
+Nothing was built.
+
+| Design | What it would cure | Why not now |
+|---|---|---|
+| Watch for the hypervisor's notice of a restore | Packets that are sealed after the notice | The notice comes while the process already runs, and a process that is restored by itself gets none |
+| Draw from the kernel for each handshake | Sessions that begin after the restore, if the kernel has been reseeded | Open sessions still repeat. The endpoint's identity and incarnation would have to be renewed too, and nothing says when |
+| A cipher that tolerates repeated nonces, such as AES-GCM-SIV | The leak and the forgery. An observer would learn only that two packets are equal | It is a new wire version, and takes two passes over every byte, which was not measured. Calls would still run twice |
+
+So only the second run of a call is strictly a limit. The repeated nonces are the price of a one-pass cipher.
+
+## Test
+
+`two_copies_of_a_process_do_not_reveal_how_their_requests_differ`, in `crates/proto/src/tests/snapshots.rs`. Two runs of the deterministic virtual network stand for the copies.
+
+    cargo test -p lanebreak-proto --lib two_copies_of_a_process
