@@ -104,6 +104,6 @@ func (e *Endpoint) serveGRPC() {
 		defer cancel()
 	}
 	body, headers := clone(raw.message, deadline), clone(raw.headers, deadline)
-	request.Request = Request{C.GoString(raw.method), body, headers, C.GoString(raw.peer), C.GoString(raw.role)}
+	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
 	e.grpc(ctx, request)
 }

@@ -38,7 +38,7 @@ const copyBytes = 8192
 const maxIdle = 128
 
 // A Handler serves a method, and each request has a goroutine to itself. Its context ends when the caller gives up. If it panics, only its
-// own call fails. Its response is sent with no copy, so it may be shared but must not be changed afterwards.
+// own call fails. Its response is copied as soon as it has returned, unless it has called [Request.Lend].
 type Handler func(ctx context.Context, request *Request) ([]byte, error)
 
 // A Request is a whole request. It may be kept.
@@ -50,7 +50,14 @@ type Request struct {
 	Peer string
 	// Role is the name that this endpoint's keys give to the caller's key, if it has one.
 	Role string
+
+	isLent   bool
+	onReturn func()
 }
+
+// Lend has the response sent with no copy. The handler calls it before it returns. Leave the response alone until onReturn runs, or
+// for good if that is nil. It runs once, on a goroutine of its own, however the call ends: there a buffer can go back to its pool.
+func (r *Request) Lend(onReturn func()) { r.isLent, r.onReturn = true, onReturn }
 
 var noAnswer = &Status{Message: "the handler gave no answer"}
 
@@ -81,7 +88,7 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	}
 	ctx := newContext(e, raw, started)
 	body, metadata := clone(raw.body, ctx.deadline), clone(raw.metadata, ctx.deadline)
-	request := &Request{C.GoString(raw.method), body, metadata, C.GoString(raw.peer), C.GoString(raw.role)}
+	request := &Request{Method: C.GoString(raw.method), Body: body, Metadata: metadata, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
 	// A goroutine can wait long for a processor as it returns from C, and for the collector as it allocates.
 	if time.Until(ctx.deadline) <= 0 && C.lb_expire(raw) {
 		return
@@ -94,8 +101,18 @@ func (e *Endpoint) serve(job *C.lb_job) {
 			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", text, "stack", string(debug.Stack()))
 			failure = &Status{Message: "panic: " + text}
 		}
+		// The end of the context may set off a reuse of the response. A short one waits in a batch, so it is copied even if lent.
+		release := func() {}
+		if failure == nil && (!request.isLent || len(response) <= copyBytes) {
+			response, release = snapshot(response)
+		}
 		ctx.end()
-		e.answer(raw, response, failure)
+		onReturn := request.onReturn
+		e.answer(raw, response, failure, func() {
+			if release(); onReturn != nil {
+				go onReturn()
+			}
+		})
 	}()
 	response, err := e.handlers[request.Method](ctx, request)
 	// An error's methods are the user's code too, and may panic.
@@ -135,22 +152,28 @@ func respondTogether(batch []shortResponse) {
 	C.respond_together(address(answers))
 }
 
-// answer frees the request. If the answer is unusable, the caller learns that there was none.
-func (e *Endpoint) answer(raw *C.lb_request, response []byte, failure *Status) {
+// answer frees the request. If the answer is unusable, the caller learns that there was none. It calls returned, which must not
+// block, once a long response is no longer read.
+func (e *Endpoint) answer(raw *C.lb_request, response []byte, failure *Status, returned func()) {
 	data, length := (*C.char)(unsafe.Pointer(first(response))), C.size_t(len(response))
 	if failure == nil && length <= copyBytes {
+		returned()
 		if e.responses.add(shortResponse{raw, response}) {
 			e.responses.sendInTurn(e.unstarted.Load() > 0, respondTogether)
 		}
 		return
 	}
 	args := new(arguments)
+	end := func() {
+		args.Unpin()
+		returned()
+	}
 	switch {
 	case failure != nil:
 		C.lb_error_free(C.lb_fail(raw, C.uint16_t(failure.Code), args.text(printable(failure.Message))))
 	default:
 		args.Pin(data)
-		if _, err := e.submit(args.Unpin, func(token C.uint64_t) *C.lb_error {
+		if _, err := e.submit(end, func(token C.uint64_t) *C.lb_error {
 			request := raw
 			raw = nil
 			return C.respond_lent(request, data, length, token)
@@ -160,5 +183,5 @@ func (e *Endpoint) answer(raw *C.lb_request, response []byte, failure *Status) {
 		// The endpoint has closed. This frees the request, unless the library has.
 		C.lb_error_free(C.lb_fail(raw, 0, nil))
 	}
-	args.Unpin()
+	end()
 }

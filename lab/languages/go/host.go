@@ -66,7 +66,10 @@ func policy() map[string][]string {
 func native(address string) transport {
 	endpoint := must(lanebreak.Open(address, lanebreak.Config{Allow: policy(), Handlers: map[string]lanebreak.Handler{
 		"echo": func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return request.Body, nil },
-		"get":  func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return get(request.Body), nil },
+		"get": func(_ context.Context, request *lanebreak.Request) ([]byte, error) {
+			request.Lend(nil)
+			return get(request.Body), nil
+		},
 		"fail": func(context.Context, *lanebreak.Request) ([]byte, error) {
 			return nil, &lanebreak.Status{Code: 7, Message: "on purpose"}
 		},
