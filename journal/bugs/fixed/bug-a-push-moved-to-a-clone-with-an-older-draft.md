@@ -12,7 +12,7 @@ Any draft of that name passed for the push's own.
 
 ## Fix
 
-The other server must have the very drafts that the push's own had. A file's draft has a new name in each attempt. [A folder's has not](../open/bug-a-folders-push-moves-to-a-clone-that-has-its-draft.md).
+The other server must have the very drafts that the push's own had. A file's draft has a new name in each attempt. [A folder's has not](bug-a-folders-push-moves-to-a-clone-that-has-its-draft.md).
 
 ## Test
 
