@@ -1,8 +1,10 @@
 # Two faults that no transfer can prevent
 
-Each is a precondition in [the guide](../../docs/transfers.md#preconditions). Each has a test that shows the fault, and that fails if the fault ever goes.
+The second is a precondition in [the guide](../../docs/transfers.md#preconditions), with a test that shows the fault. The argument for the first proved wrong.
 
 ## A machine that is cloned while it has a draft open
+
+**Refuted.** Step 4 assumes that the original writes other bytes to the same place. [A draft that is written once](../bugs/fixed/bug-a-cloned-host-writes-to-a-committed-file.md) never does.
 
 **Claim.** No receiver that writes a file on a network file system and then publishes it can keep a clone of its machine from changing that file.
 
@@ -16,8 +18,6 @@ The argument needs a client that sends a file's bytes by writes to a handle. It 
 
 A machine that is cloned with no draft open is safe, though both clones have one boot ID: `hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix`.
 A draft stays open for up to 30 s after its push has stopped.
-
-**Test.** `hosts_of_a_shared_folder_that_were_cloned_with_a_draft_open_both_write_to_it`, in `crates/transfer/tests/transfers/rivals.rs`.
 
 ## A map that the sender's kernel does not report
 

@@ -164,6 +164,18 @@ fn no_block_is_written_through_a_link_to_another_file() {
     }
 }
 
+/// A clone of this host could send the wrong bytes again, after the right ones.
+#[test]
+fn the_copy_of_a_linked_file_gets_none_of_its_wrong_blocks() {
+    let (_outer, model) = Model::small();
+    drop(model.with(0..1));
+    model.run("cd .lanebreak-*/folder && cp 00 01 && ln 01 ../../backup");
+    let draft = model.open().unwrap();
+    assert!(draft.holder.tree.root.read("01").unwrap() == [0; MIB], "it has been written to");
+    model.finish(draft);
+    assert!(model.is_exact());
+}
+
 #[test]
 fn a_backup_that_is_restored_over_a_draft_spoils_no_copy() {
     for restore in ["cp -a ../backup/. .", "tar -C ../backup -c . | tar -x"] {

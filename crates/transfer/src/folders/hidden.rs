@@ -156,7 +156,8 @@ impl Hidden {
         format!("{}/folder", self.name)
     }
 
-    /// Puts a copy in the place of each unfinished file that has a second name, as in a backup.
+    /// Puts a copy in the place of each unfinished file that has a second name, as in a backup. The copy gets only
+    /// checked blocks, so that none of its bytes ever has two values.
     pub fn replace_linked_files(&self, parent: &Dir, holder: &Holder, stop: Stop<'_>) -> io::Result<()> {
         let (manifest, buffers, hidden) =
             (&holder.manifest, Buffers::default(), parent.open_dir(&self.name)?);
@@ -174,8 +175,10 @@ impl Hidden {
             copy.set_len(linked.metadata()?.len())
                 .and_then(|()| {
                     parallel::for_each(blocks.len(), 1, stop, |nth| {
-                        let data = read_if_written(&linked, *blocks[nth].1, &buffers);
-                        data.map_or(Ok(()), |data| copy.write_all_at(&data, blocks[nth].1.offset))
+                        let (number, block) = blocks[nth];
+                        let data = read_if_written(&linked, *block, &buffers)
+                            .filter(|data| manifest.matches(number, data));
+                        data.map_or(Ok(()), |data| copy.write_all_at(&data, block.offset))
                     })
                 })
                 .and_then(|()| hidden.rename(&name, &hidden, &path))
