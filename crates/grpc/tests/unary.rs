@@ -63,3 +63,30 @@ async fn slow_hedged_calls_share_the_pings_of_their_peer() {
     let requests = peer.stats().counters.requests_dispatched;
     assert!((1..3 * CALLS).contains(&requests), "{requests}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_with_both_addresses_does_not_repeat_a_hedged_call() {
+    let ((arrive, mut arrivals), key) = (tokio::sync::mpsc::unbounded_channel(), Key::from([7; 32]));
+    let serve = |port: u16| {
+        let arrive = arrive.clone();
+        let server = unary::serve(1 << 20, move |request| _ = arrive.send(request));
+        Endpoint::builder()
+            .keys(key.clone())
+            .handle(unary::METHOD, server.handler())
+            .bind(("0.0.0.0", port))
+            .unwrap()
+    };
+    let (first, client) = (serve(0), Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap());
+    let port = first.address().port();
+    let [peer, backup] = [1, 2].map(|host| SocketAddr::from(([127, 0, 0, host], port)));
+    let (method, deadline) = ("/a.B/C".parse().unwrap(), Some(Instant::now() + Duration::from_secs(5)));
+    let call = Call { method, headers: HeaderMap::new(), message: Bytes::from_static(&[0; 5]), deadline };
+    let restart = async {
+        let request = arrivals.recv().await;
+        first.close();
+        (request, serve(port))
+    };
+    let (answer, _kept) = tokio::join!(unary::hedge(&call, &client, &peer, &backup), restart);
+    assert!(arrivals.is_empty(), "the successor ran it too");
+    assert_eq!(answer.trailers[lanebreak_grpc::OUTCOME_KEY], "unknown");
+}

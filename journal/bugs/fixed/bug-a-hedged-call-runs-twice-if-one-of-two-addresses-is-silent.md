@@ -35,12 +35,19 @@ A spare bit of `succession` now says that the clock has wrapped. Older callers i
 Bounding the start from below, by when the HELLO left, would save that call, but would run one twice if a HELLO were delayed across a restart. Asking again until the bounds agree fails on clocks that drift.
 So the safe bound stays, and the case is an expected failure. The simulator's hosts now say that they were up before the trace's zero, as the lab's are. Its judge and seeds are unchanged.
 
+### In `lbgrpc`
+
+Its server knows both legs by an id, and forgot that in a restart. A second leg now names the process that it is for. Any other refuses it, and states its name and age, and the client goes on only with one that is older than the call.
+Stating the call's age in the leg would have saved that round trip. But a leg can wait seconds for its server, and the server cannot tell.
+
 ## Test
 
     cargo test -p lanebreak-proto --lib returns::
+    cargo test -p lanebreak-grpc --test unary a_successor
 
-Three of those failed before: `first_address_cannot_answer`, `does_not_repeat_what_its_predecessor_ran` and `never_met_it_there`.
+The last failed before, and so did `first_address_cannot_answer`, `does_not_repeat_what_its_predecessor_ran` and `never_met_it_there`.
 
 ## Cost
 
 A server's other address [no longer saves a call](../open/bug-a-servers-other-address-does-not-save-a-hedged-call.md), nor does a backup that restarts after the first leg has left for a dead peer.
+In `lbgrpc`, a second leg takes one more round trip.

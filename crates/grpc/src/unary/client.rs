@@ -9,7 +9,7 @@ use lanebreak::{Endpoint, MAX_MESSAGE_BYTES, ToPeer};
 use tonic::Status;
 use tower::ServiceExt;
 
-use super::legs::HedgeId;
+use super::legs::Leg;
 use super::{METHOD, PREFIX_BYTES};
 use crate::{Channel, timeout, wire};
 
@@ -52,13 +52,13 @@ impl Call {
         self.make_as(None, endpoint, peer).await
     }
 
-    /// With an `id`, it is a leg of a hedged call.
-    pub(super) async fn make_as(&self, id: Option<HedgeId>, endpoint: &Endpoint, peer: &Peer) -> Answer {
+    /// With a `leg`, it is a part of a hedged call.
+    pub(super) async fn make_as(&self, leg: Option<Leg>, endpoint: &Endpoint, peer: &Peer) -> Answer {
         let _ =
             tokio::time::timeout(self.time_left().unwrap_or(Duration::MAX), runtime_keeps_up(endpoint)).await;
         let (channel, mut answer) =
             (Channel::new(endpoint, peer).with_method(METHOD).patient(), Answer::default());
-        if let Err(status) = self.fill(id, channel, &mut answer).await {
+        if let Err(status) = self.fill(leg, channel, &mut answer).await {
             answer.trailers = wire::trailers_of(&status);
         }
         answer
@@ -68,10 +68,10 @@ impl Call {
         Some(self.deadline?.saturating_duration_since(Instant::now()))
     }
 
-    async fn fill(&self, id: Option<HedgeId>, channel: Channel, answer: &mut Answer) -> Result<(), Status> {
+    async fn fill(&self, leg: Option<Leg>, channel: Channel, answer: &mut Answer) -> Result<(), Status> {
         let mut request = http::Request::new(Full::new(self.message.clone()));
         (*request.uri_mut(), *request.headers_mut()) = (self.method.clone(), self.headers.clone());
-        HedgeId::label(id, request.headers_mut());
+        Leg::label(leg, request.headers_mut());
         if let Some(left) = self.time_left() {
             timeout::set(request.headers_mut(), left);
         }

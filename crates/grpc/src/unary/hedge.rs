@@ -13,7 +13,7 @@ use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::legs::HedgeId;
+use super::legs::{HedgeId, Leg, ServerId};
 use super::watcher::Watcher;
 use super::{Answer, Call, Peer};
 use crate::status::outcome;
@@ -31,8 +31,8 @@ const MAX_RECHECK: Duration = Duration::from_millis(500);
 /// wins. The outcome is "not executed" only if that is true of both.
 pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
     let (began, id) = (Instant::now(), HedgeId::generate());
-    let first = pin!(call.make_as(Some(id), endpoint, peer).map(Some));
-    let second = pin!(call_backup(call, id, endpoint, peer, backup));
+    let first = pin!(call.make_as(Some(Leg { id, server: None }), endpoint, peer).map(Some));
+    let second = pin!(call_backup(call, (id, began), endpoint, peer, backup));
     let (preferred, other) = match select(first, pin!(needs_backup(call, endpoint, peer))).await {
         Either::Left((answer, _)) if answer.as_ref().is_some_and(is_handlers) => (answer, None),
         Either::Left((answer, _)) => (answer, second.await),
@@ -44,7 +44,11 @@ pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer)
             Either::Right((answer, first)) => (first.await, answer),
         },
     };
-    let answer = other.into_iter().chain(preferred).max_by_key(surety).expect("the peer was called");
+    let was_too_new = other.as_ref().is_some_and(|answer| ServerId::in_refusal(&answer.trailers).is_some());
+    let mut answer = other.into_iter().chain(preferred).max_by_key(surety).expect("the peer was called");
+    if was_too_new && outcome(&answer.trailers) == Some(Outcome::NotExecuted) {
+        answer = call.make(endpoint, backup).await;
+    }
     if is_success(&answer) {
         with_policy(endpoint, |policy| policy.sample(began.elapsed()));
     }
@@ -91,9 +95,11 @@ fn surety(answer: &Answer) -> u8 {
 }
 
 /// `None` if the backup is only another name for the peer's address, where a successor would not know of the first leg.
+///
+/// Nor would a successor that has both addresses. So the leg runs only on a server that was up when the call `began`.
 async fn call_backup(
     call: &Call,
-    id: HedgeId,
+    (id, began): (HedgeId, Instant),
     endpoint: &Endpoint,
     peer: &Peer,
     backup: &Peer,
@@ -104,7 +110,16 @@ async fn call_backup(
     if to_peer.peer().is_some() && to_peer.peer() == to_backup.peer() {
         return None;
     }
-    Some(call.make_as(Some(id), endpoint, backup).await)
+    let (mut leg, asks_until) = (Leg { id, server: Some(ServerId::default()) }, Instant::now() + MAX_TIMEOUT);
+    loop {
+        let (asked_at, answer) = (Instant::now(), call.make_as(Some(leg), endpoint, backup).await);
+        match ServerId::in_refusal(&answer.trailers) {
+            Some((server, age)) if age >= began.elapsed() => leg.server = Some(server),
+            // It may only seem too new because its refusal was slow to come.
+            Some((_, age)) if age >= asked_at - began && asked_at < asks_until => sleep(WATCH_AFTER).await,
+            _ => return Some(answer),
+        }
+    }
 }
 
 /// Returns once the backup may be called: the call is late and the budget allows it, or its peer is silent.

@@ -1,16 +1,22 @@
 //! How a server knows the two legs of one hedged call, which its client may have sent to two of its addresses.
 //!
 //! What must stay true: of the legs that have the same id, at most one is given to the handler and not refused.
+//! A restart loses the ids. So a second leg names the server that it is for, and its client names only one that is older than the call.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use http::HeaderMap;
+use http::{HeaderMap, HeaderName, HeaderValue};
+use lanebreak::Outcome;
 use tonic::Status;
 
 use crate::status;
 
 const KEY: &str = "lanebreak-hedge";
+/// In a second leg, the server that it is for. In that leg's refusal by any other, that server.
+const SERVER_KEY: &str = "lanebreak-hedge-server";
+const AGE_KEY: &str = "lanebreak-hedge-server-age-us";
 /// At least so many ids are kept after their handlers have ended. A server takes over 20 s to run that many, and a client
 /// starts no second leg later than 14 s after it last heard of the first.
 const REMEMBERED: usize = 450_000;
@@ -21,25 +27,68 @@ pub struct HedgeId(u64);
 
 impl HedgeId {
     pub fn generate() -> Self {
-        Self(getrandom::u64().expect("the system has a random generator"))
+        Self(random())
     }
+}
 
-    /// What the application has put under the same key is dropped.
-    pub fn label(id: Option<Self>, headers: &mut HeaderMap) {
-        headers.remove(KEY);
-        if let Some(Self(id)) = id {
-            headers.insert(KEY, id.into());
+/// Names a server's process.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct ServerId(u64);
+
+impl ServerId {
+    /// The server that has refused a second leg which was not for it, and for how long it had run by then.
+    pub fn in_refusal(trailers: &HeaderMap) -> Option<(Self, Duration)> {
+        (status::outcome(trailers)? == Outcome::NotExecuted).then_some(())?;
+        Some((Self(number(trailers.get(SERVER_KEY))?), Duration::from_micros(number(trailers.get(AGE_KEY))?)))
+    }
+}
+
+/// What a call's headers say of its hedge.
+#[derive(Clone, Copy)]
+pub struct Leg {
+    pub id: HedgeId,
+    /// `None` for a first leg, which any server may run.
+    pub server: Option<ServerId>,
+}
+
+impl Leg {
+    /// What the application has put under the same keys is dropped.
+    pub fn label(leg: Option<Self>, headers: &mut HeaderMap) {
+        Self::take_from(headers);
+        if let Some(Self { id, server }) = leg {
+            headers.insert(KEY, id.0.into());
+            headers
+                .extend(server.map(|ServerId(server)| (HeaderName::from_static(SERVER_KEY), server.into())));
         }
     }
 
     pub fn take_from(headers: &mut HeaderMap) -> Option<Self> {
-        headers.remove(KEY)?.to_str().ok()?.parse().ok().map(Self)
+        let [id, server] = [KEY, SERVER_KEY].map(|key| number(headers.remove(key).as_ref()));
+        Some(Self { id: HedgeId(id?), server: server.map(ServerId) })
     }
 }
 
+fn number(header: Option<&HeaderValue>) -> Option<u64> {
+    header?.to_str().ok()?.parse().ok()
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the system has a random generator")
+}
+
 /// Those of one server. Clones are the same.
-#[derive(Clone, Default)]
-pub struct Legs(Arc<Mutex<Ids>>);
+#[derive(Clone)]
+pub struct Legs {
+    ids: Arc<Mutex<Ids>>,
+    server: ServerId,
+    began: Instant,
+}
+
+impl Default for Legs {
+    fn default() -> Self {
+        Self { ids: Arc::default(), server: ServerId(random()), began: Instant::now() }
+    }
+}
 
 #[derive(Default)]
 struct Ids {
@@ -49,6 +98,17 @@ struct Ids {
 }
 
 impl Legs {
+    /// Fails, with this server's name and age, if a second leg names another.
+    pub fn check(&self, leg: Leg) -> Result<HedgeId, Status> {
+        if leg.server.is_none_or(|server| server == self.server) {
+            return Ok(leg.id);
+        }
+        let mut refusal = status::not_executed("the backup may be the peer itself, restarted");
+        refusal.metadata_mut().insert(SERVER_KEY, self.server.0.into());
+        refusal.metadata_mut().insert(AGE_KEY, (self.began.elapsed().as_micros() as u64).into());
+        Err(refusal)
+    }
+
     /// Fails if the call's other leg has come here first.
     pub fn claim(&self, id: HedgeId) -> Result<Claim, Status> {
         let mut ids = self.ids();
@@ -59,7 +119,7 @@ impl Legs {
     }
 
     fn ids(&self) -> MutexGuard<'_, Ids> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.ids.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

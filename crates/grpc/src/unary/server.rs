@@ -19,7 +19,7 @@ use tonic::transport::server::TcpConnectInfo;
 use tonic::{Code, Status};
 
 use super::PREFIX_BYTES;
-use super::legs::{Claim, HedgeId, Legs};
+use super::legs::{Claim, Leg, Legs};
 use crate::Server;
 use crate::budget::{Budget, Charge};
 use crate::status::{self, Attempts};
@@ -129,9 +129,10 @@ impl Intake {
         let &Deadline(deadline) = extensions.get().expect("the server adds it");
         let client = extensions.get().cloned().expect("the server adds it");
         attempts.count_begun();
+        let id = Leg::take_from(&mut headers).map(|leg| self.legs.check(leg));
+        let id = id.transpose().inspect_err(|_| attempts.count_refused())?;
         let (message, _held) = self.admit(body).await.inspect_err(|_| attempts.count_refused())?;
-        let claim = HedgeId::take_from(&mut headers).map(|id| self.legs.claim(id));
-        let claim = claim.transpose().inspect_err(|_| attempts.count_refused())?;
+        let claim = id.map(|id| self.legs.claim(id)).transpose().inspect_err(|_| attempts.count_refused())?;
 
         let ((head, has_head), (rest, has_rest)) = (oneshot::channel(), oneshot::channel());
         let responder = Responder { head: Some(head), rest: Some(rest), claim, _held };
