@@ -8,7 +8,7 @@ use lanebreak_proto::{RoleId, Time};
 
 use crate::express::{Lanes, dialled};
 use crate::names::Checker;
-use crate::roles::{OwnRole, Way};
+use crate::roles::{AMBIGUOUS_ROLE, Way};
 use crate::slot::Slot;
 
 pub(crate) struct Found {
@@ -30,30 +30,39 @@ pub(crate) enum RoleFrom {
 pub(crate) enum KeptRole {
     Nothing,
     /// It was a name or a service with no role, and its address is not known yet.
-    Roleless(Way<'static>),
-    Role(OwnRole),
+    Roleless(Way),
+    Role(RoleId),
 }
 
 impl Found {
     /// Leaves all but the address with the call in `slot`, or with its backup's leg.
-    pub fn give_to(self, slot: &Slot, is_backup: bool, lanes: &Arc<Lanes>) -> SocketAddr {
+    pub fn give_to(mut self, slot: &Slot, is_backup: bool, lanes: &Arc<Lanes>) -> SocketAddr {
         slot.set_lookup(
             is_backup,
-            self.lookup.map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
+            self.lookup
+                .take()
+                .map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
         );
-        let role = match self.role {
-            RoleFrom::Address => return dialled(self.address),
-            RoleFrom::Name(name) => (slot.kept_role().or_else(|| lanes.role_of(&*name)))
-                .map_or_else(|| lanes.role_of_found(self.address, Way::Name(Some(&name))), OwnRole::Given),
-            RoleFrom::Service(Some(role)) => OwnRole::Given(role),
-            RoleFrom::Service(None) => {
-                lanes.forget_departed(self.address);
-                slot.kept_role()
-                    .map_or_else(|| lanes.role_of_found(self.address, Way::Service), OwnRole::Given)
-            }
-        };
-        slot.set_role(is_backup, role);
+        if matches!(self.role, RoleFrom::Service(None)) {
+            lanes.forget_departed(self.address);
+        }
+        self.role(slot.kept_role(), lanes).inspect(|&role| slot.set_role(is_backup, role));
         dialled(self.address)
+    }
+
+    /// Whether a call would be refused, because its name leads to a former member's address.
+    pub fn is_ambiguous(&self, kept: Option<RoleId>, lanes: &Lanes) -> bool {
+        self.role(kept, lanes) == Some(AMBIGUOUS_ROLE)
+    }
+
+    /// The role of a call whose endpoint has `kept` one, or not. `None` leaves it to the address.
+    fn role(&self, kept: Option<RoleId>, lanes: &Lanes) -> Option<RoleId> {
+        let (given, way) = match &self.role {
+            RoleFrom::Address => return None,
+            RoleFrom::Name(name) => (kept.or_else(|| lanes.role_of(&**name)), Way::Name),
+            RoleFrom::Service(role) => (role.or(kept), Way::Service),
+        };
+        Some(given.unwrap_or_else(|| lanes.role_of_found(self.address, way)))
     }
 }
 

@@ -95,7 +95,9 @@ impl Waiting {
             return;
         };
         let (lanes, slot) = (partition.lanes(), ending.slot().clone());
-        let is_usable = |found: &Found| lanes.can_reach(dialled(found.address));
+        let is_usable = |found: &Found| {
+            lanes.can_reach(dialled(found.address)) && !found.is_ambiguous(slot.kept_role(), lanes)
+        };
         let (peer, backup) = match (first, second.ok().filter(is_usable)) {
             (Ok(peer), backup) if is_usable(&peer) => (peer, backup),
             (_, Some(peer)) | (Ok(peer), None) => (peer, None),

@@ -34,7 +34,7 @@ pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::key_paths::{is_key_file, leads_to_key_file};
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
-use crate::roles::{OwnRole, Way};
+use crate::roles::Way;
 pub use crate::serve::{Relief, Waiting};
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
 
@@ -95,13 +95,13 @@ impl Endpoint {
                 (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless(Way::Service))
             }
             (_, KeptRole::Role(_)) => (None, self.role),
-            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless(Way::Name(None))),
+            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless(Way::Name)),
             (Peer::Address(address), KeptRole::Roleless(way)) => {
                 (None, KeptRole::Role(lanes.role_of_found(address, way)))
             }
             (Peer::Address(address), KeptRole::Nothing) => (lanes.role_of(address), self.role),
         };
-        endpoint.role = role.map(OwnRole::Given).map_or(otherwise, KeptRole::Role);
+        endpoint.role = role.map_or(otherwise, KeptRole::Role);
         endpoint
     }
 
@@ -110,14 +110,13 @@ impl Endpoint {
     #[must_use]
     pub fn in_role_of_call<T>(&self, call: &crate::Call<T>) -> Self {
         let (mut endpoint, shown) = (self.clone(), call.role().filter(|&role| role != RoleId::FIRST_KEY));
-        endpoint.role =
-            KeptRole::Role(OwnRole::Given(shown.unwrap_or_else(|| self.lanes().keyring.first_role())));
+        endpoint.role = KeptRole::Role(shown.unwrap_or_else(|| self.lanes().keyring.first_role()));
         endpoint
     }
 
     /// The role that [`in_role_of`](Self::in_role_of) has given it, if any.
     pub fn kept_role(&self) -> Option<RoleId> {
-        if let KeptRole::Role(role) = self.role { role.id() } else { None }
+        if let KeptRole::Role(role) = self.role { Some(role) } else { None }
     }
 
     /// A code for `claim` under each key that the endpoint holds now. Only a holder of that key can make it, so it lets a claim

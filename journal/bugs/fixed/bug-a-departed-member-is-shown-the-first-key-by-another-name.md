@@ -30,3 +30,7 @@ Any other name is *presumed* to lead to the member. It goes on with the first ke
 One more handshake for the first call by name to the address's next server.
 
 By a name that was never called, a member that has restarted since it left looks just like a stranger, and is shown the first key. So is any former member whose reject somebody on the path has forged.
+
+## Since then
+
+This fix and its tests have been replaced: [such a name is now refused for a minute](bug-a-new-server-passes-for-a-former-members-restart.md).

@@ -22,3 +22,7 @@ One that starts sooner, has the name and accepts the key is just what a restart 
 ## Cost
 
 Whoever sees a hello can forge its reject. If that beats the welcome of a former member which also holds the caller's first key, its unlisted names are shown that key.
+
+## Since then
+
+This fix and its tests have been replaced: [such a name is now refused for a minute](bug-a-new-server-passes-for-a-former-members-restart.md).

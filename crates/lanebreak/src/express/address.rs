@@ -11,10 +11,12 @@ impl Lanes {
     pub fn address_call(&self, peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
         let peer = dialled(peer);
         ending.slot().set_peer(Some(peer));
-        if self.can_reach(peer) {
-            return Some((peer, ending));
-        }
-        ending.end(Err(out_of_reach(&peer.to_string(), peer, self.address)));
+        let failure = match ending.slot().check_role(false) {
+            Ok(()) if self.can_reach(peer) => return Some((peer, ending)),
+            Ok(()) => out_of_reach(&peer.to_string(), peer, self.address),
+            Err(failure) => failure,
+        };
+        ending.end(Err(failure));
         None
     }
 

@@ -61,11 +61,12 @@ impl Check {
         } else {
             self.slot.set_peer(Some(address));
         }
-        Ok(found.give_to(&self.slot, self.is_backup, lanes))
+        let address = found.give_to(&self.slot, self.is_backup, lanes);
+        self.slot.check_role(self.is_backup).map(|()| address)
     }
 
     /// The moment at which the server's clock showed `time` less than when the session was opened, or a later one.
-    pub fn before_opening(&self, time: Duration) -> Instant {
+    fn before_opening(&self, time: Duration) -> Instant {
         self.opened_at().checked_sub(time - time / DRIFT_PARTS).unwrap_or(self.opened_at())
     }
 

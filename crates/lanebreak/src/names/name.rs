@@ -113,7 +113,6 @@ impl Name {
     ///
     /// A lookup that it `has_waited` for will do, if the server answered the first hello and was up by then. Else a first call would take two.
     fn check(self: Arc<Self>, mut check: Check, has_waited: bool) {
-        check.partition.lanes().meet_by_name(&self.text, &check);
         let rtt = check.held.prompt_rtt.filter(|_| has_waited);
         if let Some(rtt) = rtt {
             check.held.tenure = check.held.age + rtt + TENURE_STEP;

@@ -4,8 +4,8 @@
 //! rank while its guard's others change, and one for a member that has left outranks no other. A service's claim never counts
 //! for a call through another service.
 //!
-//! A member may have names that its service does not know. Those keep the role once the source no longer lists the member, until its
-//! address is seen to have passed to another server.
+//! A member may have names that its service does not know. Once the source stops listing the member, such a name may lead to the
+//! member or to a new server at its address, and no answer tells which. So for a minute, calls by that name are refused.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,38 +19,14 @@ use crate::express::dialled;
 /// A member that has left keeps its role for so long, for calls by its address that follow one through its service.
 const LINGER: Duration = Duration::from_secs(60);
 
-/// The most other names of one member that are remembered.
-const MAX_OTHER_NAMES: usize = 64;
-
-/// The role of one call. With less alignment, an `AtomicCell` of it would take a lock.
-#[derive(Clone, Copy, Default)]
-#[repr(align(8))]
-pub(crate) enum OwnRole {
-    #[default]
-    OfAddress,
-    Given(RoleId),
-    /// That of a former member at its address, unless the server rejects it.
-    Presumed(RoleId),
-    /// The server has, so it is shown the first key.
-    Rejected,
-}
-
-impl OwnRole {
-    pub fn id(self) -> Option<RoleId> {
-        match self {
-            Self::OfAddress => None,
-            Self::Given(role) | Self::Presumed(role) => Some(role),
-            Self::Rejected => Some(RoleId::FIRST_KEY),
-        }
-    }
-}
+/// The role of a call that is refused because its name leads to a former member's address. No key has this role.
+pub(crate) const AMBIGUOUS_ROLE: RoleId = RoleId(i32::MAX as u32);
 
 /// What has led a call to its address, and has no role itself.
 #[derive(Clone, Copy)]
-pub(crate) enum Way<'a> {
+pub(crate) enum Way {
     Service,
-    /// With its text, if that is still known.
-    Name(Option<&'a str>),
+    Name,
 }
 
 /// What a call is addressed to.
@@ -84,30 +60,8 @@ struct Claim {
     by: Claimant,
     /// Set once its member has left.
     lapses_at: Option<Instant>,
-    presence: Presence,
-    /// Those by which the member has accepted the role's key.
-    other_names: Vec<Arc<str>>,
-}
-
-/// Whether a member still has its address.
-#[derive(Clone, Copy, PartialEq)]
-enum Presence {
-    Listed,
-    /// The source has stopped saying so. It had the address at this time.
-    Until(Instant),
-    Replaced,
-}
-
-impl Claim {
-    fn unlist(&mut self, now: Instant) {
-        if self.presence == Presence::Listed {
-            self.presence = Presence::Until(now);
-        }
-    }
-
-    fn goes_by(&self, name: &str) -> bool {
-        self.other_names.iter().any(|known| known.eq_ignore_ascii_case(name))
-    }
+    /// Since when the source has not listed its member. A source that lists nobody sets this, though the claim does not lapse.
+    unlisted_at: Option<Instant>,
 }
 
 /// Each method that changes the claims returns whether there was anything to change.
@@ -135,9 +89,8 @@ impl Claims {
         for peer in peers {
             let claims = self.by_peer.entry(peer.clone()).or_default();
             if !claims.iter().any(|claim| claim.by == by && claim.lapses_at.is_none()) {
-                let other_names =
-                    claims.extract_if(.., |claim| claim.by == by).flat_map(|it| it.other_names).collect();
-                claims.push(Claim { by, lapses_at: None, presence: Presence::Listed, other_names });
+                claims.retain(|claim| claim.by != by);
+                claims.push(Claim { by, lapses_at: None, unlisted_at: None });
                 has_changed = true;
             }
         }
@@ -151,7 +104,7 @@ impl Claims {
         for claim in others.flat_map(|(_, claims)| claims).filter(|it| it.by == by && it.lapses_at.is_none())
         {
             (claim.lapses_at, has_changed) = (Some(now + LINGER), true);
-            claim.unlist(now);
+            claim.unlisted_at.get_or_insert(now);
         }
         self.remove(|claim| claim.lapses_at.is_some_and(|at| now >= at)) || has_changed
     }
@@ -166,36 +119,14 @@ impl Claims {
             .values_mut()
             .flatten()
             .filter(|claim| claim.by == by)
-            .for_each(|claim| claim.unlist(now));
+            .for_each(|claim| _ = claim.unlisted_at.get_or_insert(now));
     }
 
     /// Learns that it lists these again.
     pub fn relist(&mut self, by: Claimant, peers: &[Addressee]) {
         for peer in peers {
             let claims = self.by_peer.get_mut(peer).into_iter().flatten();
-            claims.filter(|claim| claim.by == by).for_each(|claim| claim.presence = Presence::Listed);
-        }
-    }
-
-    /// Learns that a call by `name` has been welcomed in the role `shown`, by a server that has run since `started_at`.
-    pub fn meet(&mut self, address: SocketAddr, name: &Arc<str>, shown: OwnRole, started_at: Instant) {
-        for claim in self.by_peer.get_mut(&address.into()).into_iter().flatten() {
-            let is_late = matches!(claim.presence, Presence::Until(then) if then + LINGER < started_at);
-            if is_late || claim.presence != Presence::Listed && matches!(shown, OwnRole::Rejected) {
-                // That is no restart of the member, so its names have passed on with its address.
-                (claim.presence, claim.other_names) = (Presence::Replaced, Vec::new());
-            }
-            let (is_accepted, is_known) = (shown.id() == Some(claim.by.role), claim.goes_by(name));
-            claim.presence = match claim.presence {
-                Presence::Listed => Presence::Listed,
-                _ if is_accepted && is_known => Presence::Until(Instant::now()),
-                Presence::Until(then) if is_accepted && then < started_at => Presence::Replaced,
-                same => same,
-            };
-            let is_member = is_accepted && claim.presence != Presence::Replaced;
-            if is_member && !is_known && claim.other_names.len() < MAX_OTHER_NAMES {
-                claim.other_names.push(name.clone());
-            }
+            claims.filter(|claim| claim.by == by).for_each(|claim| claim.unlisted_at = None);
         }
     }
 
@@ -214,18 +145,14 @@ impl Claims {
     }
 
     /// The role that the application has given to `address` itself. A plain name may also be another name of a service's member.
-    pub fn role_of_found(&self, address: SocketAddr, way: Way<'_>) -> Option<OwnRole> {
-        let ranked = self.by_peer.get(&address.into())?.iter().filter_map(|claim| {
-            let role = claim.by.role;
-            match (way, claim.presence) {
+    pub fn role_of_found(&self, address: SocketAddr, way: Way, now: Instant) -> Option<RoleId> {
+        let roles =
+            self.by_peer.get(&address.into())?.iter().filter_map(|claim| match (way, claim.unlisted_at) {
                 (Way::Service, _) if claim.by.is_service => None,
-                (_, Presence::Listed) => Some((2, OwnRole::Given(role))),
-                (Way::Name(Some(name)), _) if claim.goes_by(name) => Some((1, OwnRole::Presumed(role))),
-                (_, Presence::Until(_)) => Some((0, OwnRole::Presumed(role))),
-                (_, Presence::Replaced) => None,
-            }
-        });
-        ranked.max_by_key(|&(rank, _)| rank).map(|(_, role)| role)
+                (_, None) => Some(claim.by.role),
+                (_, Some(since)) => (now < since + LINGER).then_some(AMBIGUOUS_ROLE),
+            });
+        roles.max_by_key(|&role| role != AMBIGUOUS_ROLE)
     }
 
     pub fn roles_by_peer(&self) -> impl Iterator<Item = (SocketAddr, RoleId)> {

@@ -15,16 +15,15 @@ fn a_member_that_has_left_keeps_its_role_for_a_minute_and_outranks_no_other_clai
 }
 
 #[test]
-fn a_former_members_name_passes_to_a_server_that_starts_over_a_minute_later() {
-    let (address, name, now) =
-        ("10.0.0.1:7400".parse::<SocketAddr>().unwrap(), "host:7400".into(), Instant::now());
-    for (delay, keeps_role) in [(LINGER / 2, true), (2 * LINGER, false)] {
-        let mut claims = Claims::default();
-        let kv = claims.new_claimant("kv", true);
-        claims.claim(kv, &[address.into()]);
-        claims.meet(address, &name, OwnRole::Given(kv.role), now);
-        claims.unlist(kv, now);
-        claims.meet(address, &name, OwnRole::Presumed(kv.role), now + delay);
-        assert_eq!(claims.role_of_found(address, Way::Name(Some(&name))).is_some(), keeps_role);
-    }
+fn a_name_that_leads_to_an_unlisted_member_has_no_role_for_a_minute_or_until_that_is_listed_again() {
+    let (address, now) = ("10.0.0.1:7400".parse::<SocketAddr>().unwrap(), Instant::now());
+    let mut claims = Claims::default();
+    let kv = claims.new_claimant("kv", true);
+    claims.claim(kv, &[address.into()]);
+    claims.unlist(kv, now);
+    claims.unlist(kv, now + LINGER / 2);
+    assert_eq!(claims.role_of_found(address, Way::Name, now + LINGER / 2), Some(AMBIGUOUS_ROLE));
+    assert_eq!(claims.role_of_found(address, Way::Name, now + LINGER), None);
+    claims.relist(kv, &[address.into()]);
+    assert_eq!(claims.role_of_found(address, Way::Name, now), Some(kv.role));
 }

@@ -8,10 +8,9 @@ use std::time::Instant;
 use lanebreak_proto::{Keys, RoleId};
 use rustc_hash::FxHashSet;
 
-use super::claims::{Addressee, Claimant, Claims, OwnRole, Way};
+use super::claims::{Addressee, Claimant, Claims, Way};
 use crate::BindError;
 use crate::express::{Command, Lanes};
-use crate::names::Check;
 
 /// While this is kept, its endpoint [calls some peers as a role](crate::Endpoint::call_as).
 #[must_use = "the peers are called with the first key again once this is dropped"]
@@ -76,18 +75,10 @@ impl Lanes {
     }
 
     /// The role of a call whose name or service has none, and has led to `address`.
-    pub fn role_of_found(&self, address: SocketAddr, way: Way<'_>) -> OwnRole {
-        let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, way));
-        self.keyring.has_claims().then(claimed).flatten().unwrap_or(OwnRole::Given(RoleId::FIRST_KEY))
-    }
-
-    /// Learns from a held call by `name` whether its server is still the member that had the address.
-    pub fn meet_by_name(self: &Arc<Self>, name: &Arc<str>, check: &Check) {
-        if self.keyring.has_claims() {
-            let (shown, started_at) =
-                (check.slot.role(check.is_backup), check.before_opening(check.held.age));
-            self.change_claims(|claims| (claims.meet(check.held.peer, name, shown, started_at), false).1);
-        }
+    pub fn role_of_found(&self, address: SocketAddr, way: Way) -> RoleId {
+        let claimed =
+            || self.keyring.read_claims(|claims| claims.role_of_found(address, way, Instant::now()));
+        self.keyring.has_claims().then(claimed).flatten().unwrap_or(RoleId::FIRST_KEY)
     }
 
     /// Learns that `peer` is a member of a service that has no role, so it must not be shown the key of one that it has left.

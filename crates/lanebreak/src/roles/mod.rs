@@ -9,7 +9,7 @@ mod guard;
 mod keyring;
 mod policy;
 
-pub(crate) use self::claims::{Addressee, OwnRole, Way};
+pub(crate) use self::claims::{AMBIGUOUS_ROLE, Addressee, Way};
 pub(crate) use self::freshness::Freshness;
 pub use self::guard::RoleGuard;
 pub(crate) use self::keyring::{AccessCache, Keyring};

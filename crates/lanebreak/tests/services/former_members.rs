@@ -1,12 +1,10 @@
-//! Which key a name is shown, if it leads to an address that a service with a role has stopped listing.
+//! Calls by a name that leads to an address that a service with a role has stopped listing.
 
-use std::time::Duration;
-
-use lanebreak::{Endpoint, Handler, Key, Keys, Service, ToPeer};
-use lanebreak_test_support::{expect_failure, in_own_network};
+use lanebreak::{CallError, Endpoint, Failure, Handler, Key, Keys, Refusal, Service, ToPeer};
+use lanebreak_test_support::in_own_network;
 
 use crate::name_server::SystemFile;
-use crate::{eventually, silent_peer, who};
+use crate::{eventually, who};
 
 const MEMBER: &str = "127.0.0.2:7400";
 /// The caller's first key, and the service's.
@@ -40,11 +38,18 @@ impl Scene<'_> {
         }
     }
 
-    /// Returns once the service knows. Only then can a server that lacks its key be called at the second member's address.
+    /// Returns once the service knows. Only then is a call by the second member's name refused.
     fn unlist(&self) {
         self.hosts.write(&format!("{}\n{}", self.afterwards, Self::NAMES));
-        let _sentinel = endpoint("127.0.0.3:7400", &["admin"]);
-        eventually("the service knows", || who(&self.caller, "sentinel:7400").is_ok());
+        let _sentinel = endpoint("127.0.0.3:7400", BOTH);
+        eventually("the service knows", || is_refused(&who(&self.caller, "sentinel:7400")));
+    }
+
+    /// As a call, in a step, and as a transfer goes on.
+    fn assert_refuses(&self, name: &str) {
+        let (call, step) = (who(&self.caller, name), self.caller.step([(name, "who", ""); 50]).wait());
+        assert!(is_refused(&call) && step.iter().all(is_refused), "{call:?}");
+        assert!(is_refused(&who(&self.caller.in_role_of(name).in_role_of(MEMBER), MEMBER)));
     }
 
     fn role_by(&self, name: &str) -> String {
@@ -55,96 +60,59 @@ impl Scene<'_> {
     }
 }
 
-#[test]
-fn a_former_member_keeps_its_role_by_a_name_that_was_never_called() {
-    in_own_network(|| Scene::play(keeps_its_role, &[BOTH, &["kv"]]));
+pub fn is_refused<T>(result: &Result<T, CallError>) -> bool {
+    let failure = result.as_ref().err().map(|error| &error.failure);
+    matches!(failure, Some(Failure::NotExecuted(Refusal::Unresolved(why))) if why.contains("role is unknown"))
+}
 
-    fn keeps_its_role(scene: &Scene<'_>, roles: &[&str]) {
+#[test]
+fn a_former_member_is_shown_no_key_by_a_name_that_its_service_does_not_list() {
+    in_own_network(|| Scene::play(test, &[BOTH, &["kv"]]));
+
+    fn test(scene: &Scene<'_>, roles: &[&str]) {
         let _member = endpoint(MEMBER, roles);
-        // Its age is known only to within a round trip.
-        std::thread::sleep(Duration::from_secs(2));
-        scene.unlist();
         assert_eq!(scene.role_by("pod:7400"), "kv");
+        scene.unlist();
+        ["pod:7400", "other:7400"].into_iter().for_each(|name| scene.assert_refuses(name));
+        assert_eq!(who(&scene.caller, MEMBER).unwrap(), "kv");
     }
 }
 
 #[test]
-fn a_former_member_that_restarts_keeps_its_role_by_the_name_that_it_had() {
-    in_own_network(|| {
-        let test = |scene: &Scene<'_>, roles: &[&str]| {
-            let member = endpoint(MEMBER, roles);
-            assert_eq!(scene.role_by("pod:7400"), "kv");
-            member.close();
-            scene.unlist();
-            let _successor = endpoint(MEMBER, roles);
-            assert_eq!(["pod:7400", "other:7400"].map(|name| scene.role_by(name)), ["kv"; 2]);
-        };
-        Scene::play(test, &[BOTH, &["kv"]]);
-    });
-}
-
-#[test]
-fn a_new_server_with_a_new_name_does_not_take_the_role_of_the_member_that_had_its_address() {
-    in_own_network(|| Scene::play(gets_first_key, &[BOTH, &["admin"]]));
-
-    fn gets_first_key(scene: &Scene<'_>, roles: &[&str]) {
-        let member = endpoint(MEMBER, BOTH);
-        assert_eq!(scene.role_by("pod:7400"), "kv");
-        member.close();
-        scene.unlist();
-        let _stranger = endpoint(MEMBER, roles);
-        assert_eq!(scene.caller.step([("other:7400", "who", ""); 50]).wait(), vec![Ok("admin".into()); 50]);
-        assert_eq!(scene.role_by("other:7400"), "admin");
-    }
-}
-
-#[test]
-fn a_server_that_lacks_the_key_is_called_at_once_though_it_came_while_its_address_was_listed() {
-    in_own_network(|| {
-        let test = |scene: &Scene<'_>, roles: &[&str]| {
-            let (_stranger, (_socket, dead)) = (endpoint(MEMBER, roles), silent_peer());
-            scene.unlist();
-            let as_a_transfer = scene.caller.in_role_of("other:7400").in_role_of(MEMBER);
-            (0..50).for_each(|_| assert_eq!(who(&as_a_transfer, MEMBER).unwrap(), "admin"));
-            assert_eq!(who(&scene.caller, dead.or("other:7400")).unwrap(), "admin");
-            assert_eq!(scene.role_by("other:7400"), "admin");
-        };
-        Scene::play(test, &[&["admin"]]);
-    });
-}
-
-#[test]
-fn a_new_server_is_shown_the_first_key_by_a_name_that_the_member_had() {
-    in_own_network(|| Scene::play(test, &[&["admin"], BOTH]));
+fn the_next_server_at_a_former_members_address_is_shown_no_key_whichever_it_holds() {
+    in_own_network(|| Scene::play(test, &[BOTH, &["kv"], &["admin"]]));
 
     fn test(scene: &Scene<'_>, roles: &[&str]) {
         let member = endpoint(MEMBER, BOTH);
         assert_eq!(scene.role_by("pod:7400"), "kv");
         member.close();
         scene.unlist();
-        let _stranger = endpoint(MEMBER, roles);
-        let role = scene.role_by("pod:7400");
-        let judge = || assert_eq!(role, "admin");
-        match roles {
-            ["admin"] => judge(),
-            _ => expect_failure("bug-a-new-server-passes-for-a-former-members-restart", "kv", judge),
-        }
+        let _next = endpoint(MEMBER, roles);
+        ["pod:7400", "other:7400"].into_iter().for_each(|name| scene.assert_refuses(name));
     }
 }
 
 #[test]
-fn what_goes_on_with_a_call_has_its_role_though_the_server_has_since_proved_to_be_the_member() {
+fn a_name_that_is_given_a_role_is_called_in_it_at_a_former_members_address() {
+    in_own_network(|| Scene::play(test, &[&["kv"], &["admin"]]));
+
+    fn test(scene: &Scene<'_>, roles: &[&str]) {
+        scene.unlist();
+        let (_next, named) = (endpoint(MEMBER, BOTH), Service::new(["pod:7400"]).unwrap());
+        named.call_as(&scene.caller, roles[0]).unwrap();
+        assert_eq!(who(&scene.caller, "pod:7400").unwrap(), roles[0]);
+    }
+}
+
+#[test]
+fn a_hedged_call_goes_to_its_other_peer() {
     in_own_network(|| Scene::play(test, &[BOTH]));
 
     fn test(scene: &Scene<'_>, roles: &[&str]) {
-        let member = endpoint(MEMBER, roles);
-        assert_eq!(scene.role_by("pod:7400"), "kv");
-        member.close();
+        let (_member, other) = (endpoint(MEMBER, roles), endpoint("127.0.0.1:0", &["admin"]));
         scene.unlist();
-        let _successor = endpoint(MEMBER, roles);
-        let mut call = scene.caller.call("other:7400", "who", "");
-        let first = std::iter::repeat_with(std::thread::yield_now).find_map(|()| call.try_result());
-        assert_eq!(scene.role_by("pod:7400"), "kv");
-        assert_eq!(who(&scene.caller.in_role_of_call(&call), MEMBER).unwrap(), first.unwrap().unwrap());
+        let hedged = "pod:7400".or(other.address());
+        assert_eq!(who(&scene.caller, hedged).unwrap(), "admin");
+        assert_eq!(scene.caller.step([(&hedged, "who", ""); 2]).wait(), vec![Ok("admin".into()); 2]);
     }
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use lanebreak::{Endpoint, Handler, Key, Keys, Service, ToPeer};
 
+use crate::former_members::is_refused;
 use crate::{eventually, silent_peer, who};
 
 /// It holds three roles' keys, and its method `who` answers with the caller's role.
@@ -114,15 +115,13 @@ fn an_address_that_was_given_a_role_keeps_it_whatever_roleless_service_leads_the
 }
 
 #[test]
-fn another_name_of_a_member_that_has_just_left_keeps_its_role() {
+fn another_name_of_a_member_that_has_just_left_is_refused() {
     let (caller, server) = (endpoint(), endpoint());
     let (kv, name) =
         (service_as("kv", &caller, server.address()), format!("localhost:{}", server.address().port()));
     assert_eq!(who(&caller, &name).unwrap(), "kv");
     replace_members(&kv, 1);
-    let role = (0..1_000)
-        .map(|_| (std::thread::sleep(std::time::Duration::from_millis(5)), who(&caller, &name).unwrap()).1);
-    let other = role.into_iter().find(|role| role != "kv");
+    eventually("the service knows", || who(&caller, &name) != Ok("kv".into()));
+    assert!(is_refused(&who(&caller, &name)));
     assert_eq!(who(&caller, server.address()).unwrap(), "kv");
-    assert_eq!(other, None);
 }
