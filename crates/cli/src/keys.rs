@@ -1,10 +1,15 @@
-//! `lanebreak keygen` and `lanebreak keys`, and the keys of the commands that talk to other hosts.
+//! `lanebreak keygen`, `keys` and `revoke`, and the keys of the commands that talk to other hosts.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
+use anyhow::{Context, ensure};
 use lanebreak::{BindError, Builder, KEY_FILE_VARIABLE, Key, Keys};
+
+const NO_ROLE: &str = "(no role)";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,10 +36,57 @@ impl List {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let keys = self.file.map_or_else(from_environment, lanebreak::read_keys)?;
         for (role, fingerprint) in keys.fingerprints() {
-            println!("{fingerprint} {}", role.unwrap_or("(no role)"));
+            println!("{fingerprint} {}", role.unwrap_or(NO_ROLE));
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// A fingerprint that `lanebreak keys` shows, or a role for all of its keys
+    key: String,
+    /// The key file [default: the one that LANEBREAK_KEY_FILE names]
+    file: Option<PathBuf>,
+}
+
+impl Revoke {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let path = self.file.or_else(|| Some(std::env::var_os(KEY_FILE_VARIABLE)?.into()));
+        let path = path.ok_or(BindError::NoKey)?;
+        let revoked = comment_out(&self.key, &path).with_context(|| format!("cannot revoke in {path:?}"))?;
+        revoked.iter().for_each(|key| println!("revoked {key}"));
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Returns the keys that had this fingerprint or role. An endpoint takes a file without them for a failed write, unless a comment
+/// still names them.
+///
+/// The file is written in place, so it keeps its owner, its rights, and every link and mount of it.
+fn comment_out(name: &str, path: &Path) -> anyhow::Result<Vec<String>> {
+    ensure!(path.metadata()?.is_file(), "it is not a file");
+    let file = File::options().write(true).open(path)?;
+    file.lock()?;
+    let (mut text, mut revoked) = (Vec::new(), Vec::new());
+    for line in lanebreak::layers::read_afresh(path)?.split_inclusive(|byte| b"\r\n".contains(byte)) {
+        if let Ok(keys) = String::from_utf8_lossy(line).parse::<Keys>()
+            && let [(role, fingerprint)] = keys.fingerprints()[..]
+            && (role == Some(name) || fingerprint.to_string().eq_ignore_ascii_case(name))
+        {
+            revoked.push(format!("{fingerprint} {}", role.unwrap_or(NO_ROLE)));
+            text.extend(b"# ");
+        }
+        text.extend(line);
+    }
+    ensure!(!revoked.is_empty(), "no key there has that fingerprint or role; `lanebreak keys` lists them");
+    // The file grows first, so that a full disk cannot cut its last key short.
+    let old_bytes = file.metadata()?.len();
+    file.write_all_at(&vec![b'\n'; text.len().saturating_sub(old_bytes as usize)], old_bytes)?;
+    file.write_all_at(&text, 0)?;
+    file.set_len(text.len() as u64)?;
+    file.sync_all()?;
+    Ok(revoked)
 }
 
 /// The keys in the file that the environment names.

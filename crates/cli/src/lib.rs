@@ -31,6 +31,8 @@ pub enum Command {
     Keygen(keys::Arguments),
     /// List the roles and fingerprints of a key file, as the metric lanebreak_key_info shows them
     Keys(keys::List),
+    /// Comment a key out of a key file. Endpoints that follow the file shut its holders out within a second
+    Revoke(keys::Revoke),
     /// Copy a file or a folder to or from a served folder. Run it again to resume
     Cp(cp::Arguments),
     /// Serve a folder for `cp`
@@ -51,6 +53,7 @@ impl Command {
             Self::Cache(arguments) => arguments.run(),
             Self::Keygen(arguments) => arguments.run(),
             Self::Keys(arguments) => arguments.run(),
+            Self::Revoke(arguments) => arguments.run(),
             Self::Cp(arguments) => arguments.run(),
             Self::Serve(arguments) => arguments.run(),
             Self::Doctor(arguments) => arguments.run(),

@@ -17,6 +17,7 @@
 //! | Let a binding's runtime end amid one-way messages | [`Endpoint::outwait_receipts`] |
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
 //! | Keep the key file from peers | [`is_key_file`] and [`leads_to_key_file`] |
+//! | Read a key file's text as an endpoint does | [`read_afresh`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
 use std::any::Any;
@@ -34,6 +35,7 @@ pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::key_paths::{is_key_file, leads_to_key_file};
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::paths::lasting_path;
+pub use crate::paths::read_afresh;
 use crate::roles::Way;
 pub use crate::serve::{Relief, Waiting};
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};

@@ -18,7 +18,7 @@ pub fn lasting_path(path: &Path) -> io::Result<PathBuf> {
 
 /// Reads a file that is followed. An NFS client remembers where a name leads for up to a minute, unless it learns that the folder
 /// has changed. So the server is first asked about each folder on the way.
-pub(crate) fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
+pub fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
     let real = path.canonicalize().ok().filter(|real| real != path);
     for folder in real.as_deref().into_iter().chain([path]).flat_map(folders_on_its_mount) {
         // If this fails, the read tells why.

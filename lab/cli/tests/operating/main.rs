@@ -14,6 +14,7 @@ mod hosts;
 mod metrics_port;
 mod pipes;
 mod rack;
+mod revoking;
 mod service;
 #[path = "../common/signal.rs"]
 mod signal;
