@@ -65,3 +65,4 @@ These rules refused [a folder with a live log](../bugs/fixed/bug-a-folder-with-a
 
 For a smaller folder, the quiet time that lost above has won after all. The argument against it was that a late mount or a slow `rm` outlasts any time. But a mount shows by itself, and the time to free a file follows its size. That leaves a stopped `rm`,
 whose remains a pull that begins a second later takes anyway. Failing every deliberate removal for its sake broke a promise.
+[Pinning the version](a-pull-pins-its-version.md) later replaced that quiet time.

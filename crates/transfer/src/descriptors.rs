@@ -84,7 +84,12 @@ impl Allowance {
 
 /// Whether one may be kept that is not needed. That leaves enough for a draft to be opened.
 pub(crate) fn has_many_to_spare(any: impl AsFd) -> bool {
-    are_free(any, 2 * SPARE)
+    leaves_many_to_spare(any, 0)
+}
+
+/// The same for so many further ones.
+pub(crate) fn leaves_many_to_spare(any: impl AsFd, count: usize) -> bool {
+    are_free(any, count + 2 * SPARE)
 }
 
 /// Counts them by copying `any` to one after another.

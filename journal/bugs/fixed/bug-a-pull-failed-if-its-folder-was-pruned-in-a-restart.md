@@ -22,3 +22,7 @@ The two tests in `crates/transfer/tests/folders/changes.rs` that end in `while_i
 ## Cost
 
 Such a pull waits ten seconds, as it does without a restart.
+
+## Since then
+
+[A pull pins its version](../../decisions/a-pull-pins-its-version.md), and never takes a folder that has lost files. That replaced this fix and its tests.

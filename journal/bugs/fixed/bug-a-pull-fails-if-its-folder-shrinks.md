@@ -31,3 +31,7 @@ The scripts of files-1, ops-2, copies-2, copies-6 and last-4 still hold.
 ## Cost
 
 Such a pull takes ten seconds longer. An `rm -r` that is stopped for longer leaves [a folder that rests half-removed](../open/bug-a-folder-that-rests-half-saved-is-copied.md), which a running pull now takes, as a new one always did.
+
+## Since then
+
+[A pull pins its version](../../decisions/a-pull-pins-its-version.md), and never takes a folder that has lost files. That replaced this fix and its tests.

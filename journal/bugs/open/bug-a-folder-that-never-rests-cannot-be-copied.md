@@ -8,7 +8,7 @@ Found as: an independent review, last-5, trees-6, trees-10, keeper-7, keeper-8, 
 
 ## Cause
 
-Q96 says that a push fails if its folder changes, and that a pull takes the new version. Such a folder has no last version. 44806875 copied it, since it neither waited for a rest nor looked again.
+Q96 says that a push fails if its folder changes, and that a pull delivers one whole version or fails. Such a folder has no version that is known to be whole. 44806875 copied it, since it neither waited for a rest nor looked again.
 For the same reason it [confirmed half a checkpoint](../fixed/bug-a-folder-was-confirmed-without-its-later-files.md), which is the worse fault.
 
 ## What was tried

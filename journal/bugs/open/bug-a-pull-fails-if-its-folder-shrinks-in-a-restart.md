@@ -1,14 +1,15 @@
-# A pull fails if its folder is emptied, or is swapped for a smaller one while its server restarts
+# A pull fails if its folder loses a file while its server restarts
 
 Kind: Restarts, failover and the rest
 
-Users see: A pull fails as `Changed` if, while its server is down, a smaller folder takes its folder's name or a subfolder is emptied. So it does if its folder is left with no bytes, or shrinks on a server of 44806875 or in a restart during its first hashing. Pulling again gives the new version.
+Users see: A pull fails as `Changed` if, while its server is down, its folder loses a file or one that lacks a file takes its name. So it does if a file goes during the first hashing, or from a version that is not pinned. Pulling again gives the new version.
 
 Found as: what is left of [a pull that failed whenever its folder shrank](../fixed/bug-a-pull-fails-if-its-folder-shrinks.md)
 
 ## What was tried
 
-[Files and subfolders that are removed from the very same folder](../fixed/bug-a-pull-failed-if-its-folder-was-pruned-in-a-restart.md) are mended.
+[A pinned version](../../decisions/a-pull-pins-its-version.md) is delivered whole, but pins do not outlast their process. Q96 allows this failure.
+[Taking the very same folder after a wait](../fixed/bug-a-pull-failed-if-its-folder-was-pruned-in-a-restart.md) was undone, since it also took what a paused removal had left.
 
 The rest looks just like an empty disk, a file server that lacks a volume of its own, or the end of an `rm -r`. 44806875 confirmed those, and that is the worse fault.
 

@@ -18,6 +18,7 @@ mod offered;
 mod origin;
 mod parallel;
 mod patience;
+mod pins;
 mod pull;
 mod push;
 mod read_back;

@@ -1,7 +1,7 @@
 //! One version that a server offers, and the hosts that pull it.
 //!
-//! Hosts that pull together can finish without their source, and so without its last word. So while they pull, it keeps looking at
-//! the folder, and tells them if that has changed.
+//! Hosts that pull together can finish without their source, and a pull of a pinned version without its folder. Neither gets the
+//! source's last word. So while they pull, the source keeps looking at the folder, and tells them if that has been written to.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -27,7 +27,7 @@ pub struct Offered {
 struct Lookout {
     /// `None` during a look.
     due_at: Option<Instant>,
-    has_seen_a_change: bool,
+    has_seen_a_write: bool,
 }
 
 impl Offered {
@@ -37,7 +37,7 @@ impl Offered {
             holder: Holder::of_all(survey.manifest.clone(), tree).into(),
             survey: Arc::new(survey).into(),
             members: Members::new(now).into(),
-            lookout: Lookout { due_at: Some(now), has_seen_a_change: false }.into(),
+            lookout: Lookout { due_at: Some(now), has_seen_a_write: false }.into(),
         }
     }
 
@@ -50,7 +50,7 @@ impl Offered {
         *lock(&self.survey) = survey.into();
     }
 
-    /// It also says whether the folder seems to have changed, and waits for no disk.
+    /// It also says whether the folder seems to have been written to, and waits for no disk.
     pub fn join(self: &Arc<Self>, host: SocketAddr, is_pulling: bool) -> (Introductions, bool) {
         self.holder.make_offers();
         let (mut members, now) = (lock(&self.members), Instant::now());
@@ -58,18 +58,25 @@ impl Offered {
             self.holder.forget_what_was_given();
         }
         let (introductions, mut lookout) = (members.join(host, is_pulling, now), lock(&self.lookout));
-        if introductions.others > 0 && lookout.due_at.is_some_and(|at| at <= now) {
+        let needs_a_lookout = introductions.others > 0 || self.holder.pins.are_available();
+        if needs_a_lookout && lookout.due_at.is_some_and(|at| at <= now) {
             let offered = self.clone();
             let look = std::thread::Builder::new().name("lb-lookout".into()).spawn(move || offered.look());
             lookout.due_at.take_if(|_| look.is_ok());
         }
-        (introductions, lookout.has_seen_a_change)
+        (introductions, lookout.has_seen_a_write)
     }
 
     fn look(&self) {
+        // The pins expire while a puller spends long on its draft, or is cut off.
+        if self.holder.pins.are_available() {
+            self.holder.pin();
+        }
         let began = Instant::now();
-        let has_seen_a_change = !self.holder.tree.seems_to_hold(&self.survey());
+        let is_written_to = self.holder.tree.seems_written_to(&self.survey());
         let rest = Duration::max(JOIN_EVERY, RESTS_A_LOOK * began.elapsed());
-        *lock(&self.lookout) = Lookout { due_at: Some(Instant::now() + rest), has_seen_a_change };
+        let mut lookout = lock(&self.lookout);
+        lookout.due_at = Some(Instant::now() + rest);
+        lookout.has_seen_a_write = is_written_to.unwrap_or(lookout.has_seen_a_write);
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Instant, SystemTime};
 
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::parallel::{self, Stop};
-use super::remains::are_remains;
+use super::remains::{are_remains, has_replaced, is_a_part};
 use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
 use crate::descriptors::has_many_to_spare;
 use crate::ground::Ground;
@@ -32,10 +32,9 @@ pub struct Survey {
     pub settles_at: Option<Instant>,
     /// Of the file at each opening.
     versions: Vec<Version>,
-    /// These three are as in [`Walk`].
+    /// These two are as in [`Walk`].
     written_at: Vec<Option<SystemTime>>,
     pub ground: Option<Ground>,
-    pub relisted_at: (i64, i64),
 }
 
 pub enum SurveyError {
@@ -84,8 +83,8 @@ impl Tree {
                 scanned => scanned?,
             };
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
-            let (written_at, ground, relisted_at) = (walk.written_at.clone(), walk.ground, walk.relisted_at);
-            let survey = Survey { manifest, settles_at, versions, written_at, ground, relisted_at };
+            let (written_at, ground) = (walk.written_at.clone(), walk.ground);
+            let survey = Survey { manifest, settles_at, versions, written_at, ground };
             match last.replace(survey.manifest.id) {
                 Some(last) if last != survey.manifest.id => break,
                 None if !self.is_still(&survey, stop) => {}
@@ -102,9 +101,20 @@ impl Tree {
             && self.scan(&manifest.entries, None, stop).is_ok_and(|(now, _)| now == *versions)
     }
 
-    /// The same, as far as names, lengths and times show. It opens no file.
-    pub fn seems_to_hold(&self, Survey { manifest, written_at, .. }: &Survey) -> bool {
-        self.dated_walk().is_ok_and(|now| now.entries == manifest.entries && now.written_at == *written_at)
+    /// Whether a file has been added or written since `survey`, as far as names, lengths and times show. It opens no file.
+    /// `None` if the folder has gone, has been replaced or has only lost entries, any of which can hide a write.
+    pub fn seems_written_to(&self, Survey { manifest, written_at, ground, .. }: &Survey) -> Option<bool> {
+        let now = match self.dated_walk() {
+            Ok(now) => now,
+            Err(error) => return (error.kind() != io::ErrorKind::NotFound).then_some(true),
+        };
+        if now.ground.zip(*ground).is_some_and(|(now, earlier)| has_replaced(&now, &earlier)) {
+            None
+        } else if is_a_part((&now.entries, &now.written_at), (&manifest.entries, written_at)) {
+            (now.entries.len() == manifest.entries.len()).then_some(false)
+        } else {
+            Some(true)
+        }
     }
 
     /// Fails unless the folder still holds what `survey` found. That takes hashing only if a file's times have moved.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,6 +12,7 @@ use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
+use super::pins::OpenFiles;
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
@@ -46,8 +47,6 @@ pub struct Walk {
     pub at_rest_at: Instant,
     /// If it is served.
     pub ground: Option<Ground>,
-    /// When one of its folders last gained or lost an entry, by its file system's clock.
-    pub relisted_at: (i64, i64),
 }
 
 impl Tree {
@@ -77,15 +76,32 @@ impl Tree {
 
     /// From the root.
     fn way_to(&self, path: &str) -> io::Result<PathBuf> {
-        self.served.as_deref().map(Root::folder).transpose()?;
-        Ok(self.path.join(path))
+        self.check_root().map(|()| self.path.join(path))
+    }
+
+    fn check_root(&self) -> io::Result<()> {
+        self.served.as_deref().map(Root::folder).transpose().map(drop)
     }
 
     /// Reads `part`, and does not check it.
     pub fn read(&self, manifest: &Manifest, part: Part, into: &mut [u8]) -> io::Result<()> {
-        manifest.layout(part).try_for_each(|(block, place)| {
-            let file = self.open(manifest.path_of(block))?;
-            std::os::unix::fs::FileExt::read_exact_at(&file, &mut into[place], manifest.blocks[block].offset)
+        self.read_pinned(None, manifest, part, into)
+    }
+
+    /// The same, from the `pinned` files if there are any.
+    pub fn read_pinned(
+        &self,
+        pinned: Option<&OpenFiles>,
+        manifest: &Manifest,
+        part: Part,
+        into: &mut [u8],
+    ) -> io::Result<()> {
+        manifest.layout(part).try_for_each(|(number, place)| {
+            let (block, into) = (manifest.blocks[number], &mut into[place]);
+            match pinned.and_then(|files| files.get(block.entry as usize)) {
+                Some(file) => self.check_root().and_then(|()| file.read_exact_at(into, block.offset)),
+                None => self.open(manifest.path_of(number))?.read_exact_at(into, block.offset),
+            }
         })
     }
 
@@ -96,7 +112,7 @@ impl Tree {
     /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
     pub fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
-        let (mut unchanged_for, mut mounts, mut relisted_at) = (AT_REST_AFTER, BTreeMap::new(), (0, 0));
+        let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeMap::new());
         while let Some(folder) = folders.pop() {
             let items = match patiently(|| self.root.read_dir(self.way_to(&folder)?)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
@@ -148,7 +164,6 @@ impl Tree {
                 mounts.entry(mount_of(&opened)).or_insert_with(|| self.path.join(&folder));
                 opened.metadata()
             });
-            relisted_at = facts.iter().map(|it| (it.ctime(), it.ctime_nsec())).fold(relisted_at, Ord::max);
             unchanged_for = facts.map_or(Duration::ZERO, |facts| unwritten_for(&facts).min(unchanged_for));
         }
         for (folder, hidden) in in_a_commit {
@@ -164,7 +179,7 @@ impl Tree {
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
-        Ok(Walk { entries, written_at, at_rest_at, ground: ground.transpose()?, relisted_at })
+        Ok(Walk { entries, written_at, at_rest_at, ground: ground.transpose()? })
     }
 
     /// Another host may have made or replaced an entry since this one last looked it up.

@@ -18,7 +18,7 @@ pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
 /// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out, and then perhaps whether
-/// the folder seems to have changed.
+/// the folder seems to have been written to.
 pub const JOIN: &str = "lanebreak.folder.join";
 /// A push's ticket and a [`Push`] in, and its [`Stage`] out.
 pub const PUSH: &str = "lanebreak.folder.push";
@@ -70,9 +70,10 @@ pub struct Details {
     pub settles_in: Option<Duration>,
     /// Of the folder that is being hashed, or zero.
     pub total_bytes: u64,
-    /// These two are as in a [`Walk`](super::tree::Walk).
+    /// As in a [`Walk`](super::tree::Walk).
     pub ground: Option<Ground>,
-    pub relisted_at: (i64, i64),
+    /// Zeros. Earlier releases cannot decode the other fields without these.
+    pub reserved: (i64, i64),
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod outages;
 mod paths;
 mod patience;
 mod peers;
+mod pins;
 mod times;
 mod versions;
 mod volumes;

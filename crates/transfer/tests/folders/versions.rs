@@ -55,7 +55,7 @@ fn a_draft_that_loses_a_file_is_never_committed() {
 }
 
 #[test]
-fn a_folder_that_is_replaced_during_a_pull_arrives_as_the_new_version_alone() {
+fn a_folder_that_is_replaced_during_a_pull_arrives_as_the_pinned_version_alone() {
     let (client, server) = (Host::client(), Host::slow_server());
     (0..5).for_each(|shard| write(server.path(&format!("next/shard-{shard}")), 6 * MIB));
     let pull = client.pull(&server, "model", "copy");
@@ -63,7 +63,7 @@ fn a_folder_that_is_replaced_during_a_pull_arrives_as_the_new_version_alone() {
     let (here, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
     rustix::fs::renameat_with(here, server.path("model"), here, server.path("next"), swap).unwrap();
     finish(pull).unwrap();
-    assert!(client.has("copy", &contents(&server.path("model"))));
+    assert!(client.has("copy", &contents(&server.path("next"))));
     assert_eq!(names(&client.path("")), ["copy"]);
 }
 
@@ -227,13 +227,15 @@ fn blocks_are_taken_from_a_file_that_has_since_got_a_new_header_and_grown() {
 }
 
 #[test]
-fn a_folder_that_is_replaced_by_a_much_smaller_one_during_a_pull_arrives_as_that() {
-    let (client, server) = (Host::client(), Host::slow_server());
+fn a_folder_that_is_replaced_by_a_much_smaller_one_arrives_as_that_if_its_version_was_overwritten() {
+    let (client, server) = (Host::client(), Host::server(builder().link_gbps(0.1)));
+    (0..4).for_each(|shard| write(server.path(&format!("model/shard-{shard}")), 6 * MIB));
     write(server.path("next/shard-0"), MIB);
     let pull = client.pull(&server, "model", "copy");
     has_begun(&pull);
     let (here, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
     rustix::fs::renameat_with(here, server.path("model"), here, server.path("next"), swap).unwrap();
+    fs::write(server.path("next/shard-3"), "").unwrap();
     finish(pull).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
 }

@@ -63,7 +63,7 @@ fn no_push_goes_on_in_a_served_folder_that_was_within_a_volume() {
 }
 
 #[test]
-fn a_larger_folder_with_other_names_is_taken_after_a_restart() {
+fn a_folder_that_has_lost_a_file_is_not_taken_after_a_restart_though_it_has_grown() {
     let (client, mut server) = (Host::client(), Host::slow_server());
     let mut pull = client.pull(&server, "model", "copy");
     has_begun(&pull);
@@ -73,7 +73,9 @@ fn a_larger_folder_with_other_names_is_taken_after_a_restart() {
     write(server.path("model/shard-4"), 7 * MIB);
     server.restart();
     pull.resume();
-    finish(pull).unwrap();
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    finish(client.pull(&server, "model", "copy")).unwrap();
     assert!(client.has("copy", &contents(&server.path("model"))));
 }
 

@@ -197,7 +197,9 @@ def replaced_under_a_pull(it):
         before = write_folder(it.there / name, it.shards())
         copy = stopped(it.pull(name, name, before))
         change(it.there / name)
-        copy.entry.add(versions=[before, digest_of_folder(it.there / name)])
+        # What a removal leaves is no version.
+        later = [] if change is by_removal else [digest_of_folder(it.there / name)]
+        copy.entry.add(versions=[before, *later], source_changed=True)
         go_on(copy)
 
 

@@ -46,8 +46,13 @@ def whole(record):
 
 @rule("folder.needless", setting(ok=False, needs=[]))
 def needless(record):
-    """`cp` waits for a source that has once answered. So only an outage at its start excuses it, and no peer does."""
+    """`cp` waits for a source that has once answered. So only an outage at its start excuses it, and no peer does.
+
+    A pull whose source has changed may fail, if it says so.
+    """
     for it in record.of("copy"):
+        if it.source_changed and "changed while it was being sent" in (it.said or ""):
+            continue
         start = Item(it, end=min(it.end, it.begin + SILENCE))
         if it.owed and (it.ok or not it.needs or not is_disturbed(record, start)):
             yield it, not it.ok and f"the copy to {it.name} failed: {it.said}"

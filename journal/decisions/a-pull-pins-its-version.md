@@ -1,0 +1,41 @@
+# A pull pins its version
+
+## The problem
+
+A pull [succeeded with what a paused `rm -r` had left](../bugs/fixed/bug-a-pull-takes-what-a-stopped-removal-has-left.md). Two earlier designs had each traded that against a pull that fails when one file is pruned.
+Both asked what the smaller folder means, which only its remover knows.
+
+## The design
+
+The source holds a version's files open while anybody pulls it. A pull that has every block commits them unless the folder was written to meanwhile, which would show that the version was a save in progress.
+Q96 was "a pull takes the new version". It is now "a pull delivers one whole version, or fails as `Changed`".
+
+## The options
+
+| For a folder that loses files | Verdict |
+|---|---|
+| Take the rest after ten seconds, and one more for each GiB | The design until now. A longer pause gave a wrong success |
+| Always fail | [Built earlier](../bugs/fixed/bug-a-pull-confirmed-the-remains-of-its-folder.md). It is safe, but fails every pull whose checkpoint is rotated away. It is now the fallback |
+| Hard links in a hidden folder | Not built. They need no descriptors and outlast a restart. But they need write access, move each file's ctime, and leak after a crash |
+| Pin one version of each folder | The first trial. A second version of the same name had no pins while the first was pulled |
+| **Chosen:** pin each version by itself | Up to 16 versions that their folders no longer hold stay on offer |
+
+| Detail | Choice |
+|---|---|
+| More files than descriptors | None of that version is pinned. Pinning some would make the outcome depend on which file goes. A process pins a quarter of its limit, and at most 4,096 |
+| When pins go | Five seconds after the last call for that version. A count of pullers would need the same timer for those that die. A puller that comes back has them taken again |
+| Network file systems | No pins. On NFS an open file becomes `.nfsXXXX` and fails the `rm -r`, and a removal by another host ends it anyway |
+| A smaller folder after a restart | Never taken. The first trial took one that had lost a file and was no smaller in bytes. That delivers remains if the lost file is empty, or a large one was added first |
+| A save that goes on, and is then removed | The last look sees no folder, and would let half a save through. So the source's lookout, which ran only for crowds, also runs for a lone pinned pull, and remembers a write. It misses one that is removed again between two looks |
+| Another folder takes the name | The pull keeps its version, as a push does. Otherwise it would fetch all of the old version and then all of the new |
+| Pushes | Unchanged: they fail as `Changed`. The folder is the pusher's own to keep |
+
+## What it costs
+
+- A descriptor for each file that has bytes, a sleeping thread for each pinned version, and up to 16 further manifests.
+- A removed file's space is freed five seconds after its last pull, and its volume is busy until then.
+- The lookout lists a pinned folder every 200 ms during a pull, for at most a fifth of one core's time.
+- If a file is replaced by a rename, the pull finishes the old version before it turns to the new. Earlier it turned as soon as it met that file.
+- A pull that is not pinned fails when a file is pruned. Earlier it waited ten seconds and succeeded.
+
+Throughput was not measured. The wait, the rule for pruning in a restart, the test for emptied subfolders and the folders' times of change have gone.
