@@ -16,8 +16,18 @@ By reading, `bulk/plan.rs` defers what does not fit at the measured rate, which 
 
 ## What was tried
 
-Nothing. The cure must tell a sender's own queue from a shared one, as for [a fast sender that slow ones keep out](../open/bug-slow-senders-keep-a-fast-one-out.md).
+Nothing. The cure must tell a sender's own queue from a shared one, as for [a fast sender that slow ones keep out](bug-slow-senders-keep-a-fast-one-out.md).
 
 ## Test
 
-None. On the virtual network, the control with three senders failed a call too.
+`every_sender_with_a_slow_uplink_of_its_own_finishes`, in `crates/proto/src/tests/slow_uplinks.rs`. It runs on the virtual network, since the simulator's topology cannot give each host a slow link of its own.
+
+    cargo test -p lanebreak-proto --lib slow_uplinks
+
+| Each message | Alone it takes | Failed calls of 3 | Of 6 | Of 12 |
+|---|---|---|---|---|
+| 1.5 MB | 0.64 s | 0 | 0 | 6 |
+| 2 MB, as in the test | 0.86 s | 0 | 3 | 9 |
+| 2.5 MB | 1.07 s | 0 | 1 | 6 |
+
+Even two senders of 2 MB take 1.36 s, so they are served partly in turn.

@@ -1,0 +1,32 @@
+# Jitter puts off the test of a path
+
+Found as: the audit's scenes `mtu` and `marks`, [seed 9701](../../runs/the-third-searches-and-fixes.md#the-audit)
+
+Kind: Waits of over 500 ms, and queues
+
+Users see: If a hop begins to drop marked or large packets while the path has milliseconds of jitter, as on busy cores, the calls of a busy caller can take about 0.9 s. With 30 ms of jitter, some can fail.
+
+## Cause
+
+Jitter passes for congestion, which explains a wait of up to 800 ms (`MAX_EXPLAINED` in `express/caller/doubts.rs`). No path test starts before that.
+This was traced on the virtual network. That it caused the audit's waits of 513 to 813 ms is a guess.
+
+## What was tried
+
+Nothing was built. The wait was added on purpose, since [tests of paths had filled a congested switch](../../decisions/callers-open-every-flow.md). A cure must tell jitter from a queue.
+
+## Test
+
+`jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets`, in `crates/proto/src/tests/jitter.rs`. Its jitter also reorders packets.
+
+    cargo test -p lanebreak-proto --lib jitter_does_not_hide
+
+Lone calls did not show the bug: the caller must be busy. This is the slowest call on each of six seeds, in milliseconds:
+
+| Jitter | A call every | Large packets dropped | Marked packets dropped |
+|---|---|---|---|
+| None | 0.5 ms | 199 | 204 |
+| 3 ms | 5 ms | 215 to 223 | 222 to 302 |
+| 3 ms | 0.5 ms | 827 to 899 | 240 to 517 |
+| 10 ms | 0.5 ms | 974 to 1,081 | 643 to 719 |
+| 30 ms | 0.5 ms | 1,102 to 1,437. Two seeds failed 79 and 92 calls of 3,000 | 884 to 1,038 |
