@@ -23,7 +23,7 @@ Of 59 pauses on the virtual network none then ran the call twice, for 57. But a 
 ## Fix
 
 The choice is reversed: a call that fails is the lesser harm, since its error is true. A leg no longer leaves for the other leg's server, whatever is silent.
-That deletes the withheld leg and its timer, 30 lines.
+
 
 A restart needed a second rule, because a successor has another `incarnation`. A leg does not leave for a server that began after the other leg left, by the age that its WELCOME states.
 Only such a server can be the successor of one that ran the other leg. Remembering each address's earlier incarnations was the rival: it misses a caller that never used the second address, and a host that restarted twice.
@@ -34,6 +34,9 @@ A spare bit of `succession` now says that the clock has wrapped. Older callers i
 **A second wrong guess:** that nothing else could make a backup seem new. In seed 55000000052 the backup began 200 us before the call, and its WELCOME lay in a queue for longer than that.
 Bounding the start from below, by when the HELLO left, would save that call, but would run one twice if a HELLO were delayed across a restart. Asking again until the bounds agree fails on clocks that drift.
 So the safe bound stays, and the case is an expected failure. The simulator's hosts now say that they were up before the trace's zero, as the lab's are. Its judge and seeds are unchanged.
+
+**A third:** that such a leg could simply end. A backup that restarts during a call then no longer saved it from a peer that was alive but stuck, which a test of services showed.
+The leg now waits, and leaves once the other leg's server has answered after the new one began. So the fix removes no lines.
 
 ### In `lbgrpc`
 

@@ -291,6 +291,22 @@ fn a_backup_that_began_just_before_the_call_saves_it() {
     assert!(network.finish(call).is_ok());
 }
 
+/// Rule F4.
+#[test]
+fn a_backup_that_restarts_during_a_call_saves_it_from_a_peer_that_is_alive_but_stuck() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.hosts[2].frozen = true;
+    let (began, call) = (network.now, hedged(&mut network, [1, 2], HOLD));
+    network.run(300 * MS);
+    restart_with_a_new_clock(&mut network, 2);
+    network.run_until(began + 1_000 * MS, |network| network.executed.last().unwrap().0 == 2);
+    let &(_, Request { id, .. }) = network.executed.last().unwrap();
+    let now = network.clock(2);
+    network.hosts[2].express.answer(now, id, Answer::Response(payload(3).into()));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+}
+
 /// Rules F4 and S8.
 #[test]
 fn a_backup_whose_clock_has_just_wrapped_is_not_taken_for_a_new_one() {
