@@ -4,7 +4,13 @@ Found as: an independent review, C12, and what remains of field-1 and files-1
 
 Kind: Wrong answers
 
-Users see: A folder's copy succeeds with only some files of a checkpoint, or files of two, if the program that changes them one by one pauses for over a second and for the whole copy. Hosts that pull together also miss files that were added as their source died, or later. Publish a folder by renaming it.
+Users see: If a program saves a folder file by file, and pauses for over a second and for the whole of a copy, the copy succeeds with only some files, or with files of two saves. Hosts that pull together can also miss files that are added as their source dies, or later.
+
+What to do: Save into a new folder, and rename it when it is complete.
+
+Proof: A folder whose writer is between two files looks exactly like a finished folder with those files. Only the writer knows that more is to come.
+
+Other tools: rsync and rclone also copy the half-saved folder, and report success (tried).
 
 ## How it showed
 

@@ -4,7 +4,13 @@ Found as: an independent review, C5
 
 Kind: Wrong answers
 
-Users see: A transfer succeeds with parts of two versions, if its file goes back and forth between them through a memory map on another host, or in a sandbox that fakes leases and syncs. Publish files by renaming them.
+Users see: A transfer can succeed with parts of two versions of a file, if a program on another host keeps switching the file between them through a memory map. The same goes in a sandbox that only pretends to support file leases and syncs.
+
+What to do: Write a new file and rename it, instead of changing a file that is being served.
+
+Proof: Such writes change no timestamp that the sender can see. If the file switches in step with the sender's reads, every read returns what it would from an unchanging file that holds the mix.
+
+Other tools: rsync reads a file once, so any write during the read can give a mix. Lanebreak reads such a file twice.
 
 ## How it showed
 

@@ -4,7 +4,13 @@ Found as: what is left of [names-3](../fixed/bug-a-one-way-message-succeeded-bef
 
 Kind: Lost data
 
-Users see: If a server's thread stands still for 50 ms between taking a one-way message and its handler's first statement, the message succeeds. A crash just then loses it, as one after that statement would.
+Users see: `send` can succeed before its handler's first statement has run, if the server's thread is stopped for 50 ms at just that point. A crash of the server then loses the message.
+
+What to do: Use `call` for anything that must not be lost. Even a `send` whose handler has started is lost if the server crashes before the handler is done.
+
+Proof: `send` must succeed while a slow handler is still running, so the library has to answer without hearing from the handler. A thread that stopped just before the handler's first statement looks the same as one that is inside it.
+
+Other tools: A TCP `send` succeeds even if the receiving program never reads the bytes (tried).
 
 ## Cause
 

@@ -4,7 +4,13 @@ Found as: the cost of [an earlier fix](../fixed/bug-a-panic-hook-is-lost-while-a
 
 Kind: Crashes and hangs
 
-Users see: If a process has Tokio runtimes with and without I/O, its panic hook hears one panic when Lanebreak is first used on one without. A hook that exits then ends the process. Build that runtime with `enable_io`.
+Users see: If a Rust program has one Tokio runtime with I/O and one without, its panic hook is called once when Lanebreak is first used on the one without. Lanebreak catches the panic, but a hook that exits ends the process.
+
+What to do: Build every runtime that uses Lanebreak with `enable_io`, as `#[tokio::main]` does.
+
+Proof: Lanebreak needs a runtime's I/O driver to end calls on time while that runtime is busy. Tokio 1.55's stable API shows that a runtime has no driver only by panicking, and Rust calls the hook before a panic can be caught.
+
+Other tools: Tokio's own sockets panic on such a runtime, and do not catch the panic.
 
 ## Cause
 

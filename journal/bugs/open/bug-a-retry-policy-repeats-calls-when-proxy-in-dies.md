@@ -4,7 +4,13 @@ Found as: an independent review, grpc-4 and relays-4
 
 Kind: Wrong answers
 
-Users see: If `proxy in` is killed, or paused past a client's keepalive, the client's library says `UNAVAILABLE` of calls that ran, as when any gRPC server dies. They run again if the program retries that, or if its retry policy reaches any proxy but a successor with the same address, user and `/dev/shm`.
+Users see: If `proxy in` is killed, or paused past a gRPC client's keepalive, the client reports `UNAVAILABLE` for calls that may have run. A retry then runs the handler a second time.
+
+What to do: Retry `UNAVAILABLE` only for methods that are safe to repeat. A gRPC retry policy is safe only if it reaches a restarted proxy with the same address, user and `/dev/shm`.
+
+Proof: The client's own library makes up that status when its connection breaks, so a dead proxy cannot change it. gRPC gives a call no ID, so a program's retry looks like a new call.
+
+Other tools: With no proxy, a grpcio client with a retry policy also ran a call twice when its server was killed (tried).
 
 ## How it showed
 

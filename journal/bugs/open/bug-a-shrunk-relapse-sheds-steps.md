@@ -2,7 +2,7 @@
 
 Found as: reading the code
 
-Kind: Limits: loads that TCP cannot finish in 1.2 s either
+Kind: Loads that TCP cannot finish in 1.2 s either
 
 Users see: After an outage, switches near their limit shed some steps, and hold others for over a second.
 

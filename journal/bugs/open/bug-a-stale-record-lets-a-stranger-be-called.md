@@ -4,7 +4,13 @@ Found as: an independent review, what is left of once-1, hedges-3, tenants-1, te
 
 Kind: Wrong answers
 
-Users see: If a server's address passes to another that holds the same key while DNS still gives the old record, calls by that name run on the other server. That ends soon after DNS gives the new address. The same goes while DNS is down or takes over half of a call's time, if a route passes to a standby that has had the address all along, and the caller has no session with the server before.
+Users see: If a server's IP address passes to another server with the same key while DNS still gives the old record, calls to the first server's name run on the other server until DNS is updated. That can also happen while DNS is down or takes over half of a call's timeout, if a caller with no session is routed to a standby that has had the address all along.
+
+What to do: Give [each service its own key](../../../docs/roles.md#a-key-for-each-service). A server of another service then refuses the calls.
+
+Proof: A server that restarts at its old address must get calls at once. A different server at that address shows the caller the same things: the same DNS answer, a new process and the right key.
+
+Other tools: Plain TCP also connects to whoever has the address. TLS refuses only if the two servers have different certificates, which is like giving them different keys.
 
 ## Cause
 

@@ -4,7 +4,13 @@ Found as: an independent review, grpc-3
 
 Kind: Wrong answers
 
-Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or unguarded grpcio handler that does not in fact check its uploads can take a cut one for whole, as it can without Lanebreak. So can one behind a proxy that greets as grpc-go or tonic does.
+Users see: With `proxy out --server-checks-uploads`, a C++, Ruby or grpcio handler that does not check its uploads may treat a cancelled upload as complete. So may such a handler behind another proxy that is built on grpc-go or hyper, even without the flag.
+
+What to do: Add [Lanebreak's interceptor](../../../docs/grpc.md#python-servers) to grpcio servers. In C++ and Ruby, end each upload with a message that says it is complete.
+
+Proof: gRPC's C library, inside the server, shows the handler a failed read as the normal end of the upload. A read can fail there whatever the proxy sends, as when a message is over the server's size limit.
+
+Other tools: With no proxy, grpcio took 18 and 59 of 200 cancelled uploads for complete, in two runs (tried).
 
 ## How it showed
 

@@ -2,7 +2,13 @@
 
 Kind: Security holes
 
-Users see: Removing a key expels nobody if the server's file then looks like a failed write: it is empty, or unusable and without any key that is in use, or seems cut short before that key. The server warns. Replacing the last key, or commenting it out, does expel its holders.
+Users see: If you revoke a key by emptying the key file, the key goes on working, and the server logs a warning. The same goes for any edit that leaves the file looking like a failed write: cut short before that key, or unusable and without any key that is in use.
+
+What to do: Use [`lanebreak revoke`](../../../docs/roles.md#shutting-a-caller-out), which comments the key out. That works even for the last key.
+
+Proof: `fetch-keys > cluster.key` leaves the same empty file when it fails. A server that dropped its keys for an empty file would let one failed fetch stop the whole fleet.
+
+Other tools: Each picks one of the two harms. sshd locks everybody out if `authorized_keys` is empty, and nginx keeps its last good configuration if the new one is invalid.
 
 Found as: an independent review, one case of grpc-7
 

@@ -4,7 +4,13 @@ Found as: an independent review
 
 Kind: Security holes
 
-Users see: An outsider that sees a caller's packets and outruns them by 100 ms, or a quarter of a short timeout, can have a new session's responses sent to a third party.
+Users see: An attacker who can see a caller's packets, and deliver copies to the server 100 ms sooner (or a quarter of a short timeout), can have a new session's responses sent to a third party. The responses stay encrypted, and no call gets a false outcome.
+
+What to do: Have the network drop packets with forged source addresses.
+
+Proof: A NAT also delivers the caller's packets from another address, and callers behind a NAT must work. Until one of the caller's own packets arrives, the server receives the same packets in both cases.
+
+Other tools: QUIC has the same limit: see RFC 9000, section 9.3.3.
 
 ## Since wire version 3
 

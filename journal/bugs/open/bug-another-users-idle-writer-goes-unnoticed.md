@@ -4,7 +4,13 @@ Found as: an independent review, drafts-9 (C6)
 
 Kind: Wrong answers
 
-Users see: A transfer succeeds with the first part of a file, if another user or another host still has it open but has not written to it for five seconds. Publish files by renaming them.
+Users see: A transfer succeeds with only the first part of a file, if another user or another host is still writing the file but has paused for five seconds.
+
+What to do: Write the file under another name, and rename it when it is complete.
+
+Proof: Linux tells only a file's owner, or a process with `CAP_LEASE`, whether the file is open for writing, and knows nothing of other hosts. To anyone else, a paused file looks like a finished one.
+
+Other tools: rsync and rclone copy an unfinished file even when their own user has it open (tried). Lanebreak refuses that one.
 
 ## How it showed
 

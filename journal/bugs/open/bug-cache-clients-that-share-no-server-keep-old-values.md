@@ -4,7 +4,13 @@ Found as: an independent review, what is left of cache-1
 
 Kind: Wrong answers
 
-Users see: A cache can give a value that was replaced or deleted by a client that reached none of the old servers. Under a service, that takes a client which goes on listing only the old servers meanwhile, as with a DNS record that has not expired. With a fixed list, it is enough to replace all the servers and put them back, unrestarted, while no client is open. Clients that begin a cache at the same moment with different lists also count as two caches, until the lists agree.
+Users see: A cache client can get a value that another client has replaced or deleted, if the two clients' lists of servers have no server in common. That happens when all servers are replaced while one client still has the old DNS record, or when a fixed list is replaced and put back while no client is open. Clients that start a cache at the same moment with different lists also miss each other's changes, until the lists agree.
+
+What to do: Use [immutable keys](../../../docs/cache.md#immutable-keys), which cannot be stale, as the connectors for vLLM and SGLang do. Otherwise replace servers a few at a time, and restart a server before you put it back.
+
+Proof: No message passes between the two groups of clients and servers. The old group sees exactly what it would see if nothing had changed.
+
+Other tools: memcached also gives the old value (tried).
 
 ## How it showed
 

@@ -4,7 +4,13 @@ Found as: an independent review, what is left of C14
 
 Kind: Wrong answers
 
-Users see: If other code changes an engine's model through `.data`, NumPy or a kernel, or replaces a part of it, and does not then reset vLLM's prefix cache, that engine still shares KV with unchanged ones, and tokens can be wrong. So can a `weights_tag` that is given to unequal weights.
+Users see: If your own code changes an engine's weights through `.data`, NumPy or a GPU kernel, or replaces a layer, the engine goes on sharing KV with unchanged engines, and tokens can be wrong. Under vLLM that lasts until its prefix cache is reset. The same happens if engines with different weights get the same `weights_tag`.
+
+What to do: Change weights through the engine's own update calls or the model's `load_weights`, which Lanebreak sees. Under vLLM, it is enough to reset the prefix cache after each change.
+
+Proof: Such a write tells nobody. Hashing the weights again would not be enough, since a weight can be changed, used and changed back between two hashes.
+
+Other tools: vLLM's own prefix cache also keeps the old KV until it is reset.
 
 ## How it showed
 

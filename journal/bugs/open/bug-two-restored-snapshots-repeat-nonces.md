@@ -6,7 +6,7 @@ Kind: Security holes
 
 Users see: If a snapshot of a running process or virtual machine is restored twice, or restored after the original has gone on, both copies encrypt with the same keys and nonces. Someone who records both can learn how their messages differ, and may forge packets. A call can also run once in each copy.
 
-What to do: Take the snapshot before the program binds its endpoint. Pausing a machine and resuming it once, as in a live migration, is safe.
+What to do: Take the snapshot before the program binds its endpoint, and have a restored kernel reseed its random generator before that bind. Pausing a machine and resuming it once, as in a live migration, is safe.
 
 Proof: A snapshot can be taken between any check and the encryption or the handler that follows it, and both copies then go on from the same memory. Another cipher could limit what repeated nonces reveal, but nothing can keep both copies from running the call.
 
