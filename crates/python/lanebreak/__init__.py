@@ -25,7 +25,7 @@ from ._native import (
 )
 from ._settings import Settings
 from ._slow_steps import CallTimes, SlowStep
-from ._streams import long_running
+from ._streams import long_running, streaming
 from ._transfer import Progress, TransferOptions
 from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, Status, TransferError
 
@@ -67,4 +67,5 @@ __all__ = [
     "errors",
     "generate_key",
     "long_running",
+    "streaming",
 ]

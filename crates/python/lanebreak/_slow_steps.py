@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from . import _native
+from ._callables import call_back
 from ._log import contained, log
 
 
@@ -40,7 +41,7 @@ def start_reporting(steps: _native.SlowSteps, report: Callable[[SlowStep], objec
     def work() -> None:
         for duration, calls in iter(steps.next, None):
             try:
-                report(SlowStep(duration, [CallTimes(*call) for call in calls]))
+                call_back(report, SlowStep(duration, [CallTimes(*call) for call in calls]))
             except Exception:
                 with contained():
                     log.exception("the report of a slow step failed")

@@ -7,15 +7,18 @@ import asyncio
 import contextlib
 import inspect
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Generator, Iterator
 from functools import wraps
-from typing import Any, TypeAlias, overload
+from typing import Any, ParamSpec, TypeAlias, TypeVar, overload
 
 from ._buffers import Message
-from ._common import Method, report
+from ._callables import DECLARED_STREAM, Kind, kind_of
+from ._common import Method, check_needs_no_loop, report
 from ._native import Outlet, Request, Taken
 from ._reactor import finish, wait
 
+P = ParamSpec("P")
+T = TypeVar("T")
 Items: TypeAlias = "Generator[Message | None, None, None]"
 AsyncItems: TypeAlias = "AsyncGenerator[Message | None, None]"
 
@@ -40,7 +43,21 @@ def long_running(handler: Callable[[Request], Any]) -> Callable[[Request], Any]:
     def blocking(request: Request) -> Items:
         yield handler(request)
 
-    return wraps(handler)(awaiting) if inspect.iscoroutinefunction(handler) else wraps(handler)(blocking)
+    if (kind := kind_of(handler)).yields:
+        raise TypeError(f"{handler!r} is {kind.value}, which may take any time without `long_running`")
+    # A decorator may hide a coroutine function. Then `blocking` yields a coroutine, which `_on_loop` awaits.
+    return wraps(handler)(awaiting) if kind is Kind.COROUTINE else wraps(handler)(blocking)
+
+
+def streaming(handler: Callable[P, T]) -> Callable[P, T]:
+    """Declares that a handler serves a stream, although it only returns an iterator, as a lambda does."""
+
+    @wraps(handler)
+    def declared(*arguments: P.args, **keywords: P.kwargs) -> T:
+        return handler(*arguments, **keywords)
+
+    setattr(declared, DECLARED_STREAM, True)
+    return declared
 
 
 def start_thread(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
@@ -53,18 +70,39 @@ def start_thread(method: Method, handler: Callable[[Request], Any], taken: Taken
         taken.refuse()
 
 
-def _pour(method: Method, handler: Callable[[Request], Items], taken: Taken) -> None:
+def _pour(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
     if not (started := taken.start()):
         return
     request, outlet = started
     try:
-        with contextlib.closing(handler(request)) as items:
+        with _closing(handler(request)) as items:
             for item in items:
-                if not (outlet.write(item) or outlet.ready().result()):
+                if not (_write_on_thread(outlet, item) or outlet.ready().result()):
                     return
         outlet.finish()
     except BaseException as error:
         report(method, error, outlet)
+
+
+def _write_on_thread(outlet: Outlet, item: Any) -> bool:
+    try:
+        return outlet.write(item)
+    except TypeError:
+        check_needs_no_loop(item)
+        raise
+
+
+@contextlib.contextmanager
+def _closing(items: Any) -> Iterator[Iterator[Any]]:
+    """Checks that a handler has returned an iterator, and closes one that can be closed."""
+    if not isinstance(items, Iterator):
+        check_needs_no_loop(items)
+        raise TypeError(f"a stream's handler returns an iterator, not {type(items).__name__}")
+    try:
+        yield items
+    finally:
+        if close := getattr(items, "close", None):
+            close()
 
 
 def start_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> "asyncio.Task[None]":
@@ -90,10 +128,10 @@ async def _pour_in_task(method: Method, handler: Callable[[Request], Any], taken
     watching, sentinel = asyncio.create_task(cancel_when_stopped()), _failing_once_closed(outlet)
     try:
         await anext(sentinel)
-        items: Items | AsyncItems = handler(request)
-        async with contextlib.aclosing(
-            items if isinstance(items, AsyncGenerator) else _on_loop(items)
-        ) as each:
+        if inspect.isawaitable(items := handler(request)):
+            items = await items
+        each: Any = items if isinstance(items, AsyncIterator) else _on_loop(items)
+        async with contextlib.aclosing(each) if hasattr(each, "aclose") else contextlib.nullcontext():
             async for item in each:
                 if not (outlet.write(item) or await finish(outlet.ready())):
                     # Nothing must interrupt the generator's own cleaning up.
@@ -119,7 +157,7 @@ async def _failing_once_closed(outlet: Outlet) -> AsyncGenerator[None, None]:
         outlet.fail(0, "the handler's task was cancelled, or its loop has shut down")
 
 
-async def _on_loop(items: Items) -> AsyncItems:
-    with contextlib.closing(items):
+async def _on_loop(result: object) -> AsyncItems:
+    with _closing(result) as items:
         for item in items:
-            yield item
+            yield await item if inspect.isawaitable(item) else item

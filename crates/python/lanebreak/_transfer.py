@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
+from ._callables import check_has_run
 from ._reactor import wait
 from .errors import Displaced, Error, Unsynced
 
@@ -76,7 +77,7 @@ class Transfer(Generic[T]):
 
     def _report(self, operation: "_native.Operation[T]") -> None:
         if self._progress:
-            self._progress(Progress(*operation.progress()))
+            check_has_run(self._progress, self._progress(Progress(*operation.progress())))
 
 
 @contextlib.contextmanager

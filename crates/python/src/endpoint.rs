@@ -30,6 +30,8 @@ type Object<'py> = Bound<'py, PyAny>;
 type Calls<'py> = Vec<StepCall<'py>>;
 /// A call's timeout, whether it fails fast, and its metadata, where it says so.
 type Terms = (Option<f64>, Option<bool>, Option<PyBackedBytes>);
+/// `None` for a handler that is given both streams and plain calls.
+type IsStream = Option<bool>;
 pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
 
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -57,14 +59,22 @@ impl Requests {
     }
 
     /// Serves a method with Python's handler of this number.
-    fn handler(&self, method: &Method, number: u64, streams: Option<&Streams>) -> PyResult<Handler> {
+    fn handler(
+        &self,
+        method: &Method,
+        number: u64,
+        is_stream: IsStream,
+        streams: &Streams,
+    ) -> PyResult<Handler> {
         let queue = Arc::downgrade(&self.queue()?);
-        match streams {
-            Some(streams) => streams.handler(queue, method.0, number),
-            None => Ok(Handler::queued(move |job| {
-                _ = queue.upgrade().map(|it| it.post(number, Waiting::Call(job)))
-            })),
-        }
+        let of_streams = (is_stream != Some(false)).then(|| streams.handler(queue.clone(), method.0, number));
+        let plain =
+            Handler::queued(move |job| _ = queue.upgrade().map(|it| it.post(number, Waiting::Call(job))));
+        Ok(match of_streams.transpose()? {
+            None => plain,
+            Some(of_streams) if is_stream.is_none() => of_streams.or_plain(plain),
+            Some(of_streams) => of_streams,
+        })
     }
 
     fn close(&self) {
@@ -86,14 +96,13 @@ impl Endpoint {
     fn new(
         py: Python<'_>,
         address: &str,
-        methods: Vec<(Method, bool)>,
+        methods: Vec<(Method, IsStream)>,
         settings: &Settings,
         fails_fast: bool,
     ) -> PyResult<Self> {
         let (requests, streams, mut builder) = (Requests::default(), Streams::default(), settings.builder());
         for (number, (method, is_stream)) in (0..).zip(methods) {
-            builder =
-                builder.handle(method.0, requests.handler(&method, number, is_stream.then_some(&streams))?);
+            builder = builder.handle(method.0, requests.handler(&method, number, is_stream, &streams)?);
         }
         let endpoint = py.detach(|| builder.bind(address)).map(Arc::new).map_err(error::setup)?;
         streams.waiting.get_or_init(|| endpoint.track_work());
@@ -131,9 +140,9 @@ impl Endpoint {
         Ok(Transfers(ThisProcess::new(self.get()?.clone())))
     }
 
-    fn handle(&self, method: Method, number: u64, is_stream: bool) -> PyResult<()> {
+    fn handle(&self, method: Method, number: u64, is_stream: IsStream) -> PyResult<()> {
         let Running { endpoint, requests, streams, .. } = self.0.get()?;
-        endpoint.handle(method.0, requests.handler(&method, number, is_stream.then_some(streams))?);
+        endpoint.handle(method.0, requests.handler(&method, number, is_stream, streams)?);
         Ok(())
     }
 
