@@ -15,6 +15,7 @@ use lanebreak_proto::Time;
 
 use crate::express::{self, Partition, Polls};
 use crate::slot::{Ending, Slot};
+use crate::slow_steps::Stopwatch;
 use crate::{Call, CallError, wait};
 
 /// The results of a [step](crate::Step::arrivals) as they arrive, each with the index of its call.
@@ -23,14 +24,13 @@ use crate::{Call, CallError, wait};
 pub struct Arrivals<T = Bytes> {
     /// `None` for those whose results have been given.
     calls: Vec<Option<Call<T>>>,
-    /// Those of all the calls, to time the step by.
-    slots: Vec<Slot>,
     left: usize,
     queue: Arc<Queue>,
     /// The partition that the waiter reads. `None` for a step of no calls.
     partition: Option<Partition>,
     bell: Option<Call<()>>,
     polls: Polls,
+    stopwatch: Stopwatch,
 }
 
 #[derive(Default)]
@@ -50,16 +50,15 @@ struct Herald {
 }
 
 impl<T> Arrivals<T> {
-    pub(crate) fn new(mut calls: Vec<Call<T>>) -> Self {
+    pub(crate) fn new(mut calls: Vec<Call<T>>, stopwatch: Stopwatch) -> Self {
         let (queue, partition) =
             (Arc::<Queue>::default(), calls.first().map(|call| call.partition().clone()));
         for (index, call) in calls.iter_mut().enumerate() {
             let is_read = partition.as_ref().is_some_and(|partition| partition.is(call.partition()));
             call.wake_when_ended(Arc::new(Herald { queue: queue.clone(), index }).into(), is_read);
         }
-        let slots = calls.iter().map(|call| call.slot.clone()).collect();
         let calls = Vec::from_iter(calls.into_iter().map(Some));
-        Self { left: calls.len(), calls, slots, queue, partition, bell: None, polls: Polls::default() }
+        Self { left: calls.len(), calls, stopwatch, queue, partition, bell: None, polls: Polls::default() }
     }
 
     /// The next result, or `None` after the last. No result is lost if this future is dropped.
@@ -89,6 +88,7 @@ impl<T> Arrivals<T> {
                 // A call that ends just as it gets its waker is named twice.
                 let Some(mut call) = self.calls[index].take() else { continue };
                 (self.left, self.bell) = (self.left - 1, None);
+                self.stopwatch.took(std::iter::once(index));
                 return Poll::Ready(Some((index, call.take_result())));
             }
             let bell = self.bell.get_or_insert_with(|| {
@@ -107,8 +107,6 @@ impl<T> Drop for Arrivals<T> {
     fn drop(&mut self) {
         self.partition.iter().for_each(|partition| express::end_polls(partition, &mut self.polls));
         self.calls.drain(..).flatten().for_each(Call::drop_in_background);
-        let calls = self.slots.iter().map(|slot| (&**slot, slot.deadline()));
-        self.partition.as_ref().inspect(|partition| partition.observe_step(calls));
     }
 }
 

@@ -170,21 +170,28 @@ impl Endpoint {
 
     fn step(&self, calls: Calls, terms: Terms) -> PyResult<Operation> {
         let (step, loans, methods) = self.start_step(calls, terms)?;
-        Ok(many(loans, methods, step, message::view))
+        Ok(many(loans, methods, step, |response| response, message::view))
     }
 
     fn arrivals(&self, calls: Calls, terms: Terms) -> PyResult<Source> {
-        let (step, loans, methods) = self.start_step(calls, terms)?;
+        let (mut step, loans, methods) = self.start_step(calls, terms)?;
+        let stopwatch = Mutex::new(step.take_stopwatch());
         let mut arrivals = step.arrivals();
         let arrivals = futures_util::stream::poll_fn(move |context| arrivals.poll_next(context));
         Ok(Source::new(loans, arrivals, move |py, (index, result)| {
+            lock(&stopwatch).took(std::iter::once(index));
             (index, response_or_error(py, result, &methods[index], message::view)?).into_py_any(py)
         }))
     }
 
     fn quorum(&self, calls: Calls, needed: usize, terms: Terms) -> PyResult<Operation> {
-        let (step, loans, methods) = self.start_step(calls, terms)?;
+        let (mut step, loans, methods) = self.start_step(calls, terms)?;
+        let mut stopwatch = step.take_stopwatch();
         Ok(Operation::new(loans, step.quorum(needed), move |py, responses| {
+            match &responses {
+                Ok(responses) => stopwatch.took(responses.iter().map(|it| it.0)),
+                Err(missed) => stopwatch.took(missed.errors.iter().map(|it| it.0)),
+            }
             let by_index = PyDict::new(py);
             for (index, response) in responses.map_err(|error| error::no_quorum(py, &error, &methods))? {
                 by_index.set_item(index, message::view(py, response)?)?;
@@ -205,9 +212,8 @@ impl Endpoint {
         let step: Step<_> = (calls.iter().zip(buffers))
             .map(|((peer, method, ..), (request, room))| endpoint.call_into(peer, method.0, request, room))
             .collect();
-        let lengths = async { step.await.into_iter().map(|result| result.map(filled_bytes)).collect() };
         let methods = calls.into_iter().map(|(_, method, ..)| method.1).collect();
-        Ok(many(loans, methods, lengths, |py, bytes| bytes.into_py_any(py)))
+        Ok(many(loans, methods, step, filled_bytes, |py, bytes| bytes.into_py_any(py)))
     }
 
     fn send(&self, peer: Peer, method: Method, message: Object, terms: Terms) -> PyResult<Operation> {
@@ -348,14 +354,19 @@ fn one<T: Send + 'static>(
     })
 }
 
-/// A list, in which a call that failed has its exception.
-fn many<T: Send + 'static>(
+/// A list, in which a call that failed has its exception. `keep` takes from a response what holds none of `loans`.
+fn many<R: Send + 'static, T: Send + 'static>(
     loans: Loans,
     methods: Vec<Name>,
-    step: impl Future<Output = Vec<Result<T, CallError>>> + Send + 'static,
+    mut step: Step<R>,
+    keep: fn(R) -> T,
     convert: Convert<T>,
 ) -> Operation {
+    // The step lasts until Python has its results, which may first wait for the GIL or for their task's turn.
+    let mut stopwatch = step.take_stopwatch();
+    let step = async move { Vec::from_iter(step.await.into_iter().map(|result| result.map(keep))) };
     Operation::new(loans, step, move |py, results| {
+        stopwatch.took(0..results.len());
         let convert = |(result, method)| response_or_error(py, result, method, convert);
         results.into_iter().zip(&methods).map(convert).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
     })

@@ -47,6 +47,37 @@ def test_both_kinds_of_endpoint_report_a_slow_step_even_after_a_report_has_raise
             endpoint.on_slow_step(-1, report)
 
 
+@pytest.mark.parametrize("how", ["step", "step_into", "quorum", "arrivals"])
+def test_the_time_for_which_a_loop_was_blocked_is_the_callers(peer, how):
+    """Every turn of the loop is slow. The last is the one between the step's end and its task's next line."""
+    reported, turn = queue.Queue(), 0.2
+
+    def block():
+        time.sleep(turn)
+        asyncio.get_running_loop().call_soon(block)
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as client:
+            await client.connect(peer.address)
+            client.on_slow_step(0, reported.put)
+            client.metrics()
+            call = peer.address, "echo", b""
+            ways = {
+                "step": lambda: client.step([call]),
+                "step_into": lambda: client.step_into([(*call, bytearray(1))]),
+                "quorum": lambda: client.quorum([call], 1),
+                "arrivals": lambda: anext(client.arrivals([call])),
+            }
+            asyncio.get_running_loop().call_soon(block)
+            await ways[how]()
+            return client.metrics()
+
+    page, step = asyncio.run(main()), reported.get(timeout=20)
+    assert step.duration >= 2 * turn and step.calls[0].caller >= turn
+    assert step.calls[0].total == pytest.approx(step.duration)
+    assert float(re.search(r"step_duration_seconds_sum (\S+)", page)[1]) == pytest.approx(step.duration, 1e-3)
+
+
 def test_a_calls_own_metadata_takes_the_place_of_its_steps():
     with lanebreak.Endpoint("127.0.0.1:0", {"tell": lambda request: request.metadata}) as endpoint:
         call = endpoint.address, "tell", b""

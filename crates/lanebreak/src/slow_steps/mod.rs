@@ -1,8 +1,9 @@
-//! Times each step as it ends, and explains those that were slow: to the log, the metrics and the application.
+//! Times each step until the application has its results, and explains those that were slow: to the log, the metrics and the application.
 //!
 //! All of that runs on the thread that takes the step's results. A quick step takes no lock here, and allocates nothing.
 
 mod report;
+mod stopwatch;
 pub(crate) mod timeline;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use lanebreak_proto::Time;
 
 pub use self::report::{CallTimes, SlowStep};
+pub use self::stopwatch::Stopwatch;
 use crate::callbacks;
 use crate::clock::Clock;
 use crate::meter::Latencies;
@@ -27,6 +29,22 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 const MAX_PEERS: usize = 32;
 
 pub(crate) type Listener = Arc<dyn Fn(&SlowStep) + Send + Sync>;
+
+/// One call of a step that is over.
+#[derive(Clone, Copy)]
+pub(crate) struct TimedCall<'a> {
+    pub cell: &'a Cell,
+    pub deadline: Time,
+    /// How long its result waited for the application, as behind a blocked runtime.
+    pub unread: Duration,
+}
+
+/// How long some results have been ready, all of them, given each one's call and deadline.
+/// A quick call's wait for a slow one is not the caller's doing, and so is left out.
+pub(crate) fn unread_for<'a>(now: Time, calls: impl Iterator<Item = (&'a Cell, Time)>) -> Duration {
+    let ends = calls.map(|(cell, deadline)| cell.timeline.span(|| now.min(deadline)).1);
+    ends.max().map_or(Duration::ZERO, |ready_at| now - ready_at)
+}
 
 pub(crate) struct SlowSteps {
     threshold_ns: AtomicU64,
@@ -61,26 +79,31 @@ impl SlowSteps {
         self.state().by_peer.clone()
     }
 
-    /// Takes the calls of a step that has ended, or whose waiter wants no more of it, each with its deadline.
+    /// Takes the calls of a step that has ended, or whose waiter wants no more of it.
     pub fn observe<'a>(
         &self,
         clock: Clock,
         latencies: &Latencies,
-        calls: impl Iterator<Item = (&'a Cell, Time)> + Clone,
+        calls: impl Iterator<Item = TimedCall<'a>> + Clone,
     ) {
         let latest = |deadline| clock.now().min(deadline);
         // A drain is a step too, but has no deadline and is no call.
-        let calls = calls.filter(|&(_, deadline)| deadline != Time::NEVER);
-        let spans = calls.clone().map(|(call, deadline)| call.timeline.span(|| latest(deadline)));
+        let calls = calls.filter(|call| call.deadline != Time::NEVER);
+        let spans = calls.clone().map(|call| {
+            let (began, ended) = call.cell.timeline.span(|| latest(call.deadline));
+            (began, ended + call.unread)
+        });
         let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else {
             return;
         };
         let duration = ended - began;
         latencies.count_step(duration);
         if duration.as_nanos() as u64 >= self.threshold_ns.load(Relaxed) {
-            let calls =
-                calls.map(|(call, deadline)| call.timeline.split(call.peer(), latest(deadline))).collect();
-            self.report(&SlowStep { duration, calls }, ended);
+            let calls = calls.map(|TimedCall { cell, deadline, unread }| {
+                let times = cell.timeline.split(cell.peer(), latest(deadline));
+                CallTimes { caller: times.caller + unread, ..times }
+            });
+            self.report(&SlowStep { duration, calls: calls.collect() }, ended);
         }
     }
 

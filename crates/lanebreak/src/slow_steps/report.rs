@@ -14,7 +14,7 @@ const SHOWN_CALLS: usize = 3;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct SlowStep {
-    /// From the start of its first call to the end of its last.
+    /// From the start of its first call until the application had its last result.
     pub duration: Duration,
     /// In the step's order.
     pub calls: Vec<CallTimes>,

@@ -103,3 +103,28 @@ fn methods_label_the_metrics_as_text_and_only_so_many_of_them() {
         assert_eq!(metrics.to_string().matches(&start).count(), 65);
     }
 }
+
+#[tokio::test]
+async fn the_time_for_which_a_runtime_was_blocked_is_the_callers_however_the_step_is_awaited() {
+    let (caller, reported) = reporting(Duration::ZERO);
+    let (requests, requested) = mpsc::channel();
+    let server = bind(builder().handle("held", Handler::deferred(move |_, it| _ = requests.send(it))));
+    let step = || caller.step([(server.address(), "held", "")]);
+    // It answers, and holds the runtime for `DELAY` after the call has ended.
+    let block = || async {
+        requested.recv().unwrap().respond(Ok(Bytes::new()));
+        eventually("the call ends", || caller.stats().unfinished_calls == 0);
+        std::thread::sleep(DELAY);
+    };
+    tokio::join!(biased; step(), block());
+    tokio::join!(biased; lanebreak::Step::from_iter(step().into_calls()), block());
+    let _ = tokio::join!(biased; step().quorum(1), block());
+    let mut arrivals = step().arrivals();
+    tokio::join!(biased; arrivals.next(), block());
+    drop(arrivals);
+    let steps = Vec::from_iter(reported.try_iter());
+    assert_eq!(steps.len(), 4);
+    for step in steps {
+        assert!(step.calls[0].caller > DELAY / 2 && step.calls[0].total() == step.duration, "{step}");
+    }
+}
