@@ -15,7 +15,7 @@ use pyo3::types::{PyDict, PyString, PyTuple};
 use crate::error::Name;
 use crate::exit::{close_at_exit, shielded};
 use crate::fork::ThisProcess;
-use crate::inbox::{Inbox, Queue, Waiting};
+use crate::inbox::{Inbox, Requests, Waiting};
 use crate::loan::{Loans, overlap};
 use crate::operation::Operation;
 use crate::peer::{Peer, Target};
@@ -39,48 +39,29 @@ pub struct Endpoint(ThisProcess<Running>);
 
 struct Running {
     endpoint: Arc<lanebreak::Endpoint>,
-    requests: Requests,
+    requests: Arc<Requests>,
     streams: Streams,
     /// For the calls that do not say.
     fails_fast: bool,
 }
 
-/// The queue of an endpoint's requests, from its first handler until its close. The flag is set by the close.
-#[derive(Default)]
-struct Requests(Mutex<(Option<Arc<Queue>>, bool)>);
-
-impl Requests {
-    fn queue(&self) -> PyResult<Arc<Queue>> {
-        Ok(match &mut *lock(&self.0) {
-            (Some(queue), _) => queue.clone(),
-            (queue, false) => queue.insert(Queue::new()?).clone(),
-            (_, true) => Queue::new().inspect(|queue| queue.close())?,
-        })
-    }
-
-    /// Serves a method with Python's handler of this number.
-    fn handler(
-        &self,
-        method: &Method,
-        number: u64,
-        is_stream: IsStream,
-        streams: &Streams,
-    ) -> PyResult<Handler> {
-        let queue = Arc::downgrade(&self.queue()?);
-        let of_streams = (is_stream != Some(false)).then(|| streams.handler(queue.clone(), method.0, number));
-        let plain =
-            Handler::queued(move |job| _ = queue.upgrade().map(|it| it.post(number, Waiting::Call(job))));
-        Ok(match of_streams.transpose()? {
-            None => plain,
-            Some(of_streams) if is_stream.is_none() => of_streams.or_plain(plain),
-            Some(of_streams) => of_streams,
-        })
-    }
-
-    fn close(&self) {
-        let (queue, _) = std::mem::replace(&mut *lock(&self.0), (None, true));
-        queue.inspect(|queue| queue.close());
-    }
+/// Serves a method with Python's handler of this number.
+fn handler(
+    requests: &Arc<Requests>,
+    streams: &Streams,
+    method: &Method,
+    number: u64,
+    is_stream: IsStream,
+) -> PyResult<Handler> {
+    requests.expect()?;
+    let of_streams = (is_stream != Some(false)).then(|| streams.handler(requests.clone(), method.0, number));
+    let requests = requests.clone();
+    let plain = Handler::queued(move |job| _ = requests.post(number, Waiting::Call(job)));
+    Ok(match of_streams.transpose()? {
+        None => plain,
+        Some(of_streams) if is_stream.is_none() => of_streams.or_plain(plain),
+        Some(of_streams) => of_streams,
+    })
 }
 
 impl Drop for Running {
@@ -100,11 +81,13 @@ impl Endpoint {
         settings: &Settings,
         fails_fast: bool,
     ) -> PyResult<Self> {
-        let (requests, streams, mut builder) = (Requests::default(), Streams::default(), settings.builder());
+        let (requests, streams, mut builder) =
+            (Arc::<Requests>::default(), Streams::default(), settings.builder());
         for (number, (method, is_stream)) in (0..).zip(methods) {
-            builder = builder.handle(method.0, requests.handler(&method, number, is_stream, &streams)?);
+            builder = builder.handle(method.0, handler(&requests, &streams, &method, number, is_stream)?);
         }
         let endpoint = py.detach(|| builder.bind(address)).map(Arc::new).map_err(error::setup)?;
+        requests.belong_to(&endpoint);
         streams.waiting.get_or_init(|| endpoint.track_work());
         Ok(Self(ThisProcess::new(Running { endpoint, requests, streams, fails_fast })))
     }
@@ -126,10 +109,9 @@ impl Endpoint {
 
     /// Whoever takes from it reads the requests too.
     fn inbox(&self) -> PyResult<Inbox> {
-        let queue = self.0.get()?.requests.queue()?;
-        queue.read_with(Reader::of_requests(self.get()?)?)?;
-        close_at_exit(&self.0.get()?.endpoint);
-        Ok(Inbox(ThisProcess::new(queue)))
+        let Running { endpoint, requests, .. } = self.0.get()?;
+        close_at_exit(endpoint);
+        requests.inbox(Reader::of_requests(endpoint)?)
     }
 
     fn read_replies_on(&self, queue: &crate::queue::Queue) -> PyResult<()> {
@@ -142,7 +124,7 @@ impl Endpoint {
 
     fn handle(&self, method: Method, number: u64, is_stream: IsStream) -> PyResult<()> {
         let Running { endpoint, requests, streams, .. } = self.0.get()?;
-        endpoint.handle(method.0, requests.handler(&method, number, is_stream, streams)?);
+        endpoint.handle(method.0, handler(requests, streams, &method, number, is_stream)?);
         Ok(())
     }
 
@@ -236,8 +218,8 @@ impl Endpoint {
     }
 
     fn drain(&self) -> PyResult<Operation> {
-        let Running { endpoint, streams, .. } = self.0.get()?;
-        endpoint.set_ready(false);
+        let Running { endpoint, requests, streams, .. } = self.0.get()?;
+        requests.set_ready(false);
         // Streams need the endpoint to go on taking calls.
         let (endpoint, streams) = (endpoint.clone(), streams.drain());
         let draining = async move {
@@ -270,7 +252,7 @@ impl Endpoint {
     }
 
     fn set_ready(&self, ready: bool) -> PyResult<()> {
-        self.get()?.set_ready(ready);
+        self.0.get()?.requests.set_ready(ready);
         Ok(())
     }
 

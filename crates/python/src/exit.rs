@@ -65,7 +65,7 @@ impl Drop for Inside {
 /// Has the exit close `server`, unless it has been dropped by then.
 pub fn close_at_exit(server: &Arc<Endpoint>) {
     let mut servers = lock(SERVERS.get());
-    servers.retain(|server| server.strong_count() > 0);
+    servers.retain(|known| known.strong_count() > 0 && known.as_ptr() != Arc::as_ptr(server));
     servers.push(Arc::downgrade(server));
 }
 

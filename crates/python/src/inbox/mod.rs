@@ -2,6 +2,8 @@
 //!
 //! A request starts only as its handler begins. Until then it is "not executed", and counts against `handler_queue`.
 
+mod requests;
+
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -9,6 +11,8 @@ use std::time::Duration;
 use lanebreak::Job;
 use pyo3::prelude::*;
 
+pub use self::requests::Requests;
+use self::requests::Taker;
 use crate::fork::ThisProcess;
 use crate::lock;
 use crate::request::{Request, Responder};
@@ -112,17 +116,17 @@ impl Taken {
 }
 
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Inbox(pub ThisProcess<Arc<Queue>>);
+pub struct Inbox(ThisProcess<Taker>);
 
 #[pymethods]
 impl Inbox {
     fn fileno(&self) -> PyResult<RawFd> {
-        Ok(self.0.get()?.as_fd().as_raw_fd())
+        Ok(self.0.get()?.intake.queue.as_fd().as_raw_fd())
     }
 
     /// Blocks until there is a request whose caller has not given up. `None` once the endpoint has closed.
     fn take(&self, py: Python<'_>) -> PyResult<Option<(u64, Work)>> {
-        let queue = self.0.get()?;
+        let queue = &self.0.get()?.intake.queue;
         while !queue.has_ended() {
             let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop()) else {
                 continue;
@@ -139,7 +143,7 @@ impl Inbox {
 
     /// Some of the requests that wait, each with its handler's number. `None` once the endpoint has closed.
     fn drain(&self) -> PyResult<Option<Vec<(u64, Taken)>>> {
-        let queue = self.0.get()?;
+        let queue = &self.0.get()?.intake.queue;
         let taken = queue.drain(REQUESTS_PER_TURN, Duration::ZERO).into_iter();
         let taken = taken.map(|(number, waiting)| (number, Taken::new(queue, number, waiting)));
         Ok((!queue.is_closed()).then(|| taken.collect()))
