@@ -1,15 +1,13 @@
-"""What kind of function the application has given, and how its callbacks are run.
+"""What kind of function the application has given.
 
 A partial, a method and an object's `__call__` return whatever the function behind them does. A decorator need not: it
 may pass on a generator, or join its items. So `__wrapped__` says only what is possible, and the result decides.
 """
 
-import contextvars
 import enum
 import functools
 import inspect
 import itertools
-from collections.abc import Callable
 from typing import Any
 
 # The attribute by which `streaming` marks a handler. `functools.wraps` passes it on to decorators.
@@ -70,12 +68,8 @@ def _layers(function: Any, *, through_decorators: bool) -> list[object]:
     return layers
 
 
-def call_back(callback: Callable[..., object], *arguments: object) -> None:
-    """Runs a callback in a context of its own. It raises if the callback has only made a coroutine or a generator."""
-    check_has_run(callback, contextvars.Context().run(callback, *arguments))
-
-
 def check_has_run(callback: object, result: object) -> None:
+    """Raises if a callback has only made a coroutine or a generator."""
     if inspect.iscoroutine(result):
         result.close()
     elif not (inspect.isgenerator(result) or inspect.isasyncgen(result)):

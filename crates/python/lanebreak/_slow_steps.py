@@ -1,11 +1,12 @@
 """What is told of a slow step, and the thread that tells it."""
 
+import contextvars
 import threading
 from collections.abc import Callable
 from typing import NamedTuple
 
 from . import _native
-from ._callables import call_back
+from ._callables import check_has_run
 from ._log import contained, log
 
 
@@ -41,7 +42,8 @@ def start_reporting(steps: _native.SlowSteps, report: Callable[[SlowStep], objec
     def work() -> None:
         for duration, calls in iter(steps.next, None):
             try:
-                call_back(report, SlowStep(duration, [CallTimes(*call) for call in calls]))
+                step = SlowStep(duration, [CallTimes(*call) for call in calls])
+                check_has_run(report, contextvars.Context().run(report, step))
             except Exception:
                 with contained():
                     log.exception("the report of a slow step failed")

@@ -17,6 +17,8 @@ Each such run gets an empty `contextvars.Context`. Streams and long calls alread
 A copy of the context in which the endpoint was made was the other option. It would share mutable values between threads, such as `decimal`'s context, and would make whatever span was open then the parent of every request.
 An `AsyncEndpoint` keeps such a copy, as asyncio's own servers do. `progress` runs within the caller's own call, and so in its context.
 
+A first version ran `on_return` through a Python helper. An existing test showed that a Ctrl-C inside the helper was lost, so native code makes that context.
+
 ## Test
 
 In `crates/python/tests/test_callables.py`:
