@@ -15,6 +15,7 @@
 //! | Tell a busy link from a broken path | [`Endpoint::bulk_counters`] and [`Request::bulk_counters`] |
 //! | Hedge what takes several calls | [`HedgePolicy`] and [`WithBackup::members`](crate::WithBackup::members) |
 //! | Let a binding's runtime end amid one-way messages | [`Endpoint::outwait_receipts`] |
+//! | Time a step until a binding's application has its results | [`Stopwatch`] |
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
 //! | Keep the key file from peers | [`is_key_file`] and [`leads_to_key_file`] |
 //! | Read a key file's text as an endpoint does | [`read_afresh`] |
@@ -38,6 +39,7 @@ pub use crate::paths::lasting_path;
 pub use crate::paths::read_afresh;
 use crate::roles::Way;
 pub use crate::serve::{Relief, Waiting};
+pub use crate::slow_steps::Stopwatch;
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
