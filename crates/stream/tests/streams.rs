@@ -2,6 +2,8 @@
 
 #[path = "../../lanebreak/tests/common/address.rs"]
 mod address;
+#[path = "streams/cancellations.rs"]
+mod cancellations;
 #[path = "streams/closes.rs"]
 mod closes;
 #[path = "streams/endings.rs"]

@@ -13,8 +13,10 @@ async fn an_answer_counts_from_when_its_call_was_made_however_long_it_took() {
     let endpoint = builder.bind("127.0.0.1:0").unwrap();
     let client = Client::new(&endpoint, endpoint.address(), "talk");
     let opened_at = Instant::now() - 4 * HOLD;
-    let driver =
-        Driver::new(Opened { client, id: StreamId(1), ended: true, sent_at: opened_at }, Deadline(None));
+    let driver = Driver::new(
+        Opened { client, id: StreamId(1), ended: true, sent_at: opened_at, first_call: None },
+        Deadline(None),
+    );
     assert_eq!(driver.contact.heard.when(), opened_at);
 
     let asked_at = Instant::now();
@@ -34,8 +36,10 @@ async fn a_call_that_was_held_for_the_usual_time_is_not_followed_by_a_ping_befor
     let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
     let endpoint = builder.bind("127.0.0.1:0").unwrap();
     let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now() - HOLD);
-    let driver =
-        Driver::new(Opened { client, id: StreamId(1), ended: true, sent_at: opened_at }, Deadline(None));
+    let driver = Driver::new(
+        Opened { client, id: StreamId(1), ended: true, sent_at: opened_at, first_call: None },
+        Deadline(None),
+    );
     tokio::select! {
         ended = driver.ping_when_idle(None, Pipe::default()).join() => panic!("{ended:?}"),
         at = pinged.recv() => assert!(at.unwrap() > opened_at + 2 * HOLD),
@@ -56,8 +60,10 @@ async fn the_hold_of_a_pull_that_brought_nothing_is_no_lag() {
     let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
     let endpoint = builder.bind("127.0.0.1:0").unwrap();
     let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now());
-    let driver =
-        Driver::new(Opened { client, id: StreamId(1), ended: true, sent_at: opened_at }, Deadline(None));
+    let driver = Driver::new(
+        Opened { client, id: StreamId(1), ended: true, sent_at: opened_at, first_call: None },
+        Deadline(None),
+    );
 
     driver.ask(Ask::Pull(Wanted { offset: Default::default(), most_bytes: 1 })).await.unwrap();
     let took = opened_at.elapsed();
@@ -75,6 +81,7 @@ async fn a_call_that_fails_between_the_deadline_and_its_timer_is_a_timeout() {
     endpoint.close();
     for _ in 0..20 {
         let stream = Opened {
+            first_call: None,
             client: Client::new(&endpoint, endpoint.address(), "talk"),
             id: StreamId(1),
             ended: true,
@@ -95,8 +102,10 @@ async fn the_failure_of_the_requests_ends_the_stream_at_its_client_and_is_not_pu
     let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
     let endpoint = builder.bind("127.0.0.1:0").unwrap();
     let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now());
-    let driver =
-        Driver::new(Opened { client, id: StreamId(1), ended: true, sent_at: opened_at }, Deadline(None));
+    let driver = Driver::new(
+        Opened { client, id: StreamId(1), ended: true, sent_at: opened_at, first_call: None },
+        Deadline(None),
+    );
     let (sender, requests) = crate::channel();
     drop(sender);
     assert_eq!(driver.push_all(Some(&requests.pipe)).await, Err(Failure::Unknown(Doubt::BrokenOff)));

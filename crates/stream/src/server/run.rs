@@ -12,8 +12,8 @@ use futures_util::{FutureExt, TryFutureExt};
 use lanebreak::{CallError, Failure, Fault, HandlerError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::NotStarted;
 use super::relief::Turn;
+use super::{NotStarted, Presence};
 use crate::pipe::Pipe;
 use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
@@ -28,6 +28,7 @@ pub struct Run {
     pub last: oneshot::Receiver<Chunk>,
     /// Until this its client surely waits.
     pub start_by: Deadline,
+    pub client: Presence,
     /// A handler counts as a stream in progress for as long as it runs.
     pub place: Arc<OwnedSemaphorePermit>,
 }
@@ -42,6 +43,10 @@ impl Run {
             // The runtime may be late.
             if self.start_by.time_left().is_zero() || self.responses.is_closed() {
                 return;
+            }
+            if self.client.is_lost() {
+                // The stream needs an end, since its client could yet return, or show another key.
+                return self.responses.write(Chunk::failing(Failure::NotExecuted(NO_PLACE)));
             }
             let (responses, mut running) = (self.responses.clone(), pin!(self.complete()));
             tokio::select! {

@@ -15,7 +15,7 @@ struct Blocked {
     block: Option<mpsc::Sender<()>>,
     /// Dropping this shuts the runtime down as soon as it is free.
     life: Option<oneshot::Sender<()>>,
-    _serving: Endpoint,
+    serving: Endpoint,
 }
 
 impl Blocked {
@@ -45,7 +45,7 @@ impl Blocked {
             }
         });
         let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
-        Self { client, server, begun, block: Some(block), life: Some(life), _serving: serving }
+        Self { client, server, begun, block: Some(block), life: Some(life), serving }
     }
 }
 
@@ -109,5 +109,18 @@ async fn a_stream_counts_in_the_handler_queue_until_its_turn() {
         let _waiting = blocked.client.stream("").await.unwrap();
         let refused = blocked.client.call("").await.unwrap_err().failure;
         assert!(matches!(refused, Failure::NotExecuted(Refusal::Overloaded { .. })), "{refused:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_whose_key_was_removed_meanwhile_never_runs() {
+    for mut blocked in Blocked::both(builder) {
+        let _waiting = blocked.client.stream("").await.unwrap();
+        let key = Key::generate();
+        blocked.serving.set_keys(key.clone());
+        blocked.block.take();
+        let newcomer = Endpoint::builder().keys(key).bind("127.0.0.1:0").unwrap();
+        Client::new(&newcomer, blocked.serving.address(), "talk").call("").await.unwrap();
+        assert_eq!(blocked.begun.load(SeqCst), 1);
     }
 }

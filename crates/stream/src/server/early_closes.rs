@@ -1,0 +1,30 @@
+//! The streams whose `Close` came before the table had them.
+//!
+//! A `Close` is answered where it is read, so it can overtake an `Open` that waits, is held or was lost. A client sends it
+//! only once, and never uses a stream's id again. So an id needs no expiry, and only their number is bounded.
+
+use std::collections::HashSet;
+
+use super::table::Key;
+
+/// At least this many are remembered: as many as a server has streams by default. One that is forgotten too soon ends by silence.
+const REMEMBERED: usize = super::DEFAULT_MAX_STREAMS as usize;
+
+#[derive(Default)]
+pub struct EarlyCloses {
+    newer: HashSet<Key>,
+    older: HashSet<Key>,
+}
+
+impl EarlyCloses {
+    pub fn insert(&mut self, key: Key) {
+        if self.newer.len() == REMEMBERED {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(key);
+    }
+
+    pub fn contains(&self, key: Key) -> bool {
+        self.newer.contains(&key) || self.older.contains(&key)
+    }
+}
