@@ -12,4 +12,5 @@ mod metadata;
 mod outcomes;
 mod raw;
 mod retries;
+mod revocation;
 mod support;

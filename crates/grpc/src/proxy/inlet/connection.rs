@@ -103,7 +103,7 @@ impl Calls<'_> {
     }
 
     fn start(&mut self, mut request: Request<RecvStream>, reply: SendResponse<Bytes>) {
-        let refusal = (screen::restore_uri(&mut request).err())
+        let refusal = (screen::restore(&mut request).err())
             .or_else(|| self.limits.succession.refusal_of(request.headers()))
             .or_else(|| self.is_draining.then(|| status::not_executed("the proxy is shutting down")));
         let at =

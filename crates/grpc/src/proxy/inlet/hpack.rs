@@ -256,6 +256,8 @@ pub fn put_literal(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
 type Spellings = &'static [&'static [u8]];
 pub const AUTHORITY: Spellings = &[b"\x01", b"\0\x0a:authority", b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f"];
 pub const PATH: Spellings = &[b"\x04", b"\x05", b"\0\x05:path", b"\0\x84\xb9\x58\xd3\x3f"];
+pub const CONTENT_LENGTH: Spellings =
+    &[b"\x9c", b"\x0f\x0d", b"\0\x0econtent-length", b"\0\x8a\x21\xea\x49\x6a\x4a\xd4\x16\xa9\x93\x3f"];
 /// RFC 9113, section 8.2.2.
 const FORBIDDEN: [(&str, Spellings); 5] = [
     ("connection", &[b"\0\x0aconnection", b"\0\x87\x21\xea\xa8\xa4\x49\x8f\x57"]),
@@ -288,6 +290,22 @@ pub fn rename(fields: &mut Vec<u8>, pseudo_header: Spellings, name: &str) -> boo
     put_integer(fields, 7, name.len());
     fields.extend(name.bytes().chain(value));
     true
+}
+
+/// Gives `name` to every ordinary field that has the `old` one, in a block that has been spelt out. The static table must have
+/// no value under the old name.
+pub fn rename_all(fields: &mut Vec<u8>, old: Spellings, name: &str) {
+    let (mut renamed, mut copied) = (Vec::new(), 0);
+    for (key, end) in all_in(fields).filter(|(key, _)| old.contains(&&fields[key.clone()])) {
+        renamed.put_slice(&fields[copied..key.start]);
+        put_literal(&mut renamed, name.as_bytes(), b"");
+        if key.end < end {
+            // The field's own value follows, in place of the empty one.
+            renamed.pop();
+        }
+        copied = key.end;
+    }
+    fields.splice(..copied, renamed);
 }
 
 /// The first name that HTTP/2 forbids, in a block that has been spelt out.

@@ -3,6 +3,7 @@
 //! A call's metadata is charged as it arrives. If it is too long, is forbidden or finds no room, h2 gets a short block in its place,
 //! and the ledger the status to answer it with.
 
+use http::header::CONTENT_LENGTH;
 use http::uri::{Authority, Builder, PathAndQuery};
 use http::{HeaderMap, HeaderValue, Request};
 use tonic::{Code, Status};
@@ -25,11 +26,20 @@ const STAND_IN: &[u8] = &[0x83, 0x86, 0x84];
 const AUTHORITY_KEY: &str = "lanebreak-authority";
 /// The same for a method, which h2 would also cut at a `#`.
 const PATH_KEY: &str = "lanebreak-path";
+/// And for `content-length`, which is only metadata to gRPC. h2 would reset a call whose body has another length.
+const CONTENT_LENGTH_KEY: &str = "lanebreak-content-length";
 /// `/`, from the static table.
 const ROOT_PATH: u8 = 0x84;
 
-/// Gives a request its method back, and its authority if a URI can have that. Otherwise its server sees its own address.
-pub fn restore_uri<B>(request: &mut Request<B>) -> Result<(), Status> {
+/// Gives a request its method and its `content-length` back, and its authority if a URI can have that. Otherwise its server sees
+/// its own address.
+pub fn restore<B>(request: &mut Request<B>) -> Result<(), Status> {
+    let headers = request.headers_mut();
+    let lengths = Vec::from_iter(headers.get_all(CONTENT_LENGTH_KEY).iter().cloned());
+    headers.remove(CONTENT_LENGTH_KEY);
+    for length in lengths {
+        headers.try_append(CONTENT_LENGTH, length).map_err(|_| status::metadata_too_long())?;
+    }
     if let Some(stated) = take_last(request.headers_mut(), PATH_KEY) {
         let is_whole = |path: &PathAndQuery| path.as_str() == stated && path.as_str().starts_with('/');
         let path = PathAndQuery::try_from(stated.as_bytes()).ok().filter(is_whole);
@@ -144,6 +154,7 @@ impl Screen {
                 let why = format!("HTTP/2 forbids metadata named '{name}'; give it another name");
                 return Err(status::refused(Code::InvalidArgument, why));
             }
+            hpack::rename_all(&mut kept.fields, hpack::CONTENT_LENGTH, CONTENT_LENGTH_KEY);
             hpack::rename(&mut kept.fields, hpack::AUTHORITY, AUTHORITY_KEY);
             if hpack::rename(&mut kept.fields, hpack::PATH, PATH_KEY) {
                 kept.fields.insert(0, ROOT_PATH);

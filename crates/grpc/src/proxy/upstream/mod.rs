@@ -21,6 +21,7 @@ use h2::Reason;
 use http::uri::{InvalidUri, Scheme};
 use http::{HeaderMap, Request, Response, Uri};
 use http_body::Frame;
+use lanebreak_stream::Presence;
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::BoxError;
@@ -34,6 +35,9 @@ use crate::{timeout, wire};
 
 /// h2 keeps the buffer in which it wrote a head, so a connection that has carried a longer one is not used again.
 const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
+/// h2 leaves out the trailers that its map has no room for, and says nothing. The map is full at 24,576 names, and may refuse
+/// to grow somewhat sooner, if their hashes collide.
+const MAX_NAMES: usize = 16_384;
 
 /// A gRPC server that speaks plain HTTP/2, as a service for a [`Server`](crate::Server).
 ///
@@ -86,6 +90,10 @@ impl Upstream {
                 // A call that is refused has not used its connection.
                 let admitted = interceptor::admit(lease.connection(), &head.uri).await;
                 admitted.inspect_err(|why| lease.is_reusable = why.is::<Status>())?;
+            }
+            // The call may have waited long for its connection.
+            if head.extensions.get().is_some_and(Presence::is_lost) {
+                return Err(status::not_executed(status::CLIENT_LOST).into());
             }
             timeout::shorten_to(deadline, &mut head.headers);
             let (response, stream) = lease.connection().start(Request::from_parts(head, ()))?;
@@ -181,6 +189,9 @@ fn check_head(headers: &HeaderMap, lease: &Lease) -> Result<(), Status> {
     if wire::decoded_bytes(headers) > wire::MAX_HEAD_BYTES {
         return Err(status::unanswered(socket::HEAD_TOO_LONG));
     }
+    if headers.keys_len() > MAX_NAMES {
+        return Err(status::unanswered(format_args!("its response's metadata has over {MAX_NAMES} names")));
+    }
     // A C core that ends a connection, as at its shutdown, says `UNAVAILABLE` of the calls that it is running. Its words vary,
     // but `GOAWAY` comes first. On an open connection that status is the handler's own.
     let code = headers.get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
@@ -201,7 +212,7 @@ fn broke_off(lease: &Lease, error: h2::Error) -> Status {
     // h2 does not tell which rule was broken.
     if error.is_library() && error.is_reset() && error.reason() == Some(Reason::PROTOCOL_ERROR) {
         return status::unanswered(
-            "the gRPC server's response breaks HTTP/2, as metadata named 'upgrade' or 'connection' does",
+            "the gRPC server's response breaks HTTP/2, as metadata named 'content-length', 'upgrade' or 'connection' does",
         );
     }
     status::unanswered(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
