@@ -5,10 +5,11 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use lanebreak::layers::is_key_file;
 
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
@@ -16,6 +17,7 @@ use super::pins::OpenFiles;
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::file_times::unwritten_for;
+use crate::folder::unless_a_key_file;
 use crate::ground::Ground;
 use crate::lease::Keeper;
 use crate::locality::{Mount, has_only_local_locks, is_mounted, mount_of};
@@ -56,7 +58,8 @@ impl Tree {
 
     pub fn open(&self, path: &str) -> io::Result<File> {
         // Opening a named pipe would otherwise wait for a writer.
-        self.open_as(path, libc::O_NONBLOCK)
+        let file = self.open_as(path, libc::O_NONBLOCK)?;
+        if self.served.is_some() { unless_a_key_file(file) } else { Ok(file) }
     }
 
     fn open_as(&self, path: &str, flags: i32) -> io::Result<File> {
@@ -109,7 +112,7 @@ impl Tree {
         self.dated_walk().map(|walk| walk.entries)
     }
 
-    /// What goes meanwhile is left out. It fails as `NotFound` only if the whole folder has gone.
+    /// What goes meanwhile is left out, and so is a server's key file. It fails as `NotFound` only if the whole folder has gone.
     pub fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
         let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeMap::new());
@@ -205,6 +208,12 @@ impl Tree {
         let Some(facts) = facts.map_err(naming(&path))? else { return Ok(None) };
         if !facts.is_file() && !facts.is_dir() {
             return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
+        }
+        if self.served.is_some() && is_key_file(&facts) {
+            static WARNING: Once = Once::new();
+            WARNING
+                .call_once(|| tracing::warn!(?path, "leaving the key file out of a folder that is pulled"));
+            return Ok(None);
         }
         Ok(Some((Entry { path, bytes: facts.is_file().then_some(facts.len()) }, facts)))
     }

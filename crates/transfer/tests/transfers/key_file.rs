@@ -7,6 +7,7 @@ use crate::*;
 
 struct Scene {
     served: TempDir,
+    here: TempDir,
     server: Endpoint,
     client: Endpoint,
 }
@@ -18,7 +19,7 @@ fn key_text() -> String {
 impl Scene {
     /// The server's key file is `cluster.key`, which leads to `secrets/first/key` by two links, as in a Kubernetes secret.
     fn new() -> Self {
-        let served = TempDir::new().unwrap();
+        let (served, here) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         let at = |name| served.path().join(name);
         fs::create_dir_all(at("secrets/first")).unwrap();
         fs::write(at("secrets/first/key"), key_text()).unwrap();
@@ -28,7 +29,7 @@ impl Scene {
         fs::hard_link(at("secrets/first/key"), at("linked")).unwrap();
         symlink("linked", at("alias")).unwrap();
         let server = bind(Endpoint::builder().key_file(at("cluster.key")).serve(folder(&served)));
-        Self { served, server, client: bind(builder()) }
+        Self { served, here, server, client: bind(builder()) }
     }
 
     fn at(&self, name: &str) -> PathBuf {
@@ -89,6 +90,17 @@ fn no_push_takes_the_place_of_a_missing_key_file_or_of_a_folder_on_its_path() {
         "the folder that a push made",
     );
     assert!(!scene.at("cluster.key").exists());
+}
+
+#[test]
+fn a_pulled_folder_has_all_but_the_key_file() {
+    let scene = Scene::new();
+    let copy = scene.here.path().join("copy");
+    scene.client.pull_folder(scene.server.address(), "", &copy).wait().unwrap();
+    for name in ["cluster.key", "secrets/first/key", "secrets/current/key", "linked", "alias"] {
+        assert!(!copy.join(name).exists(), "{name}");
+    }
+    assert_eq!(fs::read_to_string(copy.join("secrets/current/notes")).unwrap(), "public");
 }
 
 #[test]
