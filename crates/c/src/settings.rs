@@ -37,6 +37,7 @@ impl Settings {
         for &(name, value) in pairs {
             let given = Given { name, value };
             match name {
+                "serve" if methods.iter().any(|method| method == value) => {}
                 "serve" => methods.push(value.to_owned()),
                 "fail_fast" => fails_fast = given.flag()?,
                 "jobs" => gives_jobs = given.flag()?,

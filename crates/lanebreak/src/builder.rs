@@ -1,5 +1,6 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,6 +32,9 @@ pub struct Builder {
     mtu: Option<usize>,
     link_gbps: Option<f64>,
     routes: Routes,
+    methods: HashSet<Method>,
+    /// A method that was given two handlers.
+    repeated: Option<Method>,
     #[cfg(feature = "admin")]
     pages: Vec<crate::admin::Page>,
 }
@@ -61,18 +65,24 @@ impl Builder {
             mtu: None,
             link_gbps: None,
             routes: Routes::default(),
+            methods: HashSet::new(),
+            repeated: None,
             #[cfg(feature = "admin")]
             pages: Vec::new(),
         }
     }
 
-    /// Serves `method`, given as a name or a [`Method`].
+    /// Serves `method`, given as a name or a [`Method`]. If it has a handler already, [`bind`](Self::bind) fails.
     pub fn handle(mut self, method: impl Into<Method>, handler: Handler) -> Self {
-        self.routes.insert(Some(method.into()), handler);
+        let method = method.into();
+        if !self.methods.insert(method) {
+            self.repeated.get_or_insert(method);
+        }
+        self.routes.insert(Some(method), handler);
         self
     }
 
-    /// Serves every method that has no handler of its own.
+    /// Serves every method that has no handler of its own. This replaces any earlier such handler, even a cache server's.
     pub fn handle_others(mut self, handler: Handler) -> Self {
         self.routes.insert(None, handler);
         self
@@ -253,6 +263,7 @@ impl Builder {
                 file.follow(endpoint.lanes()).map(|()| endpoint).map_err(BindError::Threads)
             }
         }?;
+        *endpoint.methods() = self.methods;
         self.routes.handlers().for_each(|handler| endpoint.lanes().health.watch(&handler.progress));
         #[cfg(feature = "admin")]
         if let Some(listener) = admin {
@@ -272,6 +283,10 @@ impl Builder {
             format!("a lane cannot have {threads} threads: use 1 to {MAX_LANE_THREADS}")
         } else if let Some(gbps) = self.link_gbps.filter(|gbps| !(gbps.is_finite() && *gbps > 0.0)) {
             format!("a link cannot run at {gbps} Gbit/s: give a positive rate, or none")
+        } else if let Some(method) = self.repeated {
+            format!(
+                "the method {method} is served twice: give an endpoint one handler for each method, and one store"
+            )
         } else {
             return Ok(());
         };

@@ -27,15 +27,13 @@ type Started = PyResult<Operation>;
 #[pymethods]
 impl Transfers {
     fn serve_memory(&self, store: &MemoryStore) -> PyResult<()> {
-        self.0.get()?.serve(store.0.get()?.clone());
-        Ok(())
+        self.0.get()?.serve(store.0.get()?.clone()).map_err(error::setup)
     }
 
     fn serve_folder(&self, path: Path, read_only: bool) -> PyResult<()> {
         let folder =
             Folder::open(&path.0).map_err(|why| error::setup(format!("cannot serve {:?}: {why}", path.0)))?;
-        self.0.get()?.serve(if read_only { folder.read_only() } else { folder });
-        Ok(())
+        self.0.get()?.serve(if read_only { folder.read_only() } else { folder }).map_err(error::setup)
     }
 
     fn push(&self, peer: Peer, name: &str, source: Bound<'_, PyAny>, resume_for: Seconds) -> Started {

@@ -43,6 +43,16 @@ def test_an_object_goes_to_a_store_and_comes_back_with_progress(client, store, h
     assert store.remove("weights") == OBJECT and store.get("weights") is None
 
 
+def test_a_second_store_is_refused_and_the_first_stays(client, store, tmp_path):
+    store.insert("weights", b"kept")
+    with lanebreak.Endpoint("127.0.0.1:0") as server:
+        server.serve_memory(store)
+        for second in [lambda: server.serve_folder(tmp_path), lambda: server.serve_memory(lanebreak.MemoryStore(9))]:
+            with pytest.raises(errors.SetupError, match="already"):
+                second()
+        assert client.pull(server.address, "weights") == b"kept"
+
+
 def test_files_go_to_a_folder_and_come_back_under_asyncio(tmp_path):
     async def main():
         async with lanebreak.AsyncEndpoint("127.0.0.1:0") as server, lanebreak.AsyncEndpoint() as client:

@@ -158,3 +158,9 @@ async fn a_handlers_status_arrives_with_its_code_and_the_start_of_its_message() 
         }
     }
 }
+
+#[test]
+fn a_builder_refuses_two_handlers_for_one_method() {
+    let twice = echo_builder().handle(Method::named("echo"), Handler::inline(|_| Ok(Bytes::new())));
+    assert!(twice.bind("127.0.0.1:0").unwrap_err().to_string().contains("\"echo\" is served twice"));
+}

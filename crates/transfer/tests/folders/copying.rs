@@ -99,8 +99,8 @@ fn each_refusal_says_why() {
     let _socket = std::os::unix::net::UnixListener::bind(server.path("odd/socket")).unwrap();
     let pull = |name| finish(client.pull(&server, name, "copy"));
     let (memory, read_only) = (Host::server(builder()), Host::server(builder()));
-    memory.endpoint.serve(MemoryStore::new(1 << 20));
-    read_only.endpoint.serve(Folder::open(&read_only.root).unwrap().read_only());
+    memory.endpoint.replace_store(MemoryStore::new(1 << 20));
+    read_only.endpoint.replace_store(Folder::open(&read_only.root).unwrap().read_only());
     for (result, why) in [
         (finish(client.pull(&read_only, "", "absent/copy")), "absent/copy: No such file"),
         (pull("absent"), "has no object named"),

@@ -116,7 +116,7 @@ fn a_server_with_a_policy_may_be_given_its_store_a_moment_after_it_is_bound() {
     let client = Host::client();
     let push = client.endpoint.push(server.address(), "weights", "new");
     eventually("a call is refused", || client.endpoint.stats().counters.calls_not_executed > 0);
-    server.serve(lanebreak_transfer::MemoryStore::new(1 << 20));
+    server.replace_store(lanebreak_transfer::MemoryStore::new(1 << 20));
     finish(push).unwrap();
 }
 

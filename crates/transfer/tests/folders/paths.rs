@@ -82,7 +82,7 @@ fn a_served_model_gives_its_own_blobs_of_a_hubs_shared_store_and_nothing_else_ou
     }
     let (model, snapshot) = (server.path("models--a--b"), server.path("models--a--b/snapshots/main"));
     fs::create_dir_all(&snapshot).and_then(|()| symlink("../../token", server.path("blobs/f5/f5"))).unwrap();
-    server.endpoint.serve(Folder::open(&model).unwrap());
+    server.endpoint.replace_store(Folder::open(&model).unwrap());
     let pull_with = |first: &str, second: &str| {
         for (target, link) in [(first, snapshot.join("weights")), (second, model.join("blobs/1f"))] {
             let _ = fs::remove_file(&link);
@@ -100,7 +100,7 @@ fn a_served_model_gives_its_own_blobs_of_a_hubs_shared_store_and_nothing_else_ou
     expect_failure("bug-a-served-model-cannot-give-its-hubs-shared-blobs", "whole cache", || {
         _ = result.unwrap()
     });
-    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    server.endpoint.replace_store(Folder::open(&server.root).unwrap());
     finish(client.pull(&server, "models--a--b/snapshots/main", "copy")).unwrap();
     assert!(client.has("copy", &contents(&snapshot)));
 }

@@ -42,7 +42,7 @@ fn it_waits_for_a_source_that_says_that_it_is_busy() {
         .handle("lanebreak.folder.fetch", Handler::inline(|_| Err(Status::new(429, "busy").into())));
     let pull = client.pull(&server, "model", "copy");
     std::thread::sleep(LONG);
-    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    server.endpoint.replace_store(Folder::open(&server.root).unwrap());
     finish(pull).unwrap();
 }
 

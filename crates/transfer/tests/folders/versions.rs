@@ -176,7 +176,7 @@ fn an_old_draft_makes_way_on_a_disk_that_has_room_for_one_copy() {
 fn a_change_in_shared_memory_that_moves_no_time_is_a_new_version() {
     let (client, server) =
         (Host::client(), Host { root: TempDir::new_in("/dev/shm").unwrap(), ..Host::client() });
-    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    server.endpoint.replace_store(Folder::open(&server.root).unwrap());
     write(server.path("model/weights"), MIB);
     finish(client.pull(&server, "model", "old")).unwrap();
     let file = fs::File::options().read(true).write(true).open(server.path("model/weights")).unwrap();
@@ -203,7 +203,7 @@ fn no_file_in_shared_memory_stays_open_after_its_push_has_ended_or_its_server_ha
         eventually("the files are closed", || open_files(host) == 0);
         began.elapsed() < Duration::from_secs(6)
     };
-    server.endpoint.serve(Folder::open(&server.root).unwrap());
+    server.endpoint.replace_store(Folder::open(&server.root).unwrap());
     (0..20).for_each(|shard| write(client.path(&format!("model/{shard}")), 100));
     finish(client.push(&server, "model", "model")).unwrap();
     assert!(are_soon_closed(&client));

@@ -49,7 +49,7 @@ fn no_push_goes_on_in_a_served_folder_that_was_within_a_volume() {
     in_own_network(|| {
         let (client, server) = (Host::slow_server(), Host::client());
         assert!(sh(server.root.path(), "mkdir -p volume/a/b disk/a/b && mount --bind volume disk"));
-        let serve = || server.endpoint.serve(Folder::open(server.path("disk/a/b")).unwrap());
+        let serve = || server.endpoint.replace_store(Folder::open(server.path("disk/a/b")).unwrap());
         serve();
         let mut push = client.push(&server, "model", "copy");
         has_begun(&push);
@@ -84,12 +84,12 @@ fn a_push_goes_on_if_its_server_reaches_the_same_folder_by_fewer_mounts() {
     in_own_network(|| {
         let (client, server) = (Host::slow_server(), Host::client());
         assert!(sh(server.root.path(), "mkdir volume bound && mount --bind volume bound"));
-        server.endpoint.serve(Folder::open(server.path("bound")).unwrap());
+        server.endpoint.replace_store(Folder::open(server.path("bound")).unwrap());
         let mut push = client.push(&server, "model", "copy");
         has_begun(&push);
         push.cancel();
         push.wait().unwrap_err();
-        server.endpoint.serve(Folder::open(server.path("volume")).unwrap());
+        server.endpoint.replace_store(Folder::open(server.path("volume")).unwrap());
         assert!(sh(server.root.path(), "umount -l bound"));
         push.resume();
         push.wait().unwrap();
@@ -114,7 +114,7 @@ fn with_a_contained_server(test: impl FnOnce(&Host, &Host)) {
 
 fn serve_after(server: &Host, line: &str) {
     assert!(sh(server.root.path(), line), "{line}");
-    server.endpoint.serve(Folder::open(server.path("data")).unwrap());
+    server.endpoint.replace_store(Folder::open(server.path("data")).unwrap());
 }
 
 fn interrupted_by<T: Send + 'static>(
@@ -173,7 +173,7 @@ fn a_files_pull_does_not_take_what_lies_under_its_mount_point() {
 fn a_files_pull_follows_a_link_that_is_switched_to_another_volume() {
     with_a_contained_server(|client, server| {
         assert!(sh(server.root.path(), "ln -s disk/model latest && ln -s bare/model next"));
-        server.endpoint.serve(Folder::open(&server.root).unwrap());
+        server.endpoint.replace_store(Folder::open(&server.root).unwrap());
         let mut pull = client.endpoint.pull(server.endpoint.address(), "latest/shard");
         has_begun(&pull);
         fs::rename(server.path("next"), server.path("latest")).unwrap();
@@ -294,7 +294,7 @@ fn no_pull_takes_what_lies_under_a_file_that_was_mounted() {
 fn no_push_goes_on_without_a_volume_that_lay_on_another_mount() {
     with_a_contained_server(|client, server| {
         assert!(sh(server.root.path(), "mount --bind bare data && mount --bind disk data"));
-        server.endpoint.serve(Folder::open(&server.root).unwrap());
+        server.endpoint.replace_store(Folder::open(&server.root).unwrap());
         let mut push = client.endpoint.push(server.endpoint.address(), "data/file", vec![7; 48 * MIB]);
         has_begun(&push);
         assert!(sh(server.root.path(), "umount -l data"));

@@ -28,7 +28,7 @@ fn with_another_users_writer(test: impl FnOnce(&Host, &fs::File)) {
             return skip("it needs root");
         }
         let server = Host { root, ..Host::client() };
-        server.endpoint.serve(Folder::open(&server.root).unwrap());
+        server.endpoint.replace_store(Folder::open(&server.root).unwrap());
         test(&server, &writer);
         act_as(0);
     });

@@ -75,7 +75,7 @@ fn a_push_that_is_cancelled_after_its_server_has_closed_replaces_nothing() {
 fn a_push_that_is_cancelled_after_its_store_has_been_served_anew_replaces_nothing() {
     cancel_a_commit_after(|server, store| {
         // If the push begins again, it gets no further than this.
-        server.serve(Gate::shut().before(store.clone()));
+        server.replace_store(Gate::shut().before(store.clone()));
         bind(builder()).ping(server.address(), "").wait().unwrap();
     });
 }
@@ -109,12 +109,25 @@ fn a_push_whose_commit_a_close_stops_goes_on_at_the_next_server() {
 }
 
 #[test]
+fn a_second_store_is_refused_unless_it_is_to_replace_the_first() {
+    let (first, client, late) = (store(), bind(builder()), bind(builder()));
+    first.insert("a", "kept");
+    late.serve(first.clone()).unwrap();
+    for server in [serve(first), late] {
+        assert!(server.serve(store()).unwrap_err().to_string().contains("already"));
+        assert_eq!(client.pull(server.address(), "a").wait().unwrap(), "kept");
+    }
+    let twice = builder().serve(store()).serve(store()).bind("127.0.0.1:0");
+    assert!(twice.unwrap_err().to_string().contains("one store"));
+}
+
+#[test]
 fn a_push_whose_commit_another_store_stops_goes_on_in_that() {
     let (first, second, gate, client) = (store(), store(), Gate::shut(), bind(builder()));
     let server = serve(gate.before(first.clone()));
     let mut push = client.push(server.address(), "a", "");
     gate.wait_for_commits_under_way(1);
-    server.serve(second.clone());
+    server.replace_store(second.clone());
     client.ping(server.address(), "").wait().unwrap();
     gate.open();
     push.wait().unwrap();

@@ -18,7 +18,7 @@ fn is_told(first: &str, second: &str, restarts: bool) -> bool {
     earlier.cancel();
     earlier.wait().unwrap_err();
     if restarts {
-        server.serve(folder(&there));
+        server.replace_store(folder(&there));
     }
     let mut later = push(builder().keys(key_of(second)));
     later.wait().unwrap();

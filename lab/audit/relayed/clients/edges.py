@@ -53,8 +53,9 @@ for name in "../secret", "link/secret", str(secret):
     refused(errors.TransferError, client.pull, peer, name)
     refused(errors.TransferError, client.push, peer, name, b"spoilt")
 assert secret.read_text() == "secret"
-server.serve_folder(served, read_only=True)
-refused(errors.ObjectRefused, client.push, peer, "new", b"")
+with lanebreak.Endpoint("127.0.0.1:0", key=key) as read_only:
+    read_only.serve_folder(served, read_only=True)
+    refused(errors.ObjectRefused, client.push, read_only.address, "new", b"")
 
 if (child := os.fork()) == 0:
     refused(errors.ForkError, client.call, peer, "keep")

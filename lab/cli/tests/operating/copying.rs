@@ -378,7 +378,7 @@ fn a_copy_that_has_waited_for_its_name_does_not_believe_what_a_stranger_said_mea
         let stranger = site.builder().handle("lanebreak.transfer", refuse).bind(first).unwrap();
         is_asked.recv_timeout(Duration::from_secs(20)).unwrap();
         std::thread::sleep(Duration::from_secs(4));
-        lanebreak_transfer::EndpointExt::serve(
+        lanebreak_transfer::EndpointExt::replace_store(
             &stranger,
             lanebreak_transfer::Folder::open(site.path("served")).unwrap(),
         );
