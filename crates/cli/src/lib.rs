@@ -3,6 +3,7 @@
 //! This is a library only so that the lab can add its subcommands. Its interface may change in any release.
 
 mod cache;
+mod clean;
 mod cp;
 mod doctor;
 mod keys;
@@ -37,6 +38,8 @@ pub enum Command {
     Cp(cp::Arguments),
     /// Serve a folder for `cp`
     Serve(serve::Arguments),
+    /// Remove the hidden drafts of copies that were given up, and leave those of running copies
+    Clean(clean::Arguments),
     /// Time calls to any running endpoint
     Ping(ping::Arguments),
     /// Examine the path to any running endpoint, and say what to change
@@ -56,6 +59,7 @@ impl Command {
             Self::Revoke(arguments) => arguments.run(),
             Self::Cp(arguments) => arguments.run(),
             Self::Serve(arguments) => arguments.run(),
+            Self::Clean(arguments) => arguments.run(),
             Self::Doctor(arguments) => arguments.run(),
             Self::Ping(arguments) => arguments.run(),
             Self::Proxy(arguments) => arguments.run(),

@@ -1,7 +1,7 @@
 # `rm -r` of a folder's draft can go on in the confirmed folder
 
 Kind: Lost data
-Users see: A program that removes a running copy's hidden draft has opened it, and removes its first file only after the copy has been confirmed. It then empties the new folder.
+Users see: A program that removes a running copy's hidden draft has opened it, and removes its first file only after the copy has been confirmed. It then empties the new folder. Remove drafts with `lanebreak clean`, not with `rm -r`.
 Found as: an independent review, what is left of drafts-5, C9 and journal-1
 
 ## Cause
@@ -16,6 +16,12 @@ The rest has no fix. A folder appears whole only by a rename, and Linux has no f
 No lease shows such a reader, and nothing takes its descriptor away.
 
 Moving the files into a new folder just before the rename was tried with the bare system calls. A descriptor from before the move then did no harm, and one from after it still emptied the copy. So that only moves the moment, and it would break the sharing of a draft by twins.
+
+## The better default
+
+`lanebreak clean` removes only drafts whose lock is free, keeps that lock meanwhile, and renames a folder before it removes any of its files. No commit can then move that folder into place.
+It is the search that a transfer makes on a full disk, without its limit on names. On a network file system it leaves the drafts of folders, since a free lock proves nothing there.
+Its tests are in `lab/cli/tests/operating/cleaning.rs`.
 
 ## Test
 

@@ -342,6 +342,18 @@ fn a_removal_of_a_draft_that_has_only_begun_leaves_the_confirmed_folder_whole() 
 }
 
 #[test]
+fn no_copy_resumes_from_a_draft_that_a_sweep_has_locked_to_remove_it() {
+    let (_outer, model) = Model::small();
+    drop(model.with(0..1));
+    let hidden = fs::read_dir(&model.parent).unwrap().next().unwrap().unwrap().path();
+    let sweep = crate::locked::Locked::new(fs::File::open(hidden).unwrap()).unwrap();
+    assert!(model.open().is_err_and(|error| error.kind() == crate::commit::start_again().kind()));
+    drop(sweep);
+    model.finish(model.with(0..0));
+    assert!(model.is_exact());
+}
+
+#[test]
 fn a_file_that_is_taken_from_the_new_folder_during_the_last_sync_does_not_fail_the_copy() {
     let (_outer, model) = Model::small();
     let path = model.path().join("00");

@@ -146,9 +146,15 @@ impl Hidden {
         parent.symlink_metadata(name).is_ok_and(|facts| facts.uid() == self.owner)
     }
 
+    /// Fails as `NotFound` if the draft is being [discarded](discard_if_idle), or just has been.
     fn lock(&mut self, parent: &Dir) -> io::Result<()> {
-        self._in_use = Locked::shared(parent.open(&self.name)?.into_std()).ok();
-        Ok(())
+        self._in_use = match Locked::shared(parent.open(&self.name)?.into_std()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            locked => locked.ok(),
+        };
+        parent.symlink_metadata(&self.name).map(drop)
     }
 
     /// From the parent to the draft.
@@ -284,8 +290,9 @@ fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -
 /// Returns whether its lock showed that nobody uses it, and it has gone.
 pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
     let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);
-    folder.is_ok_and(|folder| has_only_local_locks(&folder) && Locked::new(folder).is_ok())
-        && discard(parent, hidden)
+    // The lock is kept, so that no copy resumes from the draft while it goes.
+    let lock = folder.ok().filter(|folder| has_only_local_locks(folder)).map(Locked::new);
+    matches!(lock, Some(Ok(_))) && discard(parent, hidden)
 }
 
 /// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.

@@ -2,6 +2,7 @@
 
 #[path = "../../../../crates/lanebreak/tests/common/address.rs"]
 mod address;
+mod cleaning;
 mod copying;
 mod doctor;
 mod documents;
