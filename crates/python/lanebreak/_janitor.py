@@ -6,26 +6,26 @@ One lets go of buffers which nobody waits for, such as responses. The other pass
 import functools
 import logging
 import os
-import threading
 
-from . import _native
+from . import _native, _threads
 from ._log import contained, log
 
 
 def ensure_running() -> None:
-    _start_once_in(_native.this_process())
+    # A greenlet runs only while its real thread is in its hub, so each hub has its own two.
+    _start_once_in(_native.this_process(), _threads.this_hub())
 
 
 @functools.cache
-def _start_once_in(_process: tuple[int, int]) -> None:
+def _start_once_in(_process: tuple[int, int], _hub: _threads.Hub | None) -> None:
     if (wanted := os.environ.get("LANEBREAK_LOG") or None) != "off":
         _native.collect_log(wanted)
         if wanted:
             log.setLevel(logging.DEBUG)
             if not log.hasHandlers():
                 log.addHandler(logging.StreamHandler())
-        threading.Thread(target=_pass_on_log, name="lanebreak-log", daemon=True).start()
-    threading.Thread(target=_work, name="lanebreak-janitor", daemon=True).start()
+        _threads.start("lanebreak-log", _pass_on_log)
+    _threads.start("lanebreak-janitor", _work)
 
 
 def _work() -> None:

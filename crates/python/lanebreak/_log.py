@@ -8,6 +8,8 @@ import logging
 import threading
 from collections.abc import Iterator
 
+from ._native import Operation
+
 log = logging.getLogger("lanebreak")
 
 INTERRUPTS = KeyboardInterrupt, SystemExit
@@ -19,5 +21,12 @@ def contained() -> Iterator[None]:
     try:
         yield
     except BaseException as error:
-        if isinstance(error, INTERRUPTS) and threading.current_thread() is threading.main_thread():
+        if may_be_a_signals(error):
             raise
+
+
+def may_be_a_signals(error: BaseException) -> bool:
+    """Signals' handlers run on the main thread, and under gevent or eventlet in whichever greenlet is running."""
+    return isinstance(error, INTERRUPTS) and (
+        threading.current_thread() is threading.main_thread() or Operation.hub() is not None
+    )

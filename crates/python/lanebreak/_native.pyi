@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any, ClassVar, Generic, SupportsIndex, TypeAlias, TypeVar, final
 
 from ._buffers import Buffer, Buffers, Message
+from ._threads import Hub
 from ._typing import Self
 from .errors import CallError
 
@@ -172,6 +173,10 @@ class Queue:
 
 @final
 class Operation(Generic[_T]):
+    @staticmethod
+    def adopt_hub(hub: Hub) -> None: ...
+    @staticmethod
+    def hub() -> Hub | None: ...
     def submit(self, queue: Queue, token: int) -> bool: ...
     def wait(self, seconds: float) -> bool: ...
     def result(self) -> _T: ...

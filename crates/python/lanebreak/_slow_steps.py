@@ -1,11 +1,10 @@
 """What is told of a slow step, and the thread that tells it."""
 
 import contextvars
-import threading
 from collections.abc import Callable
 from typing import NamedTuple
 
-from . import _native
+from . import _native, _threads
 from ._callables import check_has_run
 from ._log import contained, log
 
@@ -48,4 +47,4 @@ def start_reporting(steps: _native.SlowSteps, report: Callable[[SlowStep], objec
                 with contained():
                     log.exception("the report of a slow step failed")
 
-    threading.Thread(target=work, name="lanebreak-slow-steps", daemon=True).start()
+    _threads.start("lanebreak-slow-steps", work)

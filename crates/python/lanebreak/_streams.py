@@ -6,14 +6,15 @@ A generator is resumed only when its client has room for an item, and is closed 
 import asyncio
 import contextlib
 import inspect
-import threading
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Generator, Iterator
 from functools import wraps
 from typing import Any, ParamSpec, TypeAlias, TypeVar, overload
 
+from . import _threads
 from ._buffers import Message
 from ._callables import DECLARED_STREAM, Kind, kind_of
 from ._common import Method, check_needs_no_loop, report
+from ._log import may_be_a_signals
 from ._native import Outlet, Request, Taken
 from ._reactor import finish, wait
 
@@ -61,11 +62,8 @@ def streaming(handler: Callable[P, T]) -> Callable[P, T]:
 
 
 def start_thread(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
-    thread = threading.Thread(
-        target=_pour, args=(method, handler, taken), name="lanebreak-stream", daemon=True
-    )
     try:
-        thread.start()
+        _threads.start("lanebreak-stream", _pour, method, handler, taken)
     except RuntimeError:  # The process may have no more threads, or is exiting.
         taken.refuse()
 
@@ -82,6 +80,8 @@ def _pour(method: Method, handler: Callable[[Request], Any], taken: Taken) -> No
         outlet.finish()
     except BaseException as error:
         report(method, error, outlet)
+        if may_be_a_signals(error):
+            raise
 
 
 def _write_on_thread(outlet: Outlet, item: Any) -> bool:

@@ -10,6 +10,8 @@ use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::fmt::{self, MakeWriter};
 use tracing_subscriber::prelude::*;
 
+use crate::operation::hub::receive;
+
 /// More are dropped while Python is not taking them.
 const MAX_WAITING: usize = 1_024;
 const WANTED_BY_DEFAULT: &str = "lanebreak=info";
@@ -76,6 +78,6 @@ pub fn collect_log(wanted: Option<&str>) -> PyResult<()> {
 
 /// A line and its level. Blocks until there is one.
 #[pyfunction]
-pub fn next_log_line(py: Python<'_>) -> (u8, String) {
-    py.detach(|| LINES.get().receiver.recv()).expect("the sender is never dropped")
+pub fn next_log_line(py: Python<'_>) -> PyResult<(u8, String)> {
+    Ok(receive(py, &LINES.get().receiver)?.expect("the sender is never dropped"))
 }

@@ -9,6 +9,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::fork::ThisProcess;
+use crate::operation::hub::receive;
 
 /// More are dropped while Python is not taking them.
 const MAX_WAITING: usize = 256;
@@ -29,8 +30,7 @@ impl SlowSteps {
 impl SlowSteps {
     /// Blocks for a step's seconds and calls. `None` once the endpoint has closed, or reports to another.
     fn next(&self, py: Python<'_>) -> PyResult<Option<(f64, Vec<Py<PyAny>>)>> {
-        let receiver = self.0.get()?;
-        let Ok(step) = py.detach(|| receiver.recv()) else { return Ok(None) };
+        let Some(step) = receive(py, self.0.get()?)? else { return Ok(None) };
         let calls = step.calls.iter().map(|call| fields(py, call)).collect::<PyResult<_>>()?;
         Ok(Some((step.duration.as_secs_f64(), calls)))
     }

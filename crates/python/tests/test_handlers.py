@@ -291,12 +291,12 @@ def test_an_endpoint_serves_though_its_first_handler_was_refused(client):
 def test_warnings_go_on_after_the_log_has_raised():
     program = """
         import logging, queue
-        from lanebreak import _janitor, _native
+        from lanebreak import _janitor, _native, _threads
 
         warnings, logged = queue.Queue(), queue.Queue()
         _native.next_log_line = lambda: (logging.WARNING, warnings.get())
         logging.getLogger("lanebreak").addFilter(lambda record: logged.put(1 // int(record.args[0])))
-        _janitor.threading.Thread(target=_janitor._pass_on_log, daemon=True).start()
+        _threads.start("log", _janitor._pass_on_log)
         warnings.put("0"), warnings.put("1")
         print(logged.get(timeout=20))
     """

@@ -15,6 +15,7 @@ pub use self::requests::Requests;
 use self::requests::Taker;
 use crate::fork::ThisProcess;
 use crate::lock;
+use crate::operation::hub::Hub;
 use crate::request::{Request, Responder};
 use crate::stream::{Outlet, Pending};
 
@@ -128,9 +129,15 @@ impl Inbox {
     fn take(&self, py: Python<'_>) -> PyResult<Option<(u64, Work)>> {
         let queue = &self.0.get()?.intake.queue;
         while !queue.has_ended() {
-            let Some((number, Some(waiting))) = py.detach(|| queue.drain(1, Duration::MAX).pop()) else {
-                continue;
+            let taken = match Hub::of_this_thread(py) {
+                None => py.detach(|| queue.drain(1, Duration::MAX).pop()),
+                Some(hub) => {
+                    hub.wait_readable(self.fileno()?)?;
+                    // This greenlet may have woken in a child of `fork`.
+                    self.0.get()?.intake.queue.drain(1, Duration::ZERO).pop()
+                }
             };
+            let Some((number, Some(waiting))) = taken else { continue };
             if matches!(waiting, Waiting::Stream(_)) {
                 return Ok(Some((number, Work::Stream(Taken::new(queue, number, Some(waiting))))));
             }

@@ -3,6 +3,8 @@
 //! A signal's handler can raise between any two lines of Python, so Python cannot be trusted to abandon one. It takes
 //! each new operation straight into a `with`, whose exit is native, and one that is dropped before that abandons itself.
 
+pub mod hub;
+
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
@@ -12,6 +14,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
+use self::hub::Hub;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::{Held, Keeper, Loans};
@@ -60,22 +63,42 @@ impl Operation {
         }
         self.abandon(py)
     }
+
+    /// Ends when this has, and leaves the result and the buffers here.
+    fn ended(&self) -> PyResult<impl Future<Output = ()> + use<>> {
+        let state = Arc::downgrade(self.0.get()?);
+        Ok(poll_fn(move |context| {
+            state.upgrade().map_or(Poll::Ready(()), |it| lock(&it).poll(context.waker()))
+        }))
+    }
 }
 
 #[pymethods]
 impl Operation {
+    /// Has this real thread wait through `hub` from now on.
+    #[staticmethod]
+    fn adopt_hub(hub: Py<PyAny>) {
+        Hub::adopt(hub);
+    }
+
+    #[staticmethod]
+    fn hub(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+        Hub::of_this_thread(py).map(|hub| hub.0)
+    }
+
     /// Has `queue` give `token` once this has ended, and says whether it has already. The result and the buffers stay here.
     fn submit(&self, queue: &Queue, token: u64) -> PyResult<bool> {
-        let state = Arc::downgrade(self.0.get()?);
-        let ended = poll_fn(move |context| {
-            state.upgrade().map_or(Poll::Ready(()), |it| lock(&it).poll(context.waker()))
-        });
+        let ended = self.ended()?;
         Ok(queue.0.get()?.submit(token, lanebreak_completion::Operation::new(Default::default(), ended)))
     }
 
     /// Blocks for about `seconds` at most, and says whether it has ended. Ctrl-C abandons it.
     fn wait(&self, py: Python<'_>, seconds: f64) -> PyResult<bool> {
         let (state, began) = (self.0.get()?, Instant::now());
+        if let Some(hub) = Hub::of_this_thread(py) {
+            hub.wait(self.ended()?, seconds).or_else(|interrupt| self.abandon(py).and(Err(interrupt)))?;
+            return Ok(lock(state).poll(Waker::noop()).is_ready());
+        }
         // It may have ended while we waited for the GIL. To give that up unasked would mean waiting for it twice.
         while !lock(state).wait(Duration::ZERO) {
             if began.elapsed().as_secs_f64() >= seconds {
