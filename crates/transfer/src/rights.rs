@@ -1,5 +1,7 @@
 //! Who may use a file. A replacement gets the rights of what it replaces, or fewer where it cannot have the same.
 
+pub(crate) mod mode;
+
 use std::cell::RefCell;
 use std::collections::HashSet;
 use std::ffi::OsStr;

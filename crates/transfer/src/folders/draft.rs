@@ -20,6 +20,7 @@ use lanebreak::fork::Unshared;
 use super::hidden::Hidden;
 use super::holder::Holder;
 use super::manifest::{Manifest, Part};
+use super::modes::Modes;
 use super::parallel::Stop;
 use super::read_back::{Check, Flaw, Stamps};
 use super::reuse;
@@ -130,6 +131,13 @@ impl Draft {
         holder.checks_reads.store(true, SeqCst);
         (0..manifest.pieces.len()).for_each(|piece| holder.add(manifest.whole(piece)));
         Ok(Self::new(holder, place, parent, None, Some(stamps)))
+    }
+
+    /// Until the commit, the hidden folder keeps other users out whatever the modes are.
+    pub fn set_modes(&self, modes: &Modes, stop: Stop<'_>) -> io::Result<()> {
+        let Some(hidden) = &self.hidden else { return Ok(()) };
+        again_if_gone(modes.give_to(&self.parent, hidden.path().as_ref(), &self.holder.manifest, stop))
+            .map_err(|error| self.explain(error))
     }
 
     /// Writes `data`, which has been [checked](Manifest::is_part). It goes by the draft's path, and so never reaches a folder

@@ -15,6 +15,7 @@ use lanebreak::{MAX_TIMEOUT, Request};
 
 use super::draft::Draft;
 use super::manifest::{MAX_ENCODED_BYTES, Manifest, Part, too_large};
+use super::modes::Modes;
 use super::parallel::Stop;
 use super::slices::Slices;
 use super::wire::{self, Push, Stage};
@@ -190,15 +191,15 @@ impl Pushed {
     fn add_to_manifest(self: &Arc<Self>, offset: usize, data: &[u8], may_reuse: bool) {
         let mut state = lock(&self.state);
         let State::Manifest(encoded) = &mut *state else { return };
+        let (data, end) = data.split_at(data.len().min(self.manifest_bytes.saturating_sub(offset)));
         if offset == encoded.len() {
-            encoded.extend_from_slice(&data[..data.len().min(self.manifest_bytes - offset)]);
+            encoded.extend_from_slice(data);
         }
         if encoded.len() == self.manifest_bytes {
-            let (encoded, place) = (std::mem::take(encoded), self.place.clone());
+            let (encoded, modes, place) = (std::mem::take(encoded), Modes::decode(end), self.place.clone());
             self.work(&mut state, move |stop| {
-                Ok(State::Open(
-                    Draft::open(place, Manifest::decode(encoded.into())?.into(), may_reuse, stop)?.into(),
-                ))
+                let draft = Draft::open(place, Manifest::decode(encoded.into())?.into(), may_reuse, stop)?;
+                draft.set_modes(&modes, stop).map(|()| State::Open(draft.into()))
             });
         }
     }

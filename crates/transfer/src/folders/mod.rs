@@ -14,6 +14,7 @@ mod hub;
 mod intake;
 mod manifest;
 mod members;
+mod modes;
 mod offered;
 mod origin;
 mod parallel;

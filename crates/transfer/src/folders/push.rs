@@ -108,7 +108,7 @@ impl FolderPush {
         };
         link.is_push = true;
         link.persist(TransferError::Restarting { peer: link.peer }, |link| {
-            attempt(link, tree, &survey.manifest, last_commit, tether, &mut confirm)
+            attempt(link, tree, survey, last_commit, tether, &mut confirm)
         })
     }
 
@@ -130,7 +130,7 @@ impl FolderPush {
 fn attempt(
     link: &mut Link<'_>,
     tree: &Tree,
-    manifest: &Manifest,
+    Survey { manifest, modes, .. }: &Survey,
     last_commit: &mut LastCommit,
     tether: &mut Tether,
     mut confirm: impl FnMut(&mut Link<'_>) -> Result<(), AttemptError>,
@@ -152,7 +152,10 @@ fn attempt(
             Stage::Manifest(offset) => {
                 let rest = manifest.encoded.get(offset..).unwrap_or_default();
                 let header = wire::encode(&(ticket, Push::Manifest { name, manifest_bytes, offset }));
-                let request = |bytes| [&header, &rest[..rest.len().min(bytes)]].concat();
+                let request = |bytes| match rest.get(..bytes).filter(|part| part.len() < rest.len()) {
+                    Some(part) => [&header, part].concat(),
+                    None => [&header, rest, &wire::encode(modes)].concat(),
+                };
                 let stage = link
                     .ask_at_pace(&mut pace, PUSH, request)
                     .and_then(|answer| wire::decode_answer(link, &answer));

@@ -33,7 +33,8 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
     let (listed, listings) = (catalog.clone(), requests.clone());
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
-        Ok(wire::encode(&listed.list(&wire::decode(request.body())?.0)?))
+        let (listing, details) = listed.list(&wire::decode(request.body())?.0)?;
+        Ok(wire::encode(&(listing, &details, &details.modes)))
     };
     let described = catalog.clone();
     let manifest = move |request: &Request| {

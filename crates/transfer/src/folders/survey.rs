@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
+use super::modes::Modes;
 use super::parallel::{self, Stop};
 use super::remains::{are_remains, has_replaced, is_a_part};
 use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
@@ -28,6 +29,7 @@ type Version = (Ticket, bool);
 
 pub struct Survey {
     pub manifest: Arc<Manifest>,
+    pub modes: Modes,
     /// When the last of its files will have [settled](Source::settles_at).
     pub settles_at: Option<Instant>,
     /// Of the file at each opening.
@@ -67,7 +69,8 @@ impl Tree {
             while Instant::now() < at_rest_at && !stop() {
                 std::thread::sleep(AT_REST_AFTER / 100);
             }
-            match self.dated_walk()? {
+            let now = self.dated_walk()?;
+            match &now {
                 now if are_remains((&now.entries, &now.written_at), (&walk.entries, &walk.written_at)) => {
                     return Err(SurveyError::Shrinking);
                 }
@@ -84,7 +87,7 @@ impl Tree {
             };
             let manifest = Manifest::new(&walk.entries, &lock(&hashes))?.into();
             let (written_at, ground) = (walk.written_at.clone(), walk.ground);
-            let survey = Survey { manifest, settles_at, versions, written_at, ground };
+            let survey = Survey { manifest, modes: now.modes, settles_at, versions, written_at, ground };
             match last.replace(survey.manifest.id) {
                 Some(last) if last != survey.manifest.id => break,
                 None if !self.is_still(&survey, stop) => {}
@@ -95,9 +98,9 @@ impl Tree {
     }
 
     /// Whether its times show that it is just as `survey` found it.
-    pub fn is_still(&self, Survey { manifest, versions, .. }: &Survey, stop: Stop<'_>) -> bool {
+    pub fn is_still(&self, Survey { manifest, modes, versions, .. }: &Survey, stop: Stop<'_>) -> bool {
         versions.iter().all(|(_, has_own_times)| *has_own_times)
-            && self.walk().is_ok_and(|now| now == manifest.entries)
+            && self.dated_walk().is_ok_and(|now| now.entries == manifest.entries && now.modes == *modes)
             && self.scan(&manifest.entries, None, stop).is_ok_and(|(now, _)| now == *versions)
     }
 

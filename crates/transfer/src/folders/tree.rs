@@ -13,6 +13,7 @@ use lanebreak::layers::is_key_file;
 
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
+use super::modes::Modes;
 use super::pins::OpenFiles;
 use crate::descriptors::{is_shortage, patiently};
 use crate::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
@@ -24,6 +25,7 @@ use crate::locality::{Mount, has_only_local_locks, is_mounted, mount_of};
 use crate::name_cache::{refresh_name, refresh_path};
 use crate::page_cache::fresh_metadata;
 use crate::recovery::may_have_taken_its_object;
+use crate::rights::mode::SourceMode;
 use crate::root::Root;
 use crate::scaffold::{MARK, Scaffold};
 use crate::store::if_found;
@@ -46,6 +48,7 @@ pub struct Walk {
     pub entries: Vec<Entry>,
     /// For each entry that is a file.
     pub written_at: Vec<Option<SystemTime>>,
+    pub modes: Modes,
     pub at_rest_at: Instant,
     /// If it is served.
     pub ground: Option<Ground>,
@@ -158,7 +161,8 @@ impl Tree {
                 let written_at = facts.modified().ok().filter(|_| facts.is_file());
                 unchanged_for = unchanged_for.min(unwritten_for(&facts));
                 folders.extend(entry.bytes.is_none().then(|| format!("{}/", entry.path)));
-                found.push((entry, written_at));
+                let mode = SourceMode::of(&facts, || self.open(&entry.path))?;
+                found.push((entry, (written_at, mode)));
                 if found.len() > MAX_ENTRIES {
                     return Err(too_large());
                 }
@@ -178,11 +182,15 @@ impl Tree {
             }
         }
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
-        let (entries, written_at) = found.into_iter().unzip();
+        let (entries, (written_at, modes)): (_, (_, Vec<_>)) = found.into_iter().unzip();
+        let modes = Modes::new(
+            SourceMode::of(&self.open_as("", libc::O_PATH)?.metadata()?, || self.open(""))?,
+            modes,
+        );
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
-        Ok(Walk { entries, written_at, at_rest_at, ground: ground.transpose()? })
+        Ok(Walk { entries, written_at, modes, at_rest_at, ground: ground.transpose()? })
     }
 
     /// Another host may have made or replaced an entry since this one last looked it up.

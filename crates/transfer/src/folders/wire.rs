@@ -8,12 +8,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::{ManifestId, Part};
+use super::modes::Modes;
 use crate::error::AttemptError;
 use crate::ground::Ground;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
-/// A [`List`] in, and a [`Listing`] and any [`Details`] out.
+/// A [`List`] in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
@@ -74,6 +75,9 @@ pub struct Details {
     pub ground: Option<Ground>,
     /// Zeros. Earlier releases cannot decode the other fields without these.
     pub reserved: (i64, i64),
+    /// Of a version that is ready. They are the answer's optional end.
+    #[serde(skip)]
+    pub modes: Modes,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,7 +121,7 @@ impl Wanted {
 
 #[derive(Serialize, Deserialize)]
 pub enum Push<'a> {
-    /// The manifest from `offset` on follows. At 0, this begins the push.
+    /// The manifest from `offset` on follows. At 0, this begins the push. After its last byte come any [`Modes`].
     Manifest {
         name: &'a str,
         manifest_bytes: usize,

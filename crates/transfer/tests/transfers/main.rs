@@ -12,6 +12,7 @@ mod hosts;
 mod key_file;
 mod load;
 mod maps;
+mod modes;
 mod moving;
 mod operators;
 mod patience;
