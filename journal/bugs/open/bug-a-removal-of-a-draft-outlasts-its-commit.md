@@ -1,7 +1,15 @@
 # `rm -r` of a folder's draft can go on in the confirmed folder
 
 Kind: Lost data
-Users see: A program that removes a running copy's hidden draft has opened it, and removes its first file only after the copy has been confirmed. It then empties the new folder. Remove drafts with `lanebreak clean`, not with `rm -r`.
+
+Users see: If you run `rm -r` on the hidden draft folder of a copy that is just finishing, the copy can succeed and `rm` can then empty the finished folder.
+
+What to do: Remove drafts with [`lanebreak clean`](../../../docs/checkpoints.md#removing-drafts), which leaves running copies alone.
+
+Proof: A folder can appear whole only by a rename, so it has another name first. A program that opened it by that name keeps its handle through the rename, and Linux can neither show nor revoke that handle.
+
+Other tools: The same happens to a folder that is published with `mv` (tried).
+
 Found as: an independent review, what is left of drafts-5, C9 and journal-1
 
 ## Cause
