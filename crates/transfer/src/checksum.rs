@@ -9,40 +9,48 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::buffers::Buffers;
 use crate::commit::{is_withdrawn, start_again};
+use crate::locality::has_only_local_locks;
 use crate::on_disk::{next_data, not_as_written, read_back};
 
 const BLOCK_BYTES: usize = 16 << 10;
 const READ_BYTES: u64 = 2 << 20;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Checksum(u128);
 
 impl Checksum {
     /// Of the first `length` bytes of a file, as any reader sees them.
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
-        Self::by_reading(file, length, |file, offset, length, buffers| {
-            buffers.filled(length, |into| file.read_exact_at(into, offset))
-        })
+        Self::by_reading(file, length, is_withdrawn, read_cached)
+    }
+
+    /// Of a whole file that others write to. A client may keep its pages for as long as the file's time of writing stays, so a
+    /// shared file is read past the cache. This fails once `stop` says so.
+    pub fn afresh(file: &File, stop: impl Fn() -> bool) -> io::Result<Self> {
+        let read = if has_only_local_locks(file) { read_cached } else { read_back };
+        Self::by_reading(file, file.metadata()?.len(), stop, read)
     }
 
     /// The same of a synced file, as its disk has them.
     pub fn on_disk(file: &File, length: u64) -> io::Result<Self> {
-        Self::by_reading(file, length, read_back)
+        Self::by_reading(file, length, is_withdrawn, read_back)
     }
 
     fn by_reading(
         file: &File,
         length: u64,
+        stop: impl Fn() -> bool,
         read: fn(&File, u64, usize, &Buffers) -> io::Result<Bytes>,
     ) -> io::Result<Self> {
         let (mut sum, mut done, buffers) = (Self::default(), 0, Buffers::default());
         while let Some(data) = next_data(file, done).filter(|&data| data.max(done) < length) {
-            if is_withdrawn() {
+            if stop() {
                 return Err(start_again());
             }
             let start = done.max(data / READ_BYTES * READ_BYTES);
@@ -84,6 +92,10 @@ impl Checksum {
             zeros => self.flip(offset, &[block, zeros].concat()),
         }
     }
+}
+
+fn read_cached(file: &File, offset: u64, length: usize, buffers: &Buffers) -> io::Result<Bytes> {
+    buffers.filled(length, |into| file.read_exact_at(into, offset))
 }
 
 fn if_cut_short(error: io::Error) -> io::Error {

@@ -13,7 +13,7 @@ use crate::Version;
 use crate::descriptors::is_shortage;
 use crate::draft_id::{Writer, writer_of};
 use crate::drafts::Drafts;
-use crate::file_version::{version_of, watched_version_of};
+use crate::file_version::version_of;
 use crate::rights::Rights;
 use crate::store::if_found;
 use crate::turn::{
@@ -159,7 +159,6 @@ impl Drafts<'_> {
 
     /// The object's version, or an error if it is nothing that a transfer may replace.
     pub fn replaceable_version(self) -> io::Result<Option<Version>> {
-        let version_of = if self.place.is_served() { watched_version_of } else { version_of };
         let named =
             || self.place.replaceable_occupant(self.folder)?.map(|file| version_of(&file)).transpose();
         if let Some(version) = named()? {

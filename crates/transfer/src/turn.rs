@@ -9,6 +9,7 @@
 //! | `ID.intent` | An empty file. `ID` may still issue its rename |
 //! | `ID.emptied` | An empty file. The rename of `ID` has removed the object and failed |
 //! | `ID.new` | A second name of the file that `ID` commits |
+//! | `checksum` | What the object held when the latest push [began](crate::baseline) |
 //!
 //! 1. **One committer.** A commit renames its draft's folder to `turn`, which the file system refuses while `turn` has
 //!    anything in it. It looks at the object, and renames `turn/ID` into place, which also frees the turn. So nobody
@@ -27,6 +28,7 @@ use std::time::{Duration, Instant};
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 
 use crate::Version;
+use crate::baseline::{Baseline, RECORD};
 use crate::commit::{is_withdrawn, publish, start_again};
 use crate::descriptors::{is_shortage, patiently, succeeds};
 use crate::draft_id::renames_wholly;
@@ -63,6 +65,7 @@ pub(crate) struct Commit<'a> {
     pub stamp: Stamp,
     /// The version that it may replace. Where there is no object, there is nothing to lose.
     pub replaces: Option<Version>,
+    pub baseline: Option<&'a Baseline>,
     /// The rights that the draft gets if the object has gone.
     pub rights: Option<&'a Rights>,
 }
@@ -139,6 +142,7 @@ impl Commit<'_> {
         let (version, spare) = (patiently(|| version_of(draft))?, self.drafts.path(&self.own(NEW)));
         // The turn is opened now, so that the last steps need no descriptor.
         let turn = patiently(|| {
+            self.check_contents()?;
             self.drafts.refresh(&in_turn)?;
             let is_old_kept = || folder.symlink_metadata(self.drafts.path(&self.own(OLD))).is_ok();
             let is_ready = self.is_at_its_path()?
@@ -230,12 +234,18 @@ impl Commit<'_> {
         if current.is_none() || current == self.replaces { Ok(current.is_some()) } else { Err(start_again()) }
     }
 
+    fn check_contents(&self) -> io::Result<()> {
+        self.baseline.map_or(Ok(()), |baseline| baseline.check(self.drafts))
+    }
+
     /// The old file is linked, and never held open, since the client of NFS would then move it out of the way.
     fn set_old_aside(&self) -> io::Result<()> {
         let (Drafts { folder, place }, aside) = (self.drafts, self.drafts.path(&self.own(OLD)));
         let spare = if place.occupant(folder)?.is_none() { self.drafts.spare()? } else { None };
         let old = spare.as_ref().map_or(Path::new(&place.name), |(path, _)| path.as_ref());
+        self.check_contents()?;
         if unless_links_are_forbidden(folder.hard_link(old, folder, &aside))? {
+            self.baseline.inspect(|baseline| baseline.note_own_link(self.drafts));
             return if place.is_served() { check_linked(folder, place, &aside) } else { Ok(()) };
         }
         if let Ok(target) = folder.read_link_contents(old) {
@@ -317,7 +327,7 @@ impl Commit<'_> {
         Ok(())
     }
 
-    /// Removes the second names that no intent needs, and the folders if they are empty.
+    /// Removes the second names that no intent needs, the checksum of a file that has gone, and the folders if they are empty.
     fn tidy(&self) -> io::Result<()> {
         let (folder, names) = (self.drafts.folder, self.drafts.list("")?);
         for id in names.iter().filter_map(|name| name.strip_suffix(NEW)).filter(|_| !has_an_intent(&names)) {
@@ -326,6 +336,9 @@ impl Commit<'_> {
                 self.remove(&old);
             }
             self.remove(&format!("{id}{NEW}"));
+        }
+        if names.iter().any(|name| name == RECORD) && self.drafts.replaceable_version()? != self.replaces {
+            self.remove(RECORD);
         }
         succeeds(folder.remove_dir(self.drafts.path(TURN)))?;
         folder.remove_dir(self.drafts.path(""))

@@ -12,7 +12,7 @@ A version was a file's inode number, length and time, and ext4 gives a freed num
 
 ## Fix
 
-On ext4 and XFS a version includes the time of birth. Elsewhere that time is missing or can change: on an overlay, the commit's own link would copy the file up. [Other rewrites that keep the time](../open/bug-a-rewrite-with-the-same-time-escapes-the-fence.md) are left.
+On ext4 and XFS a version includes the time of birth. Elsewhere that time is missing or can change: on an overlay, the commit's own link would copy the file up. [Other rewrites that keep the time](bug-a-rewrite-with-the-same-time-escapes-the-fence.md) were mended later.
 
 ## Test
 

@@ -13,7 +13,7 @@ Only the time of change shows such a write. A link or a `chmod` moves that too, 
 ## Fix
 
 A file's version now has a hash of 16 samples of 64 KiB (`file_version.rs`), which is all of a file of up to a MiB. That applies on ext4 and XFS, and elsewhere to a file whose time is a whole second.
-[A patch between the samples](../open/bug-a-rewrite-with-the-same-time-escapes-the-fence.md) is still missed.
+[A patch between the samples](bug-a-rewrite-with-the-same-time-escapes-the-fence.md) was still missed, and its fix has replaced the samples.
 
 ## Test
 

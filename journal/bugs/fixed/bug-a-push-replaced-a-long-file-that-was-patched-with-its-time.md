@@ -15,7 +15,7 @@ The byte lay between the [samples](bug-a-push-replaced-a-file-that-was-rewritten
 A server watches the last 1,024 files that pushes may replace, by `inotify` (`rewrites.rs`). That reports writes, and neither links nor rights. A write gives the file a new version, whatever its times say.
 
 A hash of every byte lost by argument. Taken before the claim, it would leave the order of two pushes open for minutes. Taken after it, it misses a patch during the reading, which takes about as long as the push.
-[A patch that no running server can see](../open/bug-a-rewrite-with-the-same-time-escapes-the-fence.md) is still missed.
+[A patch that no running server could see](bug-a-rewrite-with-the-same-time-escapes-the-fence.md) was still missed, and its fix has replaced the watch.
 
 ## Test
 

@@ -128,6 +128,6 @@ A host that has the folder on its own disk does not resume from the others' draf
 All of the above is of the first release.
 
 By [one commit protocol](../../decisions/one-commit-protocol.md), which has no gate and rests on no lock. Two of the three cases above, and the 9P mount that passed for a local disk, went with it.
-The machine that is cloned with a draft open is [a precondition](../../decisions/what-no-transfer-can-see.md), and keeps its test.
+The machine that is cloned with a draft open was [mended later](bug-a-cloned-host-writes-to-a-committed-file.md).
 
 Tests: `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft`, `turn_model_tests.rs`, `transfers/turns.rs`, and `scripts/test-file-systems`.

@@ -8,9 +8,9 @@ mod traced;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::mem::MaybeUninit;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use lanebreak::{Endpoint, Key};
 use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Source, Store, TransferError};
@@ -49,6 +49,8 @@ fn main() {
     run("a kill at any step needs no operator", &|| at_every_step(site, killed));
     run("a pause at any step loses no rival's file", &|| at_every_step(site, paused));
     run("rivals that are killed lose no count", &|| rivals_count(&site()));
+    run("a patch that keeps the time is not replaced, and a link fails nothing", &|| patched_in_place(site));
+    run("a late write to an overwritten draft changes nothing", &|| late_write(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
     run("a file that a client has just closed can be sent from its server", &|| just_closed(&site()));
 }
@@ -223,6 +225,40 @@ fn rivals_count(site: &Site) {
     rivals.into_iter().for_each(Child::kill);
     let last = hosts.iter().cycle().take(6).find_map(|host| add(host).ok()).expect("no host can commit");
     assert!(confirmed.iter().all(|count| *count < last), "the count has gone back to {last}");
+}
+
+/// The other host changes the old file while this one has a draft.
+fn patched_in_place(new_site: &dyn Fn() -> Site) {
+    for is_patched in [false, true] {
+        let site = new_site();
+        // 9P may drop the nanoseconds of a time that is set.
+        let time = UNIX_EPOCH + Duration::from_secs(1);
+        File::open(site.truth.join("a")).and_then(|old| old.set_modified(time)).unwrap();
+        let mut draft = Folder::open(&site.hosts[0]).unwrap().draft("a", 3).unwrap();
+        draft.write_at(0, b"new").unwrap();
+        let old = File::options().write(true).open(site.hosts[1].join("a")).unwrap();
+        if is_patched {
+            old.write_all_at(b"odd", 0).and_then(|()| old.sync_all()).unwrap();
+        }
+        old.set_modified(time).unwrap();
+        drop(old);
+        fs::hard_link(site.hosts[1].join("a"), site.hosts[1].join("backup")).unwrap();
+        let result = draft.commit();
+        assert_eq!(site.contents(), if is_patched { "odd" } else { "new" }, "{result:?}");
+    }
+}
+
+/// The other mount stands for a clone of this host. It keeps the draft open, and repeats the first write after the commit.
+fn late_write(site: &Site) {
+    let mut draft = Folder::open(&site.hosts[0]).unwrap().draft("a", 3).unwrap();
+    draft.write_at(0, b"one").unwrap();
+    let within = |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let path = within(site.hosts[1].clone()).flat_map(within).flat_map(within).next().unwrap();
+    let clone = site.is_shared.then(|| File::options().write(true).open(path).unwrap());
+    draft.write_at(0, b"two").and_then(|()| draft.commit()).unwrap();
+    // The server may refuse it, since that file has been removed.
+    let _ = clone.map(|clone| clone.write_all_at(b"one", 0).and_then(|()| clone.sync_all()));
+    assert_eq!(site.contents(), "two");
 }
 
 fn pushed_and_pulled(site: &Site) {

@@ -1,5 +1,7 @@
 //! What operators do to a receiver: archives, backups, links, limits, small disks and dead mounts.
 
+mod rewrites;
+
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 
@@ -65,27 +67,7 @@ fn a_push_replaces_a_file_that_was_only_given_the_time_that_it_had() {
     unpack(&there.path().join("a"), &"0".repeat(8 * MB));
     let draft = written(&folder(&there), "a", b"pushed");
     File::open(there.path().join("a")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    let goes_on = draft.commit().is_ok();
-    expect_failure("bug-a-touch-that-changes-nothing-supersedes-a-push", "has failed", || {
-        assert!(goes_on, "it has failed")
-    });
-}
-
-#[test]
-fn a_patch_while_no_server_runs_gives_a_long_file_another_version() {
-    in_own_process(|| {
-        let (there, start, end) = (TempDir::new().unwrap(), "0".repeat(100_000), "0".repeat(8 * MB));
-        let [old, new] = [1, 2].map(|patch| {
-            unpack(&there.path().join("a"), &format!("{start}{patch}{end}"));
-            let told = there.path().join("version");
-            let tell = || fs::write(&told, format!("{:?}", folder(&there).version("a").unwrap())).unwrap();
-            assert!(lanebreak_test_support::forked_child_finishes(tell));
-            fs::read(told).unwrap()
-        });
-        expect_failure("bug-a-rewrite-with-the-same-time-escapes-the-fence", "would be lost", || {
-            assert!(old != new, "it would be lost")
-        });
-    });
+    draft.commit().unwrap();
 }
 
 #[test]

@@ -201,28 +201,34 @@ fn a_role_that_may_only_push_does_not_take_a_later_file_for_its_own_commit() {
     assert_eq!(fs::read(there.path().join("a")).unwrap(), b"NEW");
 }
 
-/// Its time is a whole second, so it has samples on any file system.
+/// Its time is a whole second, so the last release took samples of it on any file system.
 fn with_an_unpacked_file() -> TempDir {
     let there = crate::turns::with_an_old_file();
     fs::File::open(there.path().join("a")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     there
 }
 
+/// For a file that fits in one sample.
 fn version_in_the_last_release(path: &Path) -> u64 {
     use std::os::unix::fs::MetadataExt;
 
-    let facts = path.metadata().unwrap();
-    let words = [facts.ino(), facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
-    u64::from_le_bytes(
-        *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes().first_chunk().unwrap(),
-    )
+    const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
+    let (facts, kind) = (path.metadata().unwrap(), rustix::fs::statfs(path).unwrap().f_type as u32);
+    let born =
+        facts.created().ok().filter(|_| EXT4_AND_XFS.contains(&kind) && rustix::fs::major(facts.dev()) != 0);
+    let born = born.map_or(0, |at| at.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos() as u64);
+    let words = [facts.ino() ^ born, facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
+    let samples = blake3::hash(&fs::read(path).unwrap());
+    let hash = blake3::hash(&[words.map(u64::to_le_bytes).as_flattened(), samples.as_bytes()].concat());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap())
 }
 
 #[test]
 fn a_claim_from_the_last_release_replaces_its_own_version_and_no_other() {
     let (there, client) = (with_an_unpacked_file(), bind(builder()));
     let (server, version) = (serve(folder(&there)), version_in_the_last_release(&there.path().join("a")));
-    let request = [&[3][..], &[0; 24], b"\x01\0a", &[0b101], &version.to_le_bytes(), &[0; 16]].concat();
+    let claim = [version, 0, 1 << 62].map(u64::to_le_bytes);
+    let request = [&[3][..], &[0; 24], b"\x01\0a", &[0b101], claim.as_flattened()].concat();
     let begin = || client.call(server.address(), "lanebreak.transfer", request.clone()).wait();
     begin().unwrap();
     fs::write(there.path().join("a"), "later").unwrap();
