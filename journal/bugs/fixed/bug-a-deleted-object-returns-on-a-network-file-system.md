@@ -42,4 +42,4 @@ A test in `turns.rs` did the same to the folder as the first of these, and deman
 
 ## Cost
 
-If a host dies between its client's removal and its rename, pulls of that name fail until somebody pushes it or copies the old file back. So they do while a host is paused there for over a second.
+If a host dies between its client's removal and its rename, pulls of that name fail until somebody pushes it or copies the old file back. So they do while a host is paused there for over a second. That is [an open bug](../open/bug-pulls-fail-after-a-host-dies-within-a-rename.md).

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 
 use crate::remote_file::{RemoteFile, Request, SMB_ACL};
 use crate::turns::{contents, with_an_old_file};
@@ -48,6 +48,19 @@ fn a_pull_neither_finds_nor_misses_an_object_that_a_killed_commit_may_have_remov
         }
         fs::remove_dir_all(drafts_in(there.path())[0].ancestors().nth(2).unwrap()).unwrap();
         assert!(matches!(pull(&servers[0]), Err(TransferError::NotFound { .. })));
+    });
+}
+
+#[test]
+fn an_object_can_be_pulled_after_a_host_has_died_within_its_rename() {
+    in_own_network(|| {
+        let Some(there) = after_a_killed_commit() else { return };
+        let server = serve(folder(&there));
+        let pulled = bind(builder()).pull(server.address(), "a").wait();
+        assert!(pulled.iter().all(|bytes| bytes == "old" || bytes == "first"), "{pulled:?}");
+        expect_failure("bug-pulls-fail-after-a-host-dies-within-a-rename", "stopped half way", || {
+            drop(pulled.unwrap())
+        });
     });
 }
 
