@@ -286,6 +286,40 @@ fn a_push_that_is_resumed_moves_on_to_another_server_of_the_same_folder() {
     });
 }
 
+/// Is slow to hand out a draft, as a resume on a network file system is.
+struct SlowToResume(Folder);
+
+impl Store for SlowToResume {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        self.0.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
+        self.0.draft(name, length).inspect(|_| std::thread::sleep(Duration::from_millis(700)))
+    }
+
+    fn folder(&self) -> Option<Folder> {
+        Some(self.0.clone())
+    }
+}
+
+#[test]
+fn a_push_stays_with_another_server_of_the_same_folder_that_is_slow_to_open_its_draft() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([first, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+        let server = builder().link_gbps(0.01).serve(folder(&there)).bind(first).unwrap();
+        let _other = builder().serve(SlowToResume(folder(&there))).bind(second).unwrap();
+        let mut push = client.push("two.test:7400", "a", object(LENGTH, 1));
+        eventually("the push moves", || push.progress().done_bytes > 0);
+        server.close();
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        push.resume();
+        push.wait().unwrap();
+        assert!(fs::read(there.path().join("a")).unwrap() == object(LENGTH, 1));
+    });
+}
+
 #[test]
 fn a_push_that_is_resumed_after_each_of_many_crashes_ends_if_it_gets_no_further() {
     let (client, address) = (bind(builder()), own_address());
