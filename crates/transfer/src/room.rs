@@ -9,6 +9,7 @@ use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::Folder;
+use crate::baseline::RECORD;
 use crate::draft_id::writer_of;
 use crate::drafts::{ABANDONED_AFTER, DRAFT_PREFIX, is_a_drafts_name};
 use crate::folders::discard_if_idle;
@@ -96,14 +97,19 @@ fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
         drop(file);
         if is_idle {
             folder.remove_file(draft)?;
-            let _ = folder.remove_dir(own).and_then(|()| folder.remove_dir(hidden));
+            let _ = folder.remove_dir(own);
         }
         Ok(is_idle)
     };
-    let names = folder
-        .read_dir(hidden)
-        .into_iter()
-        .flatten()
-        .filter_map(|it| it.ok()?.file_name().into_string().ok());
-    names.filter(|id| writer_of(id, id).is_some() && remove(id).unwrap_or(false)).count() > 0
+    let names = || {
+        let entries = folder.read_dir(hidden).into_iter().flatten();
+        entries.filter_map(|it| it.ok()?.file_name().into_string().ok())
+    };
+    let has_removed =
+        names().filter(|id| writer_of(id, id).is_some() && remove(id).unwrap_or(false)).count() > 0;
+    let has_only_a_checksum = names().eq([RECORD]) && folder.remove_file(hidden.join(RECORD)).is_ok();
+    if has_removed || has_only_a_checksum {
+        let _ = folder.remove_dir(hidden);
+    }
+    has_removed
 }

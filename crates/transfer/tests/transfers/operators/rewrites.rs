@@ -140,3 +140,14 @@ fn a_short_file_that_is_patched_through_a_map_is_not_replaced() {
         assert!(draft.commit().is_err() && is_patched(there.path()));
     });
 }
+
+#[test]
+fn cleaning_removes_the_stored_checksum_with_the_last_draft() {
+    let there = with_a_file(LENGTHS[0]);
+    let draft = written(&folder(&there), "a", b"pushed");
+    folder(&there).clean(|_, has_gone| assert!(!has_gone)).unwrap();
+    stored_checksum(there.path());
+    drop(draft);
+    folder(&there).clean(|_, _| ()).unwrap();
+    assert_eq!(fs::read_dir(&there).unwrap().count(), 1, "something is left");
+}
