@@ -229,7 +229,7 @@ unsafe fn start(
     let lone = plain
         .pop_if(|_| count == 1)
         .map(|it| endpoint.with_metadata(it.metadata).call(it.target, it.method, it.request));
-    let plain = match plain.len() {
+    let mut plain = match plain.len() {
         0 => Step::from_iter([]),
         _ => endpoint.step(plain.into_iter().map(|it| (it.target, it.method, it.request, it.metadata))),
     };
@@ -241,6 +241,8 @@ unsafe fn start(
             it.room?,
         ))
     }));
+    let mut stopwatch = plain.take_stopwatch();
+    filling.iter().filter(|_| count > 1).for_each(|call| stopwatch.include(call));
 
     // SAFETY: the caller lends the array until the operation completes, by when its work has been dropped.
     let mut results = unsafe { Results::new(results) };
@@ -253,6 +255,7 @@ unsafe fn start(
         for call in filling {
             lengths.push(call.await.map(|(_, length)| length));
         }
+        stopwatch.took_all();
         let (mut responses, mut lengths) = (responses.into_iter(), lengths.into_iter());
         for (method, address) in places {
             let data = ptr::with_exposed_provenance(address);

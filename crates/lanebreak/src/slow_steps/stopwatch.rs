@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::TimedCall;
+use crate::Call;
 use crate::express::Partition;
 use crate::slot::Slot;
 
@@ -19,6 +20,17 @@ pub struct Stopwatch {
 impl Stopwatch {
     pub(crate) fn new(partition: Option<&Partition>, slots: impl Iterator<Item = Slot>) -> Self {
         Self { partition: partition.cloned(), slots: slots.map(|slot| (slot, Duration::ZERO)).collect() }
+    }
+
+    /// Counts one more call as the step's last.
+    pub fn include<T>(&mut self, call: &Call<T>) {
+        self.partition.get_or_insert_with(|| call.partition().clone());
+        self.slots.push((call.slot.clone(), Duration::ZERO));
+    }
+
+    /// The application has all the results now.
+    pub fn took_all(mut self) {
+        self.took(0..self.slots.len());
     }
 
     /// The application has the results of these calls now, and waited for all of them together.
