@@ -104,18 +104,19 @@ def test_ctrl_c_reaches_the_main_greenlet_which_can_go_on_calling(run, where):
     run(f"""
         logging.disable()
         sys.stderr = open(os.devnull, "w")  # The hub prints the interrupt.
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-        def interrupt(_):
-            if {where == "in the hub"}:
-                os.system("(sleep 0.1; kill -INT %d) &" % os.getpid())
-            else:
-                signal.raise_signal(signal.SIGINT)
-        handlers = dict(interrupt=interrupt, echo=lambda request: request.body)
-        handlers["hang"] = lanebreak.long_running(lambda _: threading.Event().wait())
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        def hang(_):
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            threading.Event().wait()
+        handlers = dict(
+            interrupt=lambda _: signal.raise_signal(signal.SIGALRM),
+            hang=lanebreak.long_running(hang),
+            echo=lambda request: request.body,
+        )
         with lanebreak.Endpoint("127.0.0.1:0", handlers, handler_threads=1) as it:
             try:
-                it.step([(it.address, "interrupt", b"")])
-                it.long_call(it.address, "hang")
+                it.long_call(it.address, "hang") if {where == "in the hub"} else it.call(it.address, "interrupt")
+                raise AssertionError("it was not interrupted")
             except KeyboardInterrupt:
                 assert it.call(it.address, "echo", b"still") == b"still"
     """)

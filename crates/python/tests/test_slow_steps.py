@@ -6,6 +6,7 @@ import queue
 import re
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -48,20 +49,21 @@ def test_both_kinds_of_endpoint_report_a_slow_step_even_after_a_report_has_raise
 
 
 @pytest.mark.parametrize("how", ["step", "step_into", "quorum", "arrivals"])
-def test_the_time_for_which_a_loop_was_blocked_is_the_callers(peer, how):
+def test_the_time_for_which_a_loop_was_blocked_is_the_callers(how):
     """Every turn of the loop is slow. The last is the one between the step's end and its task's next line."""
-    reported, turn = queue.Queue(), 0.2
+    reported, is_blocked, turn = queue.Queue(), threading.Event(), 0.2
 
     def block():
+        is_blocked.set()
         time.sleep(turn)
         asyncio.get_running_loop().call_soon(block)
 
-    async def main():
+    async def main(peer):
         async with lanebreak.AsyncEndpoint("127.0.0.1:0") as client:
             await client.connect(peer.address)
             client.on_slow_step(0, reported.put)
             client.metrics()
-            call = peer.address, "echo", b""
+            call = peer.address, "held", b""
             ways = {
                 "step": lambda: client.step([call]),
                 "step_into": lambda: client.step_into([(*call, bytearray(1))]),
@@ -72,7 +74,8 @@ def test_the_time_for_which_a_loop_was_blocked_is_the_callers(peer, how):
             await ways[how]()
             return client.metrics()
 
-    page, step = asyncio.run(main()), reported.get(timeout=20)
+    with lanebreak.Endpoint("127.0.0.1:0", {"held": lambda _: is_blocked.wait() and b""}) as peer:
+        page, step = asyncio.run(main(peer)), reported.get(timeout=20)
     assert step.duration >= 2 * turn and step.calls[0].caller >= turn
     assert step.calls[0].total == pytest.approx(step.duration)
     assert float(re.search(r"step_duration_seconds_sum (\S+)", page)[1]) == pytest.approx(step.duration, 1e-3)
