@@ -12,9 +12,12 @@ use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use lanebreak::Endpoint;
 use lanebreak_log::say;
-use lanebreak_transfer::{EndpointExt, Progress, Share, Source, Transfer, TransferError};
+use lanebreak_transfer::{
+    EndpointExt, FolderId, FolderOptions, Progress, Share, Source, Transfer, TransferError,
+};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::id::Selection;
 use crate::network::ClientArguments;
 use crate::signals::{die_of, die_of_the_second};
 
@@ -29,6 +32,11 @@ pub struct Arguments {
     /// Copy a folder, which replaces nothing. Hosts that pull the same one at once serve each other
     #[arg(short, long, short_alias = 'R')]
     recursive: bool,
+    /// Take only this version of the folder, as `lanebreak id` has printed it
+    #[arg(long, value_name = "ID", requires = "recursive")]
+    version: Option<FolderId>,
+    #[command(flatten)]
+    selection: Selection,
     /// How long to wait for a server that stops answering in the middle of the copy
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u64,
@@ -42,6 +50,10 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let began = Instant::now();
+        anyhow::ensure!(
+            self.recursive || self.selection.exclude.is_empty(),
+            "--exclude is for folders, and needs -r"
+        );
         match (remote(&self.from), remote(&self.to), self.recursive) {
             (None, Some((peer, name)), false) => self.finish(self.push(peer, name)?, began)?,
             (None, Some((peer, name)), true) => self.finish(self.push_folder(peer, name)?, began)?,
@@ -84,6 +96,10 @@ impl Arguments {
         say("lanebreak: no other host needs this one any more");
     }
 
+    fn options(&self) -> anyhow::Result<FolderOptions> {
+        Ok(self.selection.options()?.version(self.version))
+    }
+
     fn push_folder(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let path = Path::new(&self.from);
         let facts = path.metadata().with_context(|| format!("cannot read {}", self.from))?;
@@ -91,29 +107,35 @@ impl Arguments {
         let named = if path.file_name().is_some() { path.into() } else { path.canonicalize()? };
         let own_name = named.file_name().unwrap_or_default().to_string_lossy();
         let name = [name, if name.is_empty() || name.ends_with('/') { &own_name } else { "" }].concat();
-        self.start(peer, |endpoint, peer| endpoint.push_folder(peer, &name, path))
+        let options = self.options()?;
+        self.start(peer, |endpoint, peer| endpoint.push_folder_with(peer, &name, path, options))
     }
 
     /// Only the spelling says that the copy goes inside a folder. So a second run never puts a copy inside the first.
     fn pull_folder(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<Share>> {
         let inside =
             matches!(file_name(&self.to), "" | "." | "..").then(|| file_name(name.trim_end_matches('/')));
-        self.start(peer, |endpoint, peer| {
-            endpoint.pull_folder(peer, name, PathBuf::from_iter([&*self.to].into_iter().chain(inside)))
-        })
+        let (path, options) = (PathBuf::from_iter([&*self.to].into_iter().chain(inside)), self.options()?);
+        self.start(peer, |endpoint, peer| endpoint.pull_folder_with(peer, name, path, options))
     }
 
     fn push(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let source = Source::file(&self.from).with_context(|| format!("cannot read {}", self.from))?;
         let is_folder = name.is_empty() || name.ends_with('/');
         let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
-        self.start(peer, |endpoint, peer| endpoint.push(peer, &name, source))
+        self.start(peer, |endpoint, peer| match self.selection.as_is {
+            true => endpoint.push_as_is(peer, &name, source),
+            false => endpoint.push(peer, &name, source),
+        })
     }
 
     fn pull(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let is_folder = self.to.ends_with('/') || Path::new(&self.to).is_dir();
         let path: PathBuf = [&*self.to].into_iter().chain(is_folder.then(|| file_name(name))).collect();
-        self.start(peer, |endpoint, peer| endpoint.pull_to_file(peer, name, path))
+        self.start(peer, |endpoint, peer| match self.selection.as_is {
+            true => endpoint.pull_to_file_as_is(peer, name, path),
+            false => endpoint.pull_to_file(peer, name, path),
+        })
     }
 
     /// From now on a signal is only noted. A second ends the process at once.
@@ -175,7 +197,7 @@ fn follow<T: Send + 'static>(
     mut transfer: Transfer<T>,
     signal: &AtomicUsize,
     wait: Duration,
-) -> Result<(T, Progress), TransferError> {
+) -> anyhow::Result<(T, Progress)> {
     let template = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
     let bar =
         ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("it is valid"));
@@ -190,7 +212,7 @@ fn follow<T: Send + 'static>(
                 transfer.outage().filter(|&outage| outage < wait && transfer.has_reached_peer())
             else {
                 bar.finish_and_clear();
-                return result.map(|output| (output, progress));
+                return Ok((result?, progress));
             };
             if outage.is_zero() {
                 bar.suspend(|| {

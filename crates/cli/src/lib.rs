@@ -6,6 +6,7 @@ mod cache;
 mod clean;
 mod cp;
 mod doctor;
+mod id;
 mod keys;
 mod network;
 mod ping;
@@ -36,6 +37,8 @@ pub enum Command {
     Revoke(keys::Revoke),
     /// Copy a file or a folder to or from a served folder. Run it again to resume
     Cp(cp::Arguments),
+    /// Print the ID of a folder's contents, so that `cp -r --version ID` takes nothing else
+    Id(id::Arguments),
     /// Serve a folder for `cp`
     Serve(serve::Arguments),
     /// Remove the hidden drafts of copies that were given up, and leave those of running copies
@@ -58,6 +61,7 @@ impl Command {
             Self::Keys(arguments) => arguments.run(),
             Self::Revoke(arguments) => arguments.run(),
             Self::Cp(arguments) => arguments.run(),
+            Self::Id(arguments) => arguments.run(),
             Self::Serve(arguments) => arguments.run(),
             Self::Clean(arguments) => arguments.run(),
             Self::Doctor(arguments) => arguments.run(),

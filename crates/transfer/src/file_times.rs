@@ -17,7 +17,8 @@ pub(crate) fn is_coarse(nanoseconds: i64) -> bool {
 
 /// Sleeps until nothing that happens on the file system of `file` can be given this time any more.
 pub(crate) fn wait_out_tick(file: impl AsFd, seconds: i64, nanoseconds: i64) {
-    let is_fat = || rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == FAT_MAGIC.into());
+    let is_fat =
+        || rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == rustix::fs::FsWord::from(FAT_MAGIC));
     let tick = match nanoseconds {
         0 => Duration::from_secs(if is_fat() { 2 } else { 1 }),
         _ => CLOCK_TICK,

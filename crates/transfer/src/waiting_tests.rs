@@ -17,7 +17,7 @@ fn serving(served: u64, recoveries: u64) -> Option<Outlook> {
 
 #[test]
 fn only_work_that_moves_is_waited_for_without_limit() {
-    assert_eq!(minutes_of(Advice::GiveUp, |minute| serving(minute, 0)), []);
+    assert_eq!(minutes_of(Advice::GiveUp, |minute| serving(minute, 0)), [0; 0]);
     assert_eq!(minutes_of(Advice::GiveUp, |minute| serving(minute.min(100), 0))[0], 161);
     assert_eq!(minutes_of(Advice::GiveUp, |_| Some(Outlook::Committing))[0], 61);
     assert_eq!(minutes_of(Advice::GiveUp, |_| None)[0], 61);
@@ -26,7 +26,7 @@ fn only_work_that_moves_is_waited_for_without_limit() {
 
 #[test]
 fn lost_calls_are_put_down_to_load_only_while_others_recover_from_them_and_not_for_ever() {
-    assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, 7)), []);
+    assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, 7)), [0; 0]);
     assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, minute)), Vec::from_iter(1..10));
 }
 

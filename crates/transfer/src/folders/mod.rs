@@ -5,18 +5,23 @@
 //! block, and hosts that [pull] one version take its pieces from each other.
 
 mod catalog;
+mod changes;
 mod crowd;
 mod draft;
+mod exclusions;
 mod fetch;
 mod hidden;
 mod holder;
 mod hub;
+mod id;
 mod intake;
 mod manifest;
 mod members;
 mod modes;
 mod offered;
+mod options;
 mod origin;
+mod outgoing;
 mod parallel;
 mod patience;
 mod pins;
@@ -36,7 +41,9 @@ mod wire;
 
 pub(crate) use self::hidden::list as drafts_of;
 pub(crate) use self::hidden::{discard, discard_if_idle};
+pub use self::id::FolderId;
 pub(crate) use self::intake::Intake;
+pub use self::options::FolderOptions;
 pub(crate) use self::pull::Pull;
 pub(crate) use self::push::FolderPush;
 pub(crate) use self::service::handlers;

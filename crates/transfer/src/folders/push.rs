@@ -1,33 +1,28 @@
 //! Pushes a folder: asks the server what it wants next, and gives it that, until the folder has been committed.
 
 use std::io;
-use std::mem::take;
-use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cap_std::fs::Dir;
 use lanebreak::{Failure, Fault, Payload};
-use rustix::fs::{CWD, Mode, OFlags, openat};
 
-use super::hub::tree_to_push;
 use super::manifest::{Manifest, Part};
-use super::parallel::{self, Stop};
-use super::survey::{Survey, SurveyError};
+use super::options::FolderOptions;
+use super::outgoing::Outgoing;
+use super::parallel;
+use super::survey::Survey;
 use super::tree::Tree;
 use super::window::Window;
 use super::wire::{self, PUSH, Push, Stage};
 use crate::buffers::Buffers;
-use crate::descriptors::patiently;
 use crate::error::AttemptError;
 use crate::headway::Headway;
 use crate::home::Tether;
 use crate::link::Link;
 use crate::message::Ticket;
 use crate::pace::{Backoff, Pace};
-use crate::place::working_directory;
 use crate::withdrawal::LastCommit;
 use crate::{Progress, TransferError, lock};
 
@@ -45,55 +40,34 @@ struct Flow {
 }
 
 pub(crate) struct FolderPush {
-    path: PathBuf,
-    /// The working directory as the push began, if the path is relative.
-    base: Option<Arc<Dir>>,
-    /// Each is made once. Whenever the push is resumed, it sends that version of that folder or fails.
-    tree: Option<Tree>,
-    survey: Option<Survey>,
+    folder: Outgoing,
     last_commit: LastCommit,
     tether: Tether,
 }
 
 impl FolderPush {
-    pub fn new(path: PathBuf) -> Self {
-        let base = path.is_relative().then(working_directory).and_then(Result::ok);
-        let path = if base.is_some() { path } else { lanebreak::layers::lasting_path(&path).unwrap_or(path) };
+    pub fn new(path: PathBuf, options: FolderOptions) -> Self {
         Self {
-            path,
-            base,
-            tree: None,
-            survey: None,
+            folder: Outgoing::new(path, options),
             last_commit: LastCommit::default(),
             tether: Tether::default(),
         }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
-        let (mut last_commit, mut tether) = (take(&mut self.last_commit), take(&mut self.tether));
-        let result = self.send(link, &mut last_commit, &mut tether);
-        (self.last_commit, self.tether) = (last_commit, tether);
+        let result = self.send(link);
         self.last_commit.withdraw_if_cancelled(link, result)
     }
 
-    fn send(
-        &mut self,
-        link: &mut Link<'_>,
-        last_commit: &mut LastCommit,
-        tether: &mut Tether,
-    ) -> Result<(), TransferError> {
-        let (stop, controls, path) = (link.stop_at_disk(), link.controls, self.path.clone());
-        let explain = |error| match error {
-            _ if controls.is_cancelled() => TransferError::Cancelled,
-            SurveyError::Shrinking | SurveyError::Changed => TransferError::Changed,
-            SurveyError::Unreadable(error) => {
-                io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into()
-            }
-        };
+    fn send(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
+        let (Self { folder, last_commit, tether }, stop, controls) =
+            (self, link.stop_at_disk(), link.controls);
+        let explain = |error| if controls.is_cancelled() { TransferError::Cancelled } else { error };
         tether.ask_early(link);
-        let (tree, survey) = link.at_disk(|_| self.surveyed(&stop))?.map_err(explain)?;
+        link.at_disk(|_| folder.survey(&stop))?.map_err(explain)?;
+        let (tree, survey) = folder.surveyed();
         // Once is enough. It can take so long that the server forgets the push, which then begins again.
-        let mut is_confirmed = false;
+        let mut is_confirmed = folder.options.name_a_version();
         let mut confirm = |link: &mut Link<'_>| {
             if !is_confirmed {
                 link.pause(
@@ -101,7 +75,7 @@ impl FolderPush {
                         .settles_at
                         .map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())),
                 )?;
-                link.at_disk(|_| tree.confirm(survey, &stop))?.map_err(explain)?;
+                link.at_disk(|_| folder.confirm(&stop))?.map_err(explain)?;
                 is_confirmed = true;
             }
             Ok(())
@@ -110,19 +84,6 @@ impl FolderPush {
         link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             attempt(link, tree, survey, last_commit, tether, &mut confirm)
         })
-    }
-
-    fn surveyed(&mut self, stop: Stop<'_>) -> Result<(&Tree, &Survey), SurveyError> {
-        let tree = self.tree.take().map_or_else(|| self.open().map_err(SurveyError::Unreadable), Ok)?;
-        let tree = self.tree.insert(tree);
-        let survey = self.survey.take().map_or_else(|| tree.survey(|_| (), stop), Ok)?;
-        Ok((tree, self.survey.insert(survey)))
-    }
-
-    fn open(&self) -> io::Result<Tree> {
-        let base = self.base.as_ref().map_or(CWD, |base| base.as_fd());
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        patiently(|| tree_to_push(openat(base, &self.path, flags, Mode::empty())?.into(), &self.path))
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lanebreak::{Handler, Request};
 
 use super::catalog::Catalog;
+use super::exclusions::Exclusions;
 use super::holder::{self, for_pullers};
 use super::intake::Intake;
 use super::wire::{self, JOIN, LIST, MANIFEST, OF_THE_SOURCE};
@@ -33,7 +34,8 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
     let (listed, listings) = (catalog.clone(), requests.clone());
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
-        let (listing, details) = listed.list(&wire::decode(request.body())?.0)?;
+        let (list, rest) = wire::decode(request.body())?;
+        let (listing, details) = listed.list(&list, &Exclusions::decode(rest)?)?;
         Ok(wire::encode(&(listing, &details, &details.modes)))
     };
     let described = catalog.clone();

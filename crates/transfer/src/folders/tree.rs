@@ -1,6 +1,7 @@
 //! A folder that is here: how its files are opened and listed, and where its links may lead.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use lanebreak::layers::is_key_file;
 
+use super::exclusions::Exclusions;
 use super::hub::{SNAPSHOTS, open_shared_blob};
 use super::manifest::{Entry, MAX_ENTRIES, Manifest, Part, too_large};
 use super::modes::Modes;
@@ -42,6 +44,8 @@ pub struct Tree {
     /// If the root is served, it may be used only while its path leads to it.
     pub served: Option<Arc<Root>>,
     pub leases: Arc<Keeper>,
+    /// What its walks leave out.
+    pub exclusions: Exclusions,
 }
 
 pub struct Walk {
@@ -56,7 +60,14 @@ pub struct Walk {
 
 impl Tree {
     pub fn of(folder: Dir) -> Self {
-        Self { root: folder, path: ".".into(), shared_blobs: None, served: None, leases: Arc::default() }
+        Self {
+            root: folder,
+            path: ".".into(),
+            shared_blobs: None,
+            served: None,
+            leases: Arc::default(),
+            exclusions: Exclusions::default(),
+        }
     }
 
     pub fn open(&self, path: &str) -> io::Result<File> {
@@ -129,6 +140,9 @@ impl Tree {
             let may_be_shared = self.open_as(&folder, libc::O_PATH).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
                 let item = item?;
+                if self.is_excluded(&folder, &item.file_name()) {
+                    continue;
+                }
                 let name = item
                     .file_name()
                     .into_string()
@@ -191,6 +205,14 @@ impl Tree {
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
         Ok(Walk { entries, written_at, modes, at_rest_at, ground: ground.transpose()? })
+    }
+
+    /// Drafts are never copied, but a walk must see them.
+    fn is_excluded(&self, folder: &str, name: &OsStr) -> bool {
+        let path = Path::new(folder).join(name);
+        let is_a_folder = || self.root.metadata(self.path.join(&path)).is_ok_and(|facts| facts.is_dir());
+        !name.as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes())
+            && self.exclusions.cover(&path, is_a_folder)
     }
 
     /// Another host may have made or replaced an entry since this one last looked it up.

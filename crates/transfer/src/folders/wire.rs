@@ -14,7 +14,7 @@ use crate::ground::Ground;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
-/// A [`List`] in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
+/// A [`List`] and any patterns to exclude in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";

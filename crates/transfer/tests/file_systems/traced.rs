@@ -54,7 +54,8 @@ impl Child {
             let mut call = Call::default();
             child.request(libc::PTRACE_GET_SYSCALL_INFO, size_of::<Call>() as u64, (&raw mut call) as u64);
             let is_named = |argument: usize, letter: u8| {
-                child.request(libc::PTRACE_PEEKDATA, call.arguments[argument], 0) & 0xffff == letter.into()
+                child.request(libc::PTRACE_PEEKDATA, call.arguments[argument], 0) & 0xffff
+                    == libc::c_long::from(letter)
             };
             let (is_a_change, is_the_rename) = match call.number as c_long {
                 _ if call.stage & 0xff != 1 => (false, false),

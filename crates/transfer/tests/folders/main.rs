@@ -3,8 +3,11 @@
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
 mod changes;
+mod checkpoints;
 mod copying;
 mod crowds;
+mod exclusions;
+mod ids;
 mod limits;
 mod logs;
 mod outages;

@@ -1,0 +1,47 @@
+//! The names and lengths in a folder, at every depth.
+
+use std::collections::{BTreeMap, HashSet};
+
+const WEIGHTS: [&str; 9] = ["bin", "ckpt", "gguf", "h5", "msgpack", "onnx", "pt", "pth", "safetensors"];
+
+pub(crate) struct Listing<'a> {
+    /// A folder has no length.
+    lengths: BTreeMap<&'a str, Option<u64>>,
+    folders_with_weights: HashSet<&'a str>,
+}
+
+impl<'a> FromIterator<(&'a str, Option<u64>)> for Listing<'a> {
+    fn from_iter<I: IntoIterator<Item = (&'a str, Option<u64>)>>(entries: I) -> Self {
+        let lengths = BTreeMap::from_iter(entries);
+        let folders_with_weights =
+            lengths.keys().filter(|it| may_be_weights(it)).map(|it| split(it).0).collect();
+        Self { lengths, folders_with_weights }
+    }
+}
+
+impl<'a> Listing<'a> {
+    pub(super) fn files(&self) -> impl Iterator<Item = (&'a str, u64)> {
+        self.lengths.iter().filter_map(|(&path, &length)| Some((path, length?)))
+    }
+
+    pub(super) fn folders(&self) -> impl Iterator<Item = &'a str> {
+        self.lengths.iter().filter(|(_, length)| length.is_none()).map(|(&path, _)| path)
+    }
+
+    pub(super) fn find(&self, path: &str) -> Option<&'a str> {
+        self.lengths.get_key_value(path).map(|(&path, _)| path)
+    }
+
+    pub(super) fn has_weights_in(&self, folder: &str) -> bool {
+        self.folders_with_weights.contains(folder)
+    }
+}
+
+pub(super) fn may_be_weights(path: &str) -> bool {
+    path.rsplit_once('.').is_some_and(|(_, extension)| WEIGHTS.contains(&extension))
+}
+
+/// Into its folder, which is empty or ends in `/`, and its name.
+pub(super) fn split(path: &str) -> (&str, &str) {
+    path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
+}

@@ -1,0 +1,67 @@
+//! What a copy leaves out of a folder. An excluded entry is never opened, and no change to it counts.
+
+use std::io;
+use std::path::Path;
+
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+
+use crate::error::ServerError;
+use crate::message::decode;
+
+/// Of all patterns together, counting one more for each. A server compiles what its pullers send.
+const MAX_BYTES: usize = 4_096;
+
+#[derive(Clone, Debug, Default)]
+pub struct Exclusions {
+    patterns: Vec<String>,
+    /// `None` if there are no patterns.
+    matcher: Option<Gitignore>,
+}
+
+impl PartialEq for Exclusions {
+    fn eq(&self, other: &Self) -> bool {
+        self.patterns == other.patterns
+    }
+}
+
+impl Exclusions {
+    /// Each pattern is a line of a `.gitignore` at the top of the folder.
+    pub fn new(patterns: Vec<String>) -> io::Result<Self> {
+        let invalid = |reason: String| io::Error::new(io::ErrorKind::InvalidInput, reason);
+        if patterns.is_empty() {
+            return Ok(Self::default());
+        } else if patterns.iter().map(|it| it.len() + 1).sum::<usize>() > MAX_BYTES {
+            return Err(invalid(format!("the patterns to exclude may have {MAX_BYTES} bytes in all")));
+        }
+        let mut builder = GitignoreBuilder::new(".");
+        for pattern in &patterns {
+            // Git would ignore these, or match nothing by them, and say nothing.
+            if pattern.trim().is_empty() || ["#", "./", "../"].iter().any(|start| pattern.starts_with(start))
+            {
+                let advice = "give a name such as *.log, or a path within the folder such as /logs/train.log";
+                return Err(invalid(format!("the pattern {pattern:?} would exclude nothing; {advice}")));
+            }
+            builder.add_line(None, pattern).map_err(|error| invalid(error.to_string()))?;
+        }
+        Ok(Self { matcher: Some(builder.build().map_err(|error| invalid(error.to_string()))?), patterns })
+    }
+
+    /// From the end of a puller's request, which earlier releases leave empty.
+    pub fn decode(encoded: &[u8]) -> Result<Self, ServerError> {
+        if encoded.is_empty() {
+            return Ok(Self::default());
+        }
+        // A pattern's length takes up to two bytes, and so does their count.
+        let (patterns, _) = decode(&encoded[..encoded.len().min(2 * MAX_BYTES)])?;
+        Ok(Self::new(patterns)?)
+    }
+
+    pub fn patterns(&self) -> &[String] {
+        &self.patterns
+    }
+
+    /// It does not look at the folders above `path`, since a walk enters no excluded one.
+    pub fn cover(&self, path: &Path, is_a_folder: impl FnOnce() -> bool) -> bool {
+        self.matcher.as_ref().is_some_and(|matcher| matcher.matched(path, is_a_folder()).is_ignore())
+    }
+}
