@@ -41,7 +41,7 @@ def serve(arguments, key, pipe):
 
     def handler(form):
         indices = quarters(arguments, form, seed=1)
-        return lambda request: FORMS[form](pool, indices[request.body[0]])
+        return lambda request: lanebreak.Lent(FORMS[form](pool, indices[request.body[0]]))
 
     with lanebreak.Endpoint("127.0.0.1:0", {form: handler(form) for form in FORMS}, key=key) as server:
         pipe.send(server.address)

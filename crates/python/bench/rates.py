@@ -46,9 +46,9 @@ def make_store() -> memoryview:
 def serve(pipe: Connection) -> None:
     store = make_store()
 
-    async def get(request: lanebreak.Request) -> memoryview:
+    async def get(request: lanebreak.Request) -> lanebreak.Lent:
         start, length = map(int, bytes(request.body).split())
-        return store[start : start + length]
+        return lanebreak.Lent(store[start : start + length])
 
     async def items(request: lanebreak.Request) -> AsyncIterator[memoryview]:
         first, end, length = map(int, bytes(request.body).split())

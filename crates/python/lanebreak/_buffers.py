@@ -43,6 +43,18 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
     raise ValueError(f"this {name} cannot be used ({refusal}); it must be {needed}")
 
 
+def behind_read_only_views(given: Any) -> Any:
+    """The object whose memory a read-only view shows, or the first writable view on the way to that object."""
+    numpy = sys.modules.get("numpy")
+    while True:
+        if isinstance(given, memoryview) and given.readonly:
+            given = given.obj
+        elif numpy and isinstance(given, numpy.ndarray) and not given.flags.writeable:
+            given = given.base
+        else:
+            return given
+
+
 def check_records(given: Any, writable: bool) -> None:
     """Refuses records whose memory holds pointers, or more than their fields. Their format tells of neither."""
     numpy, ctypes = sys.modules.get("numpy"), sys.modules.get("ctypes")

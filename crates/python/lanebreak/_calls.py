@@ -10,6 +10,7 @@ from typing import Any, TypeAlias, TypedDict, TypeVar
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Peer, Target
+from ._lending import snapshot_calls
 from ._native import Operation, Share, Source, return_unsent
 from ._transfer import Path, Transfer, TransferOptions
 from ._typing import Unpack
@@ -47,6 +48,11 @@ def _start(native: Callable[..., T], options: CallOptions, *arguments: object) -
         raise
 
 
+def _listed(calls: Iterable[T]) -> list[T]:
+    """A generator may fill one buffer again for each call that it yields."""
+    return list(calls) if isinstance(calls, list | tuple) else snapshot_calls(calls)
+
+
 def call(
     self: Either, peer: Target, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> "Operation[memoryview]":
@@ -65,28 +71,28 @@ def step(
     self: Either, calls: Calls, **options: Unpack[CallOptions]
 ) -> "Operation[list[memoryview | CallError]]":
     """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
-    return _start(self._native.step, options, list(calls))
+    return _start(self._native.step, options, _listed(calls))
 
 
 def arrivals(
     self: Either, calls: Calls, **options: Unpack[CallOptions]
 ) -> "Source[tuple[int, memoryview | CallError]]":
     """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
-    return _start(self._native.arrivals, options, list(calls))
+    return _start(self._native.arrivals, options, snapshot_calls(calls))
 
 
 def quorum(
     self: Either, calls: Calls, needed: int, **options: Unpack[CallOptions]
 ) -> "Operation[dict[int, memoryview]]":
     """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
-    return _start(self._native.quorum, options, list(calls), needed)
+    return _start(self._native.quorum, options, _listed(calls), needed)
 
 
 def step_into(
     self: Either, calls: Iterable[tuple[Peer, Method, Message, Buffers]], **options: Unpack[CallOptions]
 ) -> "Operation[list[int | CallError]]":
     """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
-    return _start(self._native.step_into, options, list(calls))
+    return _start(self._native.step_into, options, _listed(calls))
 
 
 def send(

@@ -1,22 +1,50 @@
-"""A coroutine that ends before its first step runs none of its body. This returns its `Lent` messages all the same."""
+"""Takes charge of a coroutine's messages when the coroutine is made, since its body may run much later, or never.
+
+The caller may reuse its buffers meanwhile, so the coroutine gets snapshots. A `Lent` message is returned either way.
+"""
 
 import functools
-from collections.abc import Coroutine, Generator
+import inspect
+from collections.abc import Callable, Coroutine, Generator, Iterable
 from types import MethodType
 from typing import Any, TypeVar
 
-from ._native import Lent, lent_in, return_unsent
+from ._native import Copies, Lent, lent_in, return_unsent, snapshot
 
 T = TypeVar("T")
 
 
-class ReturningLent(functools.partial[Coroutine[Any, Any, T]]):
+def snapshot_calls(calls: Iterable[T]) -> list[T]:
+    """A step's calls, each with its request as it was when the iterable gave it."""
+    return list(map(Copies().of_call, calls))
+
+
+# By the name of the parameter that has a method's messages.
+_SNAPSHOTS: dict[str, Callable[[Any], Any]] = {
+    "request": snapshot,
+    "message": snapshot,
+    "calls": snapshot_calls,
+}
+
+
+class TakingMessages(functools.partial[Coroutine[Any, Any, T]]):
     """Wraps a method. It is a `partial`, so that `inspect` still takes it for a coroutine function."""
 
     def __get__(self, instance: object, owner: object = None) -> Any:
         return self if instance is None else MethodType(self, instance)
 
-    def __call__(self, /, *arguments: Any, **keywords: Any) -> Coroutine[Any, Any, T]:
+    @functools.cached_property
+    def _parameters(self) -> list[tuple[int, str]]:
+        names = inspect.signature(self.func).parameters
+        return [(position, name) for position, name in enumerate(names) if name in _SNAPSHOTS]
+
+    def __call__(self, /, *given: Any, **keywords: Any) -> Coroutine[Any, Any, T]:
+        arguments = list(given)
+        for position, name in self._parameters:
+            if position < len(arguments):
+                arguments[position] = _SNAPSHOTS[name](arguments[position])
+            elif name in keywords:
+                keywords[name] = _SNAPSHOTS[name](keywords[name])
         lent = lent_in((*arguments, *keywords.values()))
         if not lent:
             return self.func(*arguments, **keywords)

@@ -12,6 +12,7 @@ from .errors import CallError
 __all__ = [
     "CacheClient",
     "Choice",
+    "Copies",
     "Endpoint",
     "Inbox",
     "Lent",
@@ -40,6 +41,7 @@ __all__ = [
     "release_returned_buffer",
     "return_unsent",
     "run_command",
+    "snapshot",
     "this_process",
 ]
 
@@ -65,6 +67,7 @@ def next_log_line() -> tuple[int, str]: ...
 def prepare_for_exit() -> None: ...
 def release_returned_buffer() -> None: ...
 def return_unsent(arguments: object, was_tried: bool) -> None: ...
+def snapshot(message: Message | None) -> Message | None: ...
 def this_process() -> tuple[int, int]: ...
 
 @final
@@ -132,10 +135,15 @@ class Pages:
         """The length of these pages together."""
 
 @final
-class Lent:
-    """A message whose memory is wanted back: `on_return` is called, on any thread, once nothing reads it any more."""
+class Copies:
+    def __new__(cls) -> Self: ...
+    def of_call(self, call: _T) -> _T: ...
 
-    def __new__(cls, message: Buffers, on_return: Callable[[], object]) -> Self: ...
+@final
+class Lent:
+    """A message that is read in place. `on_return` is called, on any thread, once nothing reads it any more."""
+
+    def __new__(cls, message: Buffers, on_return: Callable[[], object] | None = None) -> Self: ...
 
 @final
 class MemoryStore:
@@ -144,7 +152,7 @@ class MemoryStore:
     def __new__(cls, limit_bytes: int) -> Self:
         """A push that would take it over `limit_bytes` is refused."""
     def insert(self, name: str, buffer: Buffer) -> None:
-        """Adds or replaces an object, with no copy. Leave the buffer alone while it is here, or is being pulled."""
+        """Adds or replaces an object, with no copy. A pull during a change to it gets one version or fails."""
     def get(self, name: str) -> memoryview | None:
         """An object, if all of it is here."""
     def remove(self, name: str) -> memoryview | None:

@@ -24,6 +24,7 @@ mod sequence;
 mod service;
 mod settings;
 mod slow_steps;
+mod snapshot;
 mod source;
 mod stream;
 mod transfer;
@@ -49,6 +50,7 @@ mod native {
         service::{Choice, Service, WithBackup},
         settings::{RoleGuard, Settings, generate_key},
         slow_steps::SlowSteps,
+        snapshot::{Copies, snapshot},
         source::Source,
         stream::Outlet,
         transfer::{MemoryStore, Share, Transfers},

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
+use crate::snapshot::snapshot;
 use crate::stream::Ending;
 use crate::{lock, message};
 
@@ -120,7 +121,9 @@ impl Responder {
 #[pymethods]
 impl Responder {
     fn respond(&self, response: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
-        let response = response.map_or(Ok("".into()), |response| Loans::of([response]).payload(response))?;
+        let response = response.map(snapshot).transpose()?;
+        let response =
+            response.map_or(Ok("".into()), |response| Loans::of([&response]).payload(&response))?;
         self.answer(|responder| responder.respond_gathered(response))
     }
 

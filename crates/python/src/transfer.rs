@@ -5,7 +5,11 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Progress, Source, Transfer, TransferError};
+use lanebreak::Bytes;
+use lanebreak_completion::COPY_BYTES;
+use lanebreak_transfer::{
+    self as transfer, EndpointExt, Folder, Progress, Source, Store, Transfer, TransferError,
+};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -16,7 +20,7 @@ use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::peer::Peer;
-use crate::{error, lock, message};
+use crate::{error, lock, message, snapshot};
 
 /// The transfers of one endpoint.
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -38,7 +42,8 @@ impl Transfers {
 
     fn push(&self, peer: Peer, name: &str, source: Bound<'_, PyAny>, resume_for: Seconds) -> Started {
         let mut loans = Loans::default();
-        let transfer = self.0.get()?.push(&peer, name, loans.message(&source)?);
+        let (bytes, may_change) = lend(&mut loans, &source)?;
+        let transfer = self.0.get()?.push(&peer, name, Source::memory(bytes, may_change));
         Ok(follow(loans, transfer, resume_for, |()| (), nothing))
     }
 
@@ -73,6 +78,15 @@ impl Transfers {
         let wrap: Convert<transfer::Share> = |py, share| Share(ThisProcess::new(share)).into_py_any(py);
         Ok(follow(Loans::default(), transfer, resume_for, |share| share, wrap))
     }
+}
+
+/// A buffer's memory, and whether that may change. A short buffer is copied.
+fn lend(loans: &mut Loans, buffer: &Bound<'_, PyAny>) -> PyResult<(Bytes, bool)> {
+    // First, since Ctrl-C may interrupt this, and nothing would then wait for the loan's end.
+    let may_change = snapshot::may_change(buffer)?;
+    let bytes = loans.message(buffer)?;
+    let may_change = may_change && bytes.len() > COPY_BYTES;
+    Ok((bytes, may_change))
 }
 
 /// A pulled folder, which its endpoint serves for as long as other hosts need it.
@@ -205,19 +219,36 @@ impl MemoryStore {
         Self(ThisProcess::new(transfer::MemoryStore::new(limit_bytes)))
     }
 
-    /// Adds or replaces an object, with no copy. Leave the buffer alone while it is here, or is being pulled.
+    /// Adds or replaces an object, with no copy. A pull during a change to it gets one version or fails.
     fn insert(&self, name: &str, buffer: Bound<'_, PyAny>) -> PyResult<()> {
-        self.0.get()?.insert(name, Loans::default().message(&buffer)?);
+        let (bytes, may_change) = lend(&mut Loans::default(), &buffer)?;
+        self.0.get()?.insert_memory(name, bytes, may_change);
         Ok(())
     }
 
     /// An object, if all of it is here.
     fn get(&self, py: Python<'_>, name: &str) -> PyResult<Option<Py<PyAny>>> {
-        self.0.get()?.get(name).map(|object| message::view(py, object)).transpose()
+        self.view(py, name, transfer::MemoryStore::get)
     }
 
     /// Takes an object away, and so makes room for others.
     fn remove(&self, py: Python<'_>, name: &str) -> PyResult<Option<Py<PyAny>>> {
-        self.0.get()?.remove(name).map(|object| message::view(py, object)).transpose()
+        self.view(py, name, transfer::MemoryStore::remove)
+    }
+}
+
+impl MemoryStore {
+    fn view(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        find: fn(&transfer::MemoryStore, &str) -> Option<Bytes>,
+    ) -> PyResult<Option<Py<PyAny>>> {
+        let store = self.0.get()?;
+        // Only `insert` adds an object that may change, and the GIL keeps that from coming between these two lines.
+        let may_change = store.source(name).is_ok_and(|source| source.may_change_unseen());
+        find(store, name)
+            .map(|object| message::view_of(&message::exporter(py, object, may_change)?))
+            .transpose()
     }
 }

@@ -96,7 +96,7 @@ def test_cancelling_does_not_wait_for_a_peer_that_is_frozen(peer, one_way):
         await endpoint.call(peer.address, "echo")
         peer.send_signal(signal.SIGSTOP)
         request, into = bytearray(4_000_000), bytearray(4_000_000)
-        arguments = peer.address, "echo", request
+        arguments = peer.address, "echo", lanebreak.Lent(request)
         task = asyncio.create_task(
             endpoint.send(*arguments) if one_way else endpoint.call_into(*arguments, into)
         )

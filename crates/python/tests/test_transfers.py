@@ -47,7 +47,10 @@ def test_a_second_store_is_refused_and_the_first_stays(client, store, tmp_path):
     store.insert("weights", b"kept")
     with lanebreak.Endpoint("127.0.0.1:0") as server:
         server.serve_memory(store)
-        for second in [lambda: server.serve_folder(tmp_path), lambda: server.serve_memory(lanebreak.MemoryStore(9))]:
+        for second in [
+            lambda: server.serve_folder(tmp_path),
+            lambda: server.serve_memory(lanebreak.MemoryStore(9)),
+        ]:
             with pytest.raises(errors.SetupError, match="already"):
                 second()
         assert client.pull(server.address, "weights") == b"kept"

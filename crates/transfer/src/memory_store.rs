@@ -43,8 +43,13 @@ struct Stored {
 }
 
 impl Stored {
-    fn new(Reservation { stored, resident, bookkeeping }: Reservation, object: Bytes) -> Self {
-        let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
+    fn new(
+        Reservation { stored, resident, bookkeeping }: Reservation,
+        object: Bytes,
+        may_change: bool,
+    ) -> Self {
+        let bytes = Bytes::from_owner(Resident { object: object.clone(), _charge: resident });
+        let source = Source::memory(bytes, may_change);
         Self { object, source, _charges: [stored, bookkeeping] }
     }
 
@@ -70,8 +75,13 @@ impl MemoryStore {
 
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
-        let object = object.into();
-        let new = Stored::new(self.reserve(name, object.len() as u64), object);
+        self.insert_memory(name, object.into(), false);
+    }
+
+    /// For bindings: like [`insert`](Self::insert), in the terms of [`Source::memory`].
+    #[doc(hidden)]
+    pub fn insert_memory(&self, name: &str, object: Bytes, may_change: bool) {
+        let new = Stored::new(self.reserve(name, object.len() as u64), object, may_change);
         // It is dropped outside the lock, since freeing a large one takes a while.
         let _old = lock(&self.0.objects).insert(name.into(), new);
     }
@@ -218,7 +228,7 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for Memory
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        let new = Stored::new(self.reservation, Bytes::from_owner(self.memory));
+        let new = Stored::new(self.reservation, Bytes::from_owner(self.memory), false);
         // Whichever object is left over is dropped outside every lock.
         let (version, mut object) = (new.version(), Some(new));
         publish(|| self.store.swap(&self.name, &mut object, self.replaces).map(|()| version))
