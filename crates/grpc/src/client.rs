@@ -73,6 +73,7 @@ impl Channel {
         let mut response = Response::new(ResponseBody { responses, blame });
         (*response.status_mut(), *response.headers_mut()) =
             wire::decode_response_head(head).map_err(status::unknown)?;
+        status::conclude_as_told(&response.body().responses.operation, response.headers());
         Ok(response)
     }
 }

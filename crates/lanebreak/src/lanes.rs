@@ -63,6 +63,7 @@ impl Lanes {
             receipts: Default::default(),
             accounting,
             slow_steps: SlowSteps::default(),
+            operations: Arc::default(),
             key_reloads: OnceLock::new(),
             process: Process::current(),
         });

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | Keep state with an endpoint | [`Endpoint::extension`] |
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
+//! | Count its work once, and its calls apart | [`Operation`], [`Endpoint::for_inner_calls`] and [`Handler::for_inner_calls`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
 //! | Answer while a runtime is blocked | [`Request::respond_at`] and [`Relief`] |
@@ -35,12 +36,14 @@ use crate::found::KeptRole;
 pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::key_paths::{is_key_file, leads_to_key_file};
 pub use crate::memory::{Block, BufferPool, Pooled};
+use crate::operations::Kind;
+pub use crate::operations::{Conclusion, Operation};
 pub use crate::paths::lasting_path;
 pub use crate::paths::read_afresh;
 use crate::roles::Way;
 pub use crate::serve::{Relief, Waiting};
 pub use crate::slow_steps::Stopwatch;
-use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Peer, Request, ToPeer};
+use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Method, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
 pub const MAX_URGENT_BYTES: usize = 1 << 10;
@@ -75,9 +78,27 @@ impl Endpoint {
     /// The same endpoint, with calls that only a handler [for streams](Handler::for_streams) takes.
     #[must_use]
     pub fn for_streams(&self) -> Self {
-        let mut endpoint = self.clone();
+        let mut endpoint = self.for_inner_calls();
         endpoint.is_for_streams = true;
         endpoint
+    }
+
+    /// The same endpoint, with calls that the metrics keep apart from the application's own.
+    #[must_use]
+    pub fn for_inner_calls(&self) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.is_inner = true;
+        endpoint
+    }
+
+    /// For the metrics: this endpoint opens a stream now.
+    pub fn begin_stream(&self, method: Method) -> Operation {
+        self.lanes().operations.begin(Kind::Stream, Some(method))
+    }
+
+    /// For the metrics: this endpoint starts or resumes a transfer now.
+    pub fn begin_transfer(&self) -> Operation {
+        self.lanes().operations.begin(Kind::Transfer, None)
     }
 
     /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
@@ -176,6 +197,13 @@ impl Handler {
         self
     }
 
+    /// The same handler, whose requests the metrics take for [inner calls](Endpoint::for_inner_calls).
+    #[must_use]
+    pub fn for_inner_calls(mut self) -> Self {
+        self.takes_inner_calls = true;
+        self
+    }
+
     /// Gives `answer` the calls of at most [`MAX_URGENT_BYTES`] whose body `is_urgent`. Those are never refused for want of
     /// memory or of a place in the queue, so `answer` must keep nothing. It runs [inline](Self::inline).
     ///
@@ -223,6 +251,14 @@ impl Request {
         F: FnOnce() -> Option<Bytes> + Send + 'static,
     {
         self.return_path.as_ref().and_then(|path| path.respond_at(self.clock.time(due), respond))
+    }
+
+    /// For the metrics: this call of [`Endpoint::for_streams`] opens a stream.
+    pub fn begin_stream(&self) -> Operation {
+        let partition = self.return_path.as_ref().and_then(|path| path.1.upgrade());
+        partition
+            .map(|it| it.lanes().operations.begin(Kind::ServedStream, Some(self.method())))
+            .unwrap_or_default()
     }
 
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,

@@ -3,6 +3,9 @@
 //!
 //! Each partition has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and
 //! no instruction that other cores must wait for.
+//!
+//! An inner call may wait on purpose, so it is left out of the latencies by size. A stream's is left out of those by method too,
+//! since it bears the application's method. [`crate::operations`] measures whole streams and transfers.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -14,7 +17,8 @@ use rustc_hash::FxHashMap;
 
 use crate::Bytes;
 use crate::clock::Clock;
-use crate::metadata::true_method;
+use crate::metadata::{STREAM_ENVELOPE, true_method};
+use crate::serve::Routes;
 use crate::slot::Ending;
 
 /// A call's size is that of its longer message. These are the limits of each class, and its label.
@@ -24,9 +28,13 @@ pub(crate) const SIZES: [(usize, &str); 5] =
 pub(crate) const BUCKETS: usize = 21;
 const FIRST_LIMIT_NS: u64 = 4_000;
 /// Further methods of one partition are counted together.
-const MAX_METHODS: usize = 64;
+pub(crate) const MAX_METHODS: usize = 64;
 /// So are those that have no name and a higher number, which is most likely a hash or a ticket.
 const MAX_NUMBERED_METHOD: u64 = 1_023;
+
+pub(crate) fn has_own_label(method: Method) -> bool {
+    method.0 <= MAX_NUMBERED_METHOD || method.name().is_some()
+}
 
 pub(crate) fn bucket_limit(bucket: usize) -> Option<Duration> {
     (bucket < BUCKETS - 1).then(|| Duration::from_nanos(FIRST_LIMIT_NS << bucket))
@@ -62,7 +70,7 @@ impl ByMethod {
     }
 
     fn of(&self, method: Method) -> &[Histogram; 2] {
-        if method.0 > MAX_NUMBERED_METHOD && method.name().is_none() {
+        if !has_own_label(method) {
             return &self.others;
         }
         let mut known = self.known.iter().map(|place| place.get_or_init(|| (method, Box::default())));
@@ -119,6 +127,7 @@ pub(crate) struct Begun {
     at: Time,
     method: Method,
     bytes: usize,
+    is_inner: bool,
 }
 
 impl Meter {
@@ -128,8 +137,10 @@ impl Meter {
 
     #[inline]
     pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
-        if self.latencies.wanted.load(Relaxed) {
-            self.calls.insert(ending.slot().key(), Begun::call(call));
+        if self.latencies.wanted.load(Relaxed)
+            && let Some(begun) = Begun::call(call)
+        {
+            self.calls.insert(ending.slot().key(), begun);
         }
     }
 
@@ -148,11 +159,11 @@ impl Meter {
     }
 
     #[inline]
-    pub fn request_began(&mut self, request: &Request) {
-        if self.latencies.wanted.load(Relaxed) {
+    pub fn request_began(&mut self, request: &Request, routes: &Routes) {
+        if self.latencies.wanted.load(Relaxed) && request.method != STREAM_ENVELOPE {
             let method = true_method(request.method, std::slice::from_ref(&request.body));
-            self.requests
-                .insert(request.id, Begun { at: self.clock.now(), method, bytes: request.body.len() });
+            let (bytes, is_inner) = (request.body.len(), routes.takes_inner_calls(method));
+            self.requests.insert(request.id, Begun { at: self.clock.now(), method, bytes, is_inner });
         }
     }
 
@@ -168,17 +179,26 @@ impl Meter {
 }
 
 impl Begun {
-    pub fn call(call: &NewCall) -> Self {
+    pub fn call(call: &NewCall) -> Option<Self> {
         let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
-        Self { at: call.issued, method: true_method(call.method, call.body.pieces()), bytes }
+        let method = true_method(call.method, call.body.pieces());
+        (call.method != STREAM_ENVELOPE).then_some(Self {
+            at: call.issued,
+            method,
+            bytes,
+            is_inner: call.inner,
+        })
     }
 
     fn count(self, durations: &Durations, now: Time, response_bytes: Option<usize>) {
         let bytes = self.bytes.max(response_bytes.unwrap_or(0));
         let size = SIZES.iter().filter(|&&(limit, _)| bytes > limit).count();
-        let histograms = [&durations.by_size[size], durations.by_method.of(self.method)]
+        let histograms = (!self.is_inner)
+            .then(|| &durations.by_size[size])
+            .into_iter()
+            .chain([durations.by_method.of(self.method)])
             .map(|pair| &pair[usize::from(response_bytes.is_some())]);
-        for (cell, more) in histograms.into_iter().flat_map(|histogram| histogram.additions(now - self.at)) {
+        for (cell, more) in histograms.flat_map(|histogram| histogram.additions(now - self.at)) {
             cell.store(cell.load(Relaxed).wrapping_add(more), Relaxed);
         }
     }

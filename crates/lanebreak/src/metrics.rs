@@ -15,8 +15,9 @@ use crate::meter::{BUCKETS, Durations, Histogram, Latencies, SIZES, bucket_limit
 use crate::{Method, Stats};
 
 /// Counters whose names begin alike become one metric: the beginning, then the metric's name, label and help.
-const FAMILIES: [(&str, &str, &str, &str); 2] = [
+const FAMILIES: [(&str, &str, &str, &str); 3] = [
     ("calls_", "calls", "outcome", "Calls that have ended, by what is known of them."),
+    ("inner_calls_", "inner_calls", "outcome", "The same for the calls that move streams and transfers."),
     ("dropped_", "dropped_packets", "cause", "Packets that this host threw away, by cause."),
 ];
 
@@ -95,7 +96,7 @@ fn encode_by<'a>(
     Ok(())
 }
 
-fn label_of(method: Option<Method>) -> String {
+pub(crate) fn label_of(method: Option<Method>) -> String {
     let Some(method) = method else { return "other".into() };
     method.name().map_or_else(|| method.to_string(), String::from)
 }
@@ -178,6 +179,7 @@ impl Collector for Metrics {
         self.encode_latencies(&mut encoder, calls, |latencies| &latencies.calls)?;
         self.encode_latencies(&mut encoder, handlers, |latencies| &latencies.handlers)?;
         self.encode_steps(&mut encoder)?;
+        self.0.operations.encode(&mut encoder)?;
         let stats = self.0.stats();
         encode_counters(&mut encoder, &stats)?;
         encode_keys(&mut encoder, &self.0)?;

@@ -35,6 +35,7 @@ impl Node {
             movable: false,
             doubts_backup: false,
             urgent: false,
+            inner: false,
             into: None,
         };
         self.0.call(Time(0), call, ());

@@ -127,7 +127,7 @@ def test_a_removed_keys_long_call_that_waits_for_a_thread_never_starts(keys):
         writer.send(server.address, "hold", b"")
         try:
             pool.submit(reader.long_call, server.address, "note", b"")
-            eventually(lambda: 'lanebreak_calls_total{outcome="ok"} 0' not in reader.metrics())
+            eventually(lambda: 'lanebreak_inner_calls_total{outcome="ok"} 0' not in reader.metrics())
             server.set_keys(keys["writer"])
             for _ in range(70):  # A host that stands still holds up these steps as it does the server.
                 time.sleep(0.01)

@@ -17,7 +17,7 @@ from lanebreak import errors
 def opened(client, pool, address, **terms):
     """A long call that its server has taken."""
     call = pool.submit(client.long_call, address, "note", **terms)
-    eventually(lambda: 'lanebreak_calls_total{outcome="ok"} 0' not in client.metrics())
+    eventually(lambda: 'lanebreak_inner_calls_total{outcome="ok"} 0' not in client.metrics())
     return call
 
 

@@ -16,6 +16,8 @@ mod lateness;
 mod links;
 #[path = "streams/memory.rs"]
 mod memory;
+#[path = "streams/metrics.rs"]
+mod metrics;
 #[path = "streams/overloads.rs"]
 mod overloads;
 #[path = "streams/refusals.rs"]

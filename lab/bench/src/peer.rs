@@ -73,6 +73,7 @@ impl Peer {
             movable: false,
             doubts_backup: false,
             urgent: false,
+            inner: false,
             into: None,
         };
         self.express.call(now, call, (request.clone(), due));

@@ -9,6 +9,7 @@ mod draining;
 mod isolation;
 mod memory;
 mod metadata;
+mod metrics;
 mod outcomes;
 mod raw;
 mod retries;

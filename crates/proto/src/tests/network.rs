@@ -210,6 +210,7 @@ impl Network {
             movable: false,
             doubts_backup: false,
             urgent: false,
+            inner: false,
             into: None,
         }
     }

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
+use lanebreak::layers::{Conclusion, Operation};
 use lanebreak::{CallError, Failure, Fault, HandlerError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::relief::Turn;
 use super::{NotStarted, Presence};
+use crate::ends::conclusion_of;
 use crate::pipe::Pipe;
 use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
@@ -31,6 +33,8 @@ pub struct Run {
     pub client: Presence,
     /// A handler counts as a stream in progress for as long as it runs.
     pub place: Arc<OwnedSemaphorePermit>,
+    /// It counts as cancelled unless the handler's result ends the responses.
+    pub operation: Operation,
 }
 
 impl Run {
@@ -45,6 +49,7 @@ impl Run {
                 return;
             }
             if self.client.is_lost() {
+                self.operation.conclude(Conclusion::NotExecuted);
                 // The stream needs an end, since its client could yet return, or show another key.
                 return self.responses.write(Chunk::failing(Failure::NotExecuted(NO_PLACE)));
             }
@@ -61,7 +66,7 @@ impl Run {
     }
 
     async fn complete(self) {
-        let Self { handler, responses, mut last, place, .. } = self;
+        let Self { handler, responses, mut last, place, operation, .. } = self;
         // An error's text is the application's code too.
         let mut handler = AssertUnwindSafe(handler.map_err(failure_of)).catch_unwind();
         let (result, Chunk { pieces, end }) = tokio::select! {
@@ -81,7 +86,11 @@ impl Run {
             Err(_) => failed(Fault::Panicked),
         };
         drop(place);
+        let was_broken_off = responses.end().is_some();
         responses.add(pieces, Some(end));
+        // The pipe may have made a failure of this end.
+        let delivered = responses.end().filter(|_| !was_broken_off);
+        operation.conclude(delivered.map_or(Conclusion::Cancelled, |(end, _)| conclusion_of(&end)));
     }
 }
 

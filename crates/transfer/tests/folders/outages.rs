@@ -115,7 +115,7 @@ fn a_server_with_a_policy_may_be_given_its_store_a_moment_after_it_is_bound() {
     let server = builder().keys(keys).allow("trainer", ["transfer.push"]).bind("127.0.0.1:0").unwrap();
     let client = Host::client();
     let push = client.endpoint.push(server.address(), "weights", "new");
-    eventually("a call is refused", || client.endpoint.stats().counters.calls_not_executed > 0);
+    eventually("a call is refused", || client.endpoint.stats().counters.inner_calls_not_executed > 0);
     server.replace_store(lanebreak_transfer::MemoryStore::new(1 << 20));
     finish(push).unwrap();
 }

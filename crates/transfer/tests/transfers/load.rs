@@ -18,7 +18,7 @@ fn more_transfers_than_the_link_can_carry_in_two_seconds_all_finish() {
         push.wait().unwrap();
         assert!(store.get(&nth.to_string()).unwrap() == object(MB / 2, nth as u64));
     }
-    assert!(client.stats().counters.calls_not_executed > 0, "there was no overload");
+    assert!(client.stats().counters.inner_calls_not_executed > 0, "there was no overload");
 }
 
 #[test]
@@ -205,4 +205,24 @@ fn a_push_waits_for_a_store_that_is_busy_at_any_one_of_its_steps() {
             break;
         }
     }
+}
+
+#[test]
+fn the_metrics_count_each_transfer_once_and_its_calls_apart() {
+    let (server, client) = (serve(store()), bind(builder()));
+    let pages = [client.metrics(), server.metrics()];
+    client.push(server.address(), "object", object(20 * MB, 1)).wait().unwrap();
+    client.pull(server.address(), "absent").wait().unwrap_err();
+    let [client, server] = pages.map(|page| page.to_string());
+    for (metric, outcome, count) in
+        [("transfers", "ok", 1), ("transfers", "failed", 1), ("calls", "ok", 0), ("calls", "executed", 0)]
+    {
+        assert!(
+            client.contains(&format!("lanebreak_{metric}_total{{outcome=\"{outcome}\"}} {count}\n")),
+            "{client}"
+        );
+    }
+    assert!(!client.contains("lanebreak_call_duration_seconds_count"), "{client}");
+    assert!(!server.contains("lanebreak_handler_duration_seconds_count"), "{server}");
+    assert!(server.contains("lanebreak_method_handler_duration_seconds_count"), "{server}");
 }

@@ -104,7 +104,10 @@ fn promtool_accepts_the_metrics_of_a_server_and_of_a_caller() {
     connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     connection.read_to_string(&mut response).unwrap();
     let served = response.split_once("\r\n\r\n").unwrap().1;
-    assert_says(served, r#"lanebreak_handler_duration_seconds_bucket{size="1MiB",result="ok",le="+Inf"}"#);
+    assert_says(
+        served,
+        r#"lanebreak_method_handler_duration_seconds_bucket{method="lanebreak.transfer",result="ok",le="+Inf"}"#,
+    );
     let pages = [served.into(), metrics.to_string()];
     let guide = fs::read_to_string(repository().join("docs/deploying.md")).unwrap();
     for name in guide.split('`').filter(|word| word.starts_with("lanebreak_")) {

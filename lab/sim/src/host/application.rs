@@ -102,6 +102,7 @@ impl Application {
                 movable: false,
                 doubts_backup: false,
                 urgent: false,
+                inner: false,
                 into: None,
             };
             if script.checks_deadlines {
