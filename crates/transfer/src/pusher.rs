@@ -7,19 +7,24 @@ use std::cell::Cell;
 
 use lanebreak::Request;
 
+use crate::rights::mode::SourceMode;
 use crate::service::PULL;
 
-thread_local!(static OPENING: Cell<Pusher> = const { Cell::new(Pusher(None)) });
+thread_local!(static OPENING: Cell<Pusher> = const { Cell::new(Pusher { role: None, mode: SourceMode::OF_MEMORY }) });
 
-/// A hash of its role, unless that may pull.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Pusher(Option<u32>);
+pub(crate) struct Pusher {
+    /// A hash of its role, unless that may pull.
+    role: Option<u32>,
+    /// Of the file that it sends.
+    pub mode: SourceMode,
+}
 
 impl Pusher {
-    pub fn of(request: &Request) -> Self {
+    pub fn of(request: &Request, mode: SourceMode) -> Self {
         let hash =
             || (xxhash_rust::xxh3::xxh3_64(request.role().unwrap_or_default().as_bytes()) >> 40) as u32;
-        Self((!request.access().allows(PULL)).then(hash))
+        Self { role: (!request.access().allows(PULL)).then(hash), mode }
     }
 
     /// That for which this thread is [opening](Self::open) a draft.
@@ -35,6 +40,6 @@ impl Pusher {
 
     /// The digits with which the random part of its [drafts' names](crate::draft_id) begins. It may read any that begin so.
     pub fn digits(self) -> String {
-        self.0.map(|hash| format!("{hash:06x}")).unwrap_or_default()
+        self.role.map(|hash| format!("{hash:06x}")).unwrap_or_default()
     }
 }

@@ -3,8 +3,8 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-use lanebreak_test_support::in_own_process;
-use rustix::fs::Mode;
+use lanebreak_test_support::{in_own_process, skip};
+use rustix::fs::{Mode, XattrFlags};
 
 use crate::*;
 
@@ -34,6 +34,13 @@ impl Scene {
     fn here(&self, name: &str) -> PathBuf {
         self.here.path().join(name)
     }
+
+    fn push(&self, name: &str) {
+        bind(builder())
+            .push(self.server.address(), name, Source::file(self.here(name)).unwrap())
+            .wait()
+            .unwrap();
+    }
 }
 
 fn mode_of(path: impl AsRef<Path>) -> u32 {
@@ -62,6 +69,62 @@ fn make_folder(path: &Path, length: usize) {
 fn assert_modes_of_folder(path: &Path) {
     assert_eq!(FILES.map(|(mode, _)| (mode, mode_of(path.join(format!("{mode:o}"))))), FILES);
     assert_eq!([".", "private", "private/file"].map(|name| mode_of(path.join(name))), [0o710, 0o700, 0o640]);
+}
+
+#[test]
+fn a_new_file_has_its_sources_mode_within_the_umask_and_no_set_id_bit() {
+    Scene::play(|scene| {
+        for (source, copy) in FILES {
+            let (name, pulled) = (format!("{source:o}"), scene.here(&format!("pulled-{source:o}")));
+            write(&scene.here(&name), 10, source);
+            scene.push(&name);
+            assert_eq!(mode_of(scene.there(&name)), copy, "pushed {name}");
+            set_mode(&scene.there(&name), source);
+            bind(builder()).pull_to_file(scene.server.address(), &name, &pulled).wait().unwrap();
+            assert_eq!(mode_of(pulled), copy, "pulled {name}");
+        }
+        bind(builder()).push(scene.server.address(), "memory", "bytes").wait().unwrap();
+        assert_eq!(mode_of(scene.there("memory")), 0o640);
+    });
+}
+
+#[test]
+fn a_private_files_draft_is_private_though_an_earlier_draft_was_not() {
+    Scene::play(|scene| {
+        write(&scene.there("file"), 20 * MB, 0o644);
+        write(&scene.here("pushed"), 20 * MB, 0o644);
+        for (source, draft) in [(0o644, 0o640), (0o600, 0o600)] {
+            [scene.there("file"), scene.here("pushed")].iter().for_each(|path| set_mode(path, source));
+            let (client, server) = (bind(builder().link_gbps(0.02)), scene.server.address());
+            let pull = client.pull_to_file(server, "file", scene.here("file"));
+            let push = client.push(server, "pushed", Source::file(scene.here("pushed")).unwrap());
+            for (mut transfer, folder) in [(pull, &scene.here), (push, &scene.served)] {
+                eventually("it moves", || transfer.progress().done_bytes > 0);
+                let modes = Vec::from_iter(drafts_in(folder.path()).iter().map(mode_of));
+                transfer.cancel();
+                transfer.wait().unwrap_err();
+                assert_eq!(modes, [draft]);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_group_gains_nothing_from_the_mask_of_the_sources_acl() {
+    Scene::play(|scene| {
+        // The owner reads and writes, the user 0 reads, and the group and others have nothing. The mode shows 0640.
+        let entries = [(0x01_u16, 6_u16), (0x02, 4), (0x04, 0), (0x10, 4), (0x20, 0)];
+        let entries =
+            entries.map(|(tag, rights)| [tag.to_le_bytes(), rights.to_le_bytes(), [0; 2], [0; 2]].concat());
+        let (path, acl) = (scene.here("file"), [2_u32.to_le_bytes().into(), entries.concat()].concat());
+        write(&path, 10, 0o600);
+        match rustix::fs::setxattr(&path, "system.posix_acl_access", &acl, XattrFlags::empty()) {
+            Err(rustix::io::Errno::OPNOTSUPP) => return skip("this file system has no ACLs"),
+            result => result.unwrap(),
+        }
+        scene.push("file");
+        assert_eq!([path, scene.there("file")].map(mode_of), [0o640, 0o600]);
+    });
 }
 
 #[test]
