@@ -11,6 +11,7 @@ from ._buffers import Buffer, Buffers, Message
 from ._cache import Cache
 from ._calls import CallOptions
 from ._common import Method, Peer, Target
+from ._folders import folder_id, folder_id_async
 from ._native import (
     Choice,
     Lent,
@@ -65,6 +66,8 @@ __all__ = [
     "WithBackup",
     "__version__",
     "errors",
+    "folder_id",
+    "folder_id_async",
     "generate_key",
     "long_running",
     "streaming",

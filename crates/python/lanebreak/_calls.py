@@ -10,6 +10,7 @@ from typing import Any, TypeAlias, TypedDict, TypeVar
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Peer, Target
+from ._folders import Patterns, selection
 from ._lending import snapshot_calls
 from ._native import Operation, Share, Source, return_unsent
 from ._transfer import Path, Transfer, TransferOptions
@@ -134,10 +135,19 @@ def push(
 
 
 def push_file(
-    self: Either, peer: Peer, name: str, path: Path, **options: Unpack[TransferOptions]
+    self: Either,
+    peer: Peer,
+    name: str,
+    path: Path,
+    *,
+    as_is: bool = False,
+    **options: Unpack[TransferOptions],
 ) -> Transfer[None]:
-    """Like `push`, from a file. Doing it again after a failure sends only what is missing."""
-    return Transfer(partial(self._transfers.push_file, peer, name, path), **options)
+    """Like `push`, from a file. Doing it again after a failure sends only what is missing.
+
+    A checkpoint's file that is cut short raises `IncompleteCheckpoint`, unless it is to go `as_is`.
+    """
+    return Transfer(partial(self._transfers.push_file, peer, name, path, as_is), **options)
 
 
 def pull(self: Either, peer: Peer, name: str, **options: Unpack[TransferOptions]) -> Transfer[memoryview]:
@@ -153,21 +163,55 @@ def pull_into(
 
 
 def pull_file(
-    self: Either, peer: Peer, name: str, path: Path, **options: Unpack[TransferOptions]
+    self: Either,
+    peer: Peer,
+    name: str,
+    path: Path,
+    *,
+    as_is: bool = False,
+    **options: Unpack[TransferOptions],
 ) -> Transfer[None]:
-    """Fetches an object into a file, which appears only once it is whole. Doing it again resumes."""
-    return Transfer(partial(self._transfers.pull_file, peer, name, path), **options)
+    """Fetches an object into a file, which appears only once it is whole. Doing it again resumes.
+
+    `as_is` is as for `push_file`.
+    """
+    return Transfer(partial(self._transfers.pull_file, peer, name, path, as_is), **options)
 
 
 def push_folder(
-    self: Either, peer: Peer, name: str, path: Path, **options: Unpack[TransferOptions]
+    self: Either,
+    peer: Peer,
+    name: str,
+    path: Path,
+    *,
+    version: str | None = None,
+    exclude: Patterns = (),
+    as_is: bool = False,
+    **options: Unpack[TransferOptions],
 ) -> Transfer[None]:
-    """Puts a folder into the one that `peer` serves. It appears once it is whole, and replaces nothing."""
-    return Transfer(partial(self._transfers.push_folder, peer, name, path), **options)
+    """Puts a folder into the one that `peer` serves. It appears once it is whole, and replaces nothing.
+
+    With a `version` from `folder_id`, it takes nothing else. It leaves out what `exclude` matches, as lines of a
+    `.gitignore` would. A half-saved checkpoint raises `IncompleteCheckpoint`, unless it is to go `as_is`.
+    """
+    wanted = selection(as_is, version, exclude)
+    return Transfer(partial(self._transfers.push_folder, peer, name, path, wanted), **options)
 
 
 def pull_folder(
-    self: Either, peer: Peer, name: str, path: Path, **options: Unpack[TransferOptions]
+    self: Either,
+    peer: Peer,
+    name: str,
+    path: Path,
+    *,
+    version: str | None = None,
+    exclude: Patterns = (),
+    as_is: bool = False,
+    **options: Unpack[TransferOptions],
 ) -> Transfer[Share]:
-    """Fetches a folder, which appears once it is whole. Hosts that pull the same one at once serve each other."""
-    return Transfer(partial(self._transfers.pull_folder, peer, name, path), **options)
+    """Fetches a folder, which appears once it is whole. Hosts that pull the same one at once serve each other.
+
+    `version`, `exclude` and `as_is` are as for `push_folder`.
+    """
+    wanted = selection(as_is, version, exclude)
+    return Transfer(partial(self._transfers.pull_folder, peer, name, path, wanted), **options)

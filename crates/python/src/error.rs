@@ -70,6 +70,8 @@ pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
         TransferError::NotFound { .. } => "ObjectNotFound",
         TransferError::Refused { .. } => "ObjectRefused",
         TransferError::Changed => "ObjectChanged",
+        TransferError::Incomplete { .. } => "IncompleteCheckpoint",
+        TransferError::OtherVersion { .. } => "OtherVersion",
         TransferError::Superseded => "Superseded",
         TransferError::Displaced { .. } => "Displaced",
         TransferError::Unsynced { .. } => "Unsynced",

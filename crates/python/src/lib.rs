@@ -10,6 +10,7 @@ mod command;
 mod endpoint;
 mod error;
 mod exit;
+mod folder_id;
 mod fork;
 mod inbox;
 mod loan;
@@ -39,6 +40,7 @@ mod native {
         command::run_command,
         endpoint::Endpoint,
         exit::prepare_for_exit,
+        folder_id::folder_id,
         fork::this_process,
         inbox::{Inbox, Taken},
         loan::{lent_in, release_returned_buffer, return_unsent},

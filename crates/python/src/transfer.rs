@@ -16,6 +16,7 @@ use pyo3::prelude::*;
 
 use crate::endpoint::{Convert, filled_bytes, nothing};
 use crate::exit::shielded;
+use crate::folder_id::Selection;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
@@ -47,9 +48,21 @@ impl Transfers {
         Ok(follow(loans, transfer, resume_for, |()| (), nothing))
     }
 
-    fn push_file(&self, py: Python<'_>, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
+    fn push_file(
+        &self,
+        py: Python<'_>,
+        peer: Peer,
+        name: &str,
+        path: Path,
+        as_is: bool,
+        resume_for: Seconds,
+    ) -> Started {
         let source = py.detach(|| Source::file(&path.0)).map_err(|why| error::file(why, &path.0))?;
-        Ok(follow(Loans::default(), self.0.get()?.push(&peer, name, source), resume_for, |()| (), nothing))
+        let transfer = match as_is {
+            true => self.0.get()?.push_as_is(&peer, name, source),
+            false => self.0.get()?.push(&peer, name, source),
+        };
+        Ok(follow(Loans::default(), transfer, resume_for, |()| (), nothing))
     }
 
     fn pull(&self, peer: Peer, name: &str, resume_for: Seconds) -> Started {
@@ -63,18 +76,35 @@ impl Transfers {
         Ok(follow(loans, transfer, resume_for, filled_bytes, |py, bytes| bytes.into_py_any(py)))
     }
 
-    fn pull_file(&self, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
-        let transfer = self.0.get()?.pull_to_file(&peer, name, path.0);
+    fn pull_file(&self, peer: Peer, name: &str, path: Path, as_is: bool, resume_for: Seconds) -> Started {
+        let transfer = match as_is {
+            true => self.0.get()?.pull_to_file_as_is(&peer, name, path.0),
+            false => self.0.get()?.pull_to_file(&peer, name, path.0),
+        };
         Ok(follow(Loans::default(), transfer, resume_for, |()| (), nothing))
     }
 
-    fn push_folder(&self, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
-        let transfer = self.0.get()?.push_folder(&peer, name, path.0);
+    fn push_folder(
+        &self,
+        peer: Peer,
+        name: &str,
+        path: Path,
+        selection: Selection,
+        resume_for: Seconds,
+    ) -> Started {
+        let transfer = self.0.get()?.push_folder_with(&peer, name, path.0, selection.0);
         Ok(follow(Loans::default(), transfer, resume_for, |()| (), nothing))
     }
 
-    fn pull_folder(&self, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
-        let transfer = self.0.get()?.pull_folder(&peer, name, path.0);
+    fn pull_folder(
+        &self,
+        peer: Peer,
+        name: &str,
+        path: Path,
+        selection: Selection,
+        resume_for: Seconds,
+    ) -> Started {
+        let transfer = self.0.get()?.pull_folder_with(&peer, name, path.0, selection.0);
         let wrap: Convert<transfer::Share> = |py, share| Share(ThisProcess::new(share)).into_py_any(py);
         Ok(follow(Loans::default(), transfer, resume_for, |share| share, wrap))
     }

@@ -4,9 +4,9 @@ Found as: an independent review, C12, and what remains of field-1 and files-1
 
 Kind: Wrong answers
 
-Users see: If a program saves a folder file by file, and pauses for over a second and for the whole of a copy, the copy succeeds with only some files, or with files of two saves. Hosts that pull together can also miss files that are added as their source dies, or later.
+Users see: If a program saves a folder file by file, and pauses for over a second and for the whole of a copy, the copy succeeds with only some files, or with files of two saves, unless the files contradict each other. Hosts that pull together can also miss files that are added as their source dies, or later.
 
-What to do: Save into a new folder, and rename it when it is complete.
+What to do: Save into a new folder, and rename it when it is complete. Or run `lanebreak id` after the save, and copy with `--version`.
 
 Proof: A folder whose writer is between two files looks exactly like a finished folder with those files. Only the writer knows that more is to come.
 
@@ -25,6 +25,7 @@ Hosts that pull together finish without their source, as the guide promises (Q10
 ## What was tried
 
 A copy waits until its folder has been at rest for a second, and looks again before its commit. That covers every save that goes on meanwhile.
+It also [refuses a checkpoint that contradicts itself](../../decisions/checkpoints-that-contradict-themselves.md), and with `--version` takes only the save that its writer has named.
 
 ## Why no fix is possible
 
