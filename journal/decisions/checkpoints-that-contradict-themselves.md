@@ -29,6 +29,7 @@ An independent review froze real saves at many moments. Checks of formats refuse
 | Who checks a pull? | The puller: names before it fetches, and contents in its verified draft. It needs nothing of the server, and the draft is reused | The server would refuse sooner, but an older one would check nothing. Fetching headers first has every puller ask the source for the same blocks |
 | Parsers | `serde_json`, streaming, for only the offsets and names | The `safetensors` crate wants the whole file in one slice, and knows a fixed list of types. A zip needs only its last record found |
 | Patterns | The `ignore` crate, so that the syntax is Git's. The server applies them, since an open log would fail its survey | Filtering the manifest at the puller |
+| Naming the changed file in Rust | `Transfer::changed_file` | A field in `TransferError::Changed` breaks every program that matches it |
 
 ## Trials
 

@@ -212,7 +212,12 @@ fn follow<T: Send + 'static>(
                 transfer.outage().filter(|&outage| outage < wait && transfer.has_reached_peer())
             else {
                 bar.finish_and_clear();
-                return Ok((result?, progress));
+                return match (result, transfer.changed_file()) {
+                    (Err(error @ TransferError::Changed), Some(file)) => {
+                        bail!("{file:?}: {error}, or leave it out with --exclude")
+                    }
+                    (result, _) => Ok((result?, progress)),
+                };
             };
             if outage.is_zero() {
                 bar.suspend(|| {

@@ -61,7 +61,11 @@ pub fn no_quorum(py: Python<'_>, error: &NoQuorum, methods: &[Name]) -> PyErr {
     build().map_or_else(|error: PyErr| error, PyErr::from_value)
 }
 
-pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
+pub fn transfer(py: Python<'_>, error: TransferError, changed_file: Option<String>) -> PyErr {
+    let message = match (&error, changed_file) {
+        (TransferError::Changed, Some(file)) => format!("{file:?}: {error}, or leave it out with `exclude`"),
+        _ => error.to_string(),
+    };
     let class = match error {
         TransferError::Call(error) => return call(py, &error, None),
         TransferError::Local(error) => return error.into(),
@@ -77,7 +81,7 @@ pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
         TransferError::Unsynced { .. } => "Unsynced",
         _ => "TransferError",
     };
-    exception(py, class, &error).map_or_else(|error| error, PyErr::from_value)
+    exception(py, class, &message).map_or_else(|error| error, PyErr::from_value)
 }
 
 /// The `OSError` of its kind, naming the file.

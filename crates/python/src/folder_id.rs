@@ -37,6 +37,6 @@ pub fn folder_id(path: Path, selection: Selection) -> PyResult<Operation> {
     let work =
         async { receiver.await.unwrap_or_else(|gone| Err(TransferError::Local(io::Error::other(gone)))) };
     Ok(Operation::new(Loans::default(), work, |py, id| {
-        id.map_err(|why| error::transfer(py, why))?.to_string().into_py_any(py)
+        id.map_err(|why| error::transfer(py, why, None))?.to_string().into_py_any(py)
     }))
 }

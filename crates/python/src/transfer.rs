@@ -190,9 +190,12 @@ fn follow<T: Send + 'static, U: Send + 'static>(
     let at_end = Arc::<Mutex<_>>::default();
     let running = Arc::new(Mutex::new(Running { transfer, is_cancelled: false, at_end: at_end.clone() }));
     let gauge = Watch { running: Arc::downgrade(&running), at_end };
-    let work = async move { outlast_silence(&running, resume_for.0).await.map(release) };
+    let work = async move {
+        let result = outlast_silence(&running, resume_for.0).await;
+        result.map(release).map_err(|why| (why, lock(&running).transfer.changed_file()))
+    };
     let operation = Operation::new(loans, work, move |py, result| {
-        convert(py, result.map_err(|why| error::transfer(py, why))?)
+        convert(py, result.map_err(|(why, changed_file)| error::transfer(py, why, changed_file))?)
     });
     operation.with_gauge(gauge)
 }

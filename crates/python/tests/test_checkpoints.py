@@ -123,6 +123,7 @@ def test_the_error_for_a_folder_that_never_rests_names_the_file(user):
     stop, writer = threading.Event(), threading.Thread(target=write)
     writer.start()
     try:
+        assert '"train.log"' in error_of(lambda name: user.copy("push_folder", name, "served/model"))
         assert '"train.log"' in error_of(lambda name: user.copy("pull_folder", "model", name))
         assert '"train.log"' in error_of(lambda _: user.id("served/model"))
     finally:

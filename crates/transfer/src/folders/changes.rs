@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use super::manifest::Entry;
+use super::manifest::{Entry, Manifest};
 use super::remains::Contents;
 use super::tree::{Tree, Walk};
 
@@ -18,6 +18,10 @@ impl Sighting {
         let now = tree.dated_walk().ok()?;
         first_difference((&self.0, &self.1), (&now.entries, &now.written_at))
     }
+}
+
+pub fn between(one: &Manifest, other: &Manifest) -> Option<String> {
+    first_difference((&one.entries, &one.hashes_by_entry()), (&other.entries, &other.hashes_by_entry()))
 }
 
 /// Both are in order of their paths. So where they first differ, the lesser path is the one that was written, added or removed.

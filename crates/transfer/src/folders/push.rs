@@ -56,6 +56,9 @@ impl FolderPush {
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
         let result = self.send(link);
+        if matches!(result, Err(TransferError::Changed)) {
+            *lock(&link.controls.changed_file) = link.at_disk(|_| self.folder.changed_file()).ok().flatten();
+        }
         self.last_commit.withdraw_if_cancelled(link, result)
     }
 

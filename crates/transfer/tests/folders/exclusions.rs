@@ -66,3 +66,16 @@ fn bad_patterns_are_refused() {
         assert!(FolderOptions::default().exclude([pattern]).is_err(), "{pattern:.20}");
     }
 }
+
+#[test]
+fn a_push_names_the_file_that_has_changed() {
+    let (host, other) = (Host::slow_server(), Host::server(builder()));
+    let mut push = host.push(&other, "model", "copy");
+    has_begun(&push);
+    push.cancel();
+    push.wait().unwrap_err();
+    write(host.path("model/progress"), 1);
+    push.resume();
+    assert!(matches!(push.wait(), Err(TransferError::Changed)));
+    assert_eq!(push.changed_file().unwrap(), "progress");
+}
