@@ -4,9 +4,9 @@ Found as: an independent review, C12, and what remains of field-1 and files-1
 
 Kind: Wrong answers
 
-Users see: If a program saves a folder file by file, and pauses for over a second and for the whole of a copy, the copy succeeds with only some files, or with files of two saves, unless the files contradict each other. Hosts that pull together can also miss files that are added as their source dies, or later.
+Users see: If a program saves a folder file by file, and pauses for over a second and for the whole of a copy, the copy succeeds with only some files, or with files of two saves, unless the files are [a checkpoint that is visibly incomplete](../../../docs/checkpoints.md#incomplete-checkpoints). Hosts that pull together can also miss files that are added as their source dies, or later.
 
-What to do: Save into a new folder, and rename it when it is complete. Or run `lanebreak id` after the save, and copy with `--version`.
+What to do: Save into a new folder, and rename it when it is complete. Or run `lanebreak id` after the save, and copy with [`--version`](../../../docs/checkpoints.md#exact-versions).
 
 Proof: A folder whose writer is between two files looks exactly like a finished folder with those files. Only the writer knows that more is to come.
 

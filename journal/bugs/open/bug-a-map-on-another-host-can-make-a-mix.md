@@ -6,7 +6,7 @@ Kind: Wrong answers
 
 Users see: A transfer can succeed with parts of two versions of a file, if a program on another host keeps switching the file between them through a memory map. The same goes in a sandbox that only pretends to support file leases and syncs.
 
-What to do: Write a new file and rename it, instead of changing a file that is being served. Or copy its folder with `--version`, by the ID that its writer took.
+What to do: Write a new file and rename it, instead of changing a file that is being served. Or copy its folder with [`--version`](../../../docs/checkpoints.md#exact-versions), by the ID that its writer took.
 
 Proof: Such writes change no timestamp that the sender can see. If the file switches in step with the sender's reads, every read returns what it would from an unchanging file that holds the mix.
 

@@ -6,7 +6,7 @@ Kind: Wrong answers
 
 Users see: A transfer succeeds with only the first part of a file, if another user or another host is still writing the file but has paused for five seconds.
 
-What to do: Write the file under another name, and rename it when it is complete. Or copy its folder with `--version`, by the ID that its writer took.
+What to do: Write the file under another name, and rename it when it is complete. Or copy its folder with [`--version`](../../../docs/checkpoints.md#exact-versions), by the ID that its writer took.
 
 Proof: Linux tells only a file's owner, or a process with `CAP_LEASE`, whether the file is open for writing, and knows nothing of other hosts. To anyone else, a paused file looks like a finished one.
 
