@@ -14,6 +14,8 @@ use crate::tally::Tally;
 pub struct Report {
     pub(super) span: Duration,
     pub(super) calls: u64,
+    /// Those of `calls` that succeeded.
+    pub(super) answered: u64,
     /// Each step's time, from the spawning of its task, and the calls that failed.
     pub(super) steps: Tally,
     /// Calls that succeeded, but in a step that ended more than two seconds after it was due.
@@ -49,6 +51,10 @@ impl Report {
         [self.steps.percentile_us(50), self.steps.percentile_us(99), cpu]
     }
 
+    pub(super) fn answers_per_second(&self) -> f64 {
+        self.answered as f64 / self.span.as_secs_f64()
+    }
+
     pub(super) fn is_clean(&self) -> bool {
         self.steps.errors + self.late == 0
     }
@@ -67,6 +73,7 @@ impl Sum for Report {
             Self {
                 span: sum.span.max(report.span),
                 calls: sum.calls + report.calls,
+                answered: sum.answered + report.answered,
                 steps: [sum.steps, report.steps].into_iter().sum(),
                 late: sum.late + report.late,
                 wrong: sum.wrong + report.wrong,
