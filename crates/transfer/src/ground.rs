@@ -9,12 +9,12 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use cap_std::fs::Dir;
 use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::if_any;
-use crate::locality::{FUSE, Mount, is_mounted, kind_of, mount_of};
+use crate::locality::{FUSE, Mount, is_mounted, kind_of, mount_of, open_to_look};
 use crate::root::{Root, real_path};
 use crate::source::hash_of;
 
@@ -65,13 +65,9 @@ impl Ground {
         for path in within {
             if let Some(folder) = open(path)? {
                 inner.extend(climb(&folder, &mut mounts)?);
-            } else {
-                let file =
-                    if_any(base.open_with(path, OpenOptions::new().read(true).custom_flags(libc::O_PATH)))?;
-                if let Some(file) = file.map(|file| file.into_std()).filter(|file| is_mounted(file)) {
-                    mounts.insert(mount_of(&file));
-                    inner.extend(volume_of(&file, || lasting_id(&file))?);
-                }
+            } else if let Some(file) = if_any(open_to_look(base, path))?.filter(|file| is_mounted(file)) {
+                mounts.insert(mount_of(&file));
+                inner.extend(volume_of(&file, || lasting_id(&file))?);
             }
         }
         let (folder, volume) = last.ok_or(io::ErrorKind::NotFound)?;

@@ -4,12 +4,13 @@
 //! link, `../../blobs/XX/HASH`, into a store beside `MODEL` that all models share. Only such a link is followed out of `MODEL`,
 //! and only to a file. So nothing of that store is given away but the model's own blobs.
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use cap_std::fs::{Dir, File, OpenOptions};
+use cap_std::fs::Dir;
 
-use super::tree::Tree;
+use super::tree::{Opener, Tree};
 use crate::descriptors::if_any;
 use crate::root::real_path;
 
@@ -30,12 +31,7 @@ pub fn tree_to_push(folder: Dir, path: &Path) -> io::Result<Tree> {
 }
 
 /// Opens the shared blob that `path` leads to, if it is a link to one of `model`'s blobs, and that is a link into `shared`.
-pub fn open_shared_blob(
-    model: &Dir,
-    path: &Path,
-    shared: &Dir,
-    options: &OpenOptions,
-) -> io::Result<Option<File>> {
+pub fn open_shared_blob(model: &Dir, path: &Path, shared: &Dir, open: Opener) -> io::Result<Option<File>> {
     let Some(own) = if_any(model.read_link_contents(path))?.map(|it| path.with_file_name(it)) else {
         return Ok(None);
     };
@@ -46,6 +42,6 @@ pub fn open_shared_blob(
     let Some(name) = target.to_str().and_then(|it| it.strip_prefix("../../blobs/")).filter(is_a_hash) else {
         return Ok(None);
     };
-    let blob = shared.open_with(name, options)?;
+    let blob = open(shared, name.as_ref())?;
     Ok(blob.metadata()?.is_file().then_some(blob))
 }

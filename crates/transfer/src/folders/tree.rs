@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
-use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use cap_std::fs::Dir;
 use lanebreak::layers::is_key_file;
 
 use super::exclusions::Exclusions;
@@ -23,7 +23,7 @@ use crate::file_times::unwritten_for;
 use crate::folder::unless_a_key_file;
 use crate::ground::Ground;
 use crate::lease::Keeper;
-use crate::locality::{Mount, has_only_local_locks, is_mounted, mount_of};
+use crate::locality::{Mount, has_only_local_locks, is_mounted, mount_of, open_to_look, open_to_read};
 use crate::name_cache::{refresh_name, refresh_path};
 use crate::page_cache::fresh_metadata;
 use crate::recovery::may_have_taken_its_object;
@@ -34,6 +34,9 @@ use crate::store::if_found;
 
 /// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
 pub const AT_REST_AFTER: Duration = Duration::from_secs(1);
+
+/// [`open_to_look`] or [`open_to_read`].
+pub type Opener = fn(&Dir, &Path) -> io::Result<File>;
 
 /// A folder, within another that its symbolic links cannot lead out of.
 pub struct Tree {
@@ -71,24 +74,20 @@ impl Tree {
     }
 
     pub fn open(&self, path: &str) -> io::Result<File> {
-        // Opening a named pipe would otherwise wait for a writer.
-        let file = self.open_as(path, libc::O_NONBLOCK)?;
+        let file = self.open_as(path, open_to_read)?;
         if self.served.is_some() { unless_a_key_file(file) } else { Ok(file) }
     }
 
-    fn open_as(&self, path: &str, flags: i32) -> io::Result<File> {
-        let mut options = OpenOptions::new();
-        options.read(true).custom_flags(flags);
+    fn open_as(&self, path: &str, open: Opener) -> io::Result<File> {
         patiently(|| {
             let path = self.way_to(path)?;
-            self.root.open_with(&path, &options).or_else(|error| match &self.shared_blobs {
+            open(&self.root, &path).or_else(|error| match &self.shared_blobs {
                 Some(blobs) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    open_shared_blob(&self.root, &path, blobs, &options)?.ok_or(error)
+                    open_shared_blob(&self.root, &path, blobs, open)?.ok_or(error)
                 }
                 _ => Err(error),
             })
         })
-        .map(cap_std::fs::File::into_std)
     }
 
     /// From the root.
@@ -137,7 +136,7 @@ impl Tree {
                 }
                 items => if_found(items).map_err(naming(&folder))?,
             };
-            let may_be_shared = self.open_as(&folder, libc::O_PATH).is_ok_and(|it| !has_only_local_locks(it));
+            let may_be_shared = self.open_as(&folder, open_to_look).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
                 let item = item?;
                 if self.is_excluded(&folder, &item.file_name()) {
@@ -181,7 +180,7 @@ impl Tree {
                     return Err(too_large());
                 }
             }
-            let facts = self.open_as(&folder, libc::O_PATH).and_then(|opened| {
+            let facts = self.open_as(&folder, open_to_look).and_then(|opened| {
                 mounts.entry(mount_of(&opened)).or_insert_with(|| self.path.join(&folder));
                 opened.metadata()
             });
@@ -198,7 +197,7 @@ impl Tree {
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, (written_at, modes)): (_, (_, Vec<_>)) = found.into_iter().unzip();
         let modes = Modes::new(
-            SourceMode::of(&self.open_as("", libc::O_PATH)?.metadata()?, || self.open(""))?,
+            SourceMode::of(&self.open_as("", open_to_look)?.metadata()?, || self.open(""))?,
             modes,
         );
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
@@ -230,7 +229,7 @@ impl Tree {
         path: String,
         mounts: &mut BTreeMap<Mount, PathBuf>,
     ) -> io::Result<Option<(Entry, Metadata)>> {
-        let facts = self.open_as(&path, libc::O_PATH).and_then(|file| {
+        let facts = self.open_as(&path, open_to_look).and_then(|file| {
             mounts.extend(is_mounted(&file).then(|| (mount_of(&file), self.path.join(&path))));
             fresh_metadata(&file)
         });

@@ -15,6 +15,7 @@ mod paths;
 mod patience;
 mod peers;
 mod pins;
+mod sandbox;
 mod times;
 mod versions;
 mod volumes;
