@@ -23,18 +23,23 @@ The version still orders pushes, and has the inode, time of birth, length and ti
 - If the ctime has moved by the commit, the file is read again and must have that checksum. With no checksum the push fails as `Superseded`.
 - A commit waits for the first reading, since its own link moves the ctime. Otherwise a restart at that point would fail a push that had no rival.
 - A file of up to 16 MiB is read at once, and always read again. That also finds a write through a map, and one in the same tick as the last.
+- A write through a map moves no time while its page is dirty, and in tmpfs a page stays dirty. So a longer file on ext4 or XFS is synced before its first reading, after which the next such write faults and moves its times.
+  On every other file system, and in a draft that has been reopened, it is always read again.
 
 The ctime travels in fields that bcfcbf23 ignores, so a claim still has 25 bytes, and either end may be older. For an older pusher the stored checksum supplies the ctime.
 A claim of a bcfcbf23 server names its file with samples. They are computed only to accept such a claim, and can go with the next release. Claims of 44806875 over a file are no longer accepted.
 
-## Wrong guess
+## Wrong guesses
+
+At first a long file was read again only if its ctime had moved, as Git does. That lost a write through a map, which the samples of bcfcbf23 had caught if it hit one.
+A lease could spare the second reading in tmpfs. It was not built: for the whole push it would fail a program that opens the file with `O_NONBLOCK`, as `truncate` does.
 
 The second reading first went through the page cache. A FUSE client keeps its pages while the time of writing stays, so it read the old bytes, and the patch was lost. Both readings of a shared file now bypass the cache.
 
 ## Cost
 
-- A push that replaces a file reads that file once, or twice if it is short. A small push over a huge file lasts as long as that reading.
+- A push that replaces a file reads that file twice, or once if it is long and on ext4 or XFS. A small push over a huge file lasts as long as that reading.
 - A link, a `chmod` or a `touch` fails the push if it comes before the first reading has ended, or if the server may not read the file. On bcfcbf23 a link or a `chmod` did not.
 - One thread for each long file that is being read.
 
-A write that moves no time at all is still missed in a file of over 16 MiB. That is a write through a map to a page that was dirty before the push began.
+A write that moves no time, and comes before that sync or the first reading of its page, [is still missed](../bugs/open/bug-a-mapped-write-as-a-push-begins-is-replaced.md).

@@ -4,7 +4,10 @@
 //! should fail no push. So the old file is read while the new one arrives. If its ctime has moved by the commit, it is read again,
 //! and must have the same checksum. If the ctime moves before the first reading has ended, nothing can tell, and the push fails.
 //!
-//! Both facts outlast the server: the pusher keeps the ctime beside its claim, and the checksum is stored beside the draft.
+//! A write through a memory map moves no time while its page is dirty. On a local disk a sync makes the next such write fault, and
+//! so move the times. Everywhere else, and after a draft has been reopened, the file is read again whatever its ctime.
+//!
+//! The ctime and the checksum outlast the server: the pusher keeps the ctime beside its claim, and the checksum is stored beside the draft.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -24,10 +27,12 @@ use crate::drafts::Drafts;
 use crate::error::Rewritten;
 use crate::file_times::wait_out_tick;
 use crate::file_version::version_of;
+use crate::locality::is_on_a_local_disk;
 use crate::message::{decode, encode};
 use crate::page_cache::fresh_metadata;
 use crate::store::again_if_gone;
 use crate::turn::TRY_EVERY;
+use crate::workload::as_a_commit;
 
 /// The name of the [`Record`] in the hidden folder.
 pub(crate) const RECORD: &str = "checksum";
@@ -94,7 +99,7 @@ pub(crate) fn since<T>(claimed: Option<Sighting>, open: impl FnOnce() -> T) -> T
 
 /// The file that a draft may replace, as it was when its push began.
 pub(crate) struct Baseline {
-    version: Version,
+    first_seen: Sighting,
     /// Set when the first reading has ended, to `None` if that has failed. The reading stops once this is dropped.
     checksum: Arc<OnceLock<Option<Checksum>>>,
     /// At this ctime the file is known to have had its first contents.
@@ -112,7 +117,7 @@ impl Baseline {
         };
         let recorded = record.filter(|record| record.ctime == ctime).map(|record| record.checksum);
         let is_short = again_if_gone(file.metadata())?.len() <= SHORT_BYTES;
-        let checksum = Arc::new(OnceLock::new());
+        let (checksum, mut checked) = (Arc::new(OnceLock::new()), None);
         if ctime != now.ctime || !is_short && recorded.is_some() {
             let _ = checksum.set(Some(recorded.ok_or(Rewritten)?));
         } else if is_short {
@@ -120,6 +125,7 @@ impl Baseline {
             let _ = checksum.set(first.or(recorded));
         } else {
             wait_out_ctime(&file)?;
+            checked = make_mapped_writes_show(&file).then_some(ctime);
             let (wanted, place) = (Arc::downgrade(&checksum), drafts.place.clone());
             std::thread::Builder::new().name("lb-old-file".into()).spawn(move || {
                 let first = patiently(|| read(&file, now, || wanted.strong_count() == 0)).unwrap_or(None);
@@ -130,15 +136,15 @@ impl Baseline {
                 wanted.upgrade().inspect(|checksum| _ = checksum.set(first));
             })?;
         }
-        let is_always_read = is_short && checksum.get().is_some_and(Option::is_some);
-        Ok(Some(Self { version: now.version, checksum, checked: (!is_always_read).then_some(ctime).into() }))
+        Ok(Some(Self { first_seen: Sighting { ctime, ..now }, checksum, checked: checked.into() }))
     }
 
     /// Fails if the file may have been rewritten. A file that has gone, or has another version, is the fence's concern.
     ///
     /// This waits for the first reading. A commit's own link moves the ctime, so the next attempt would need the checksum.
     pub fn check(&self, drafts: Drafts<'_>) -> io::Result<()> {
-        let look = || Ok::<_, io::Error>(look(drafts)?.filter(|(_, now)| now.version == self.version));
+        let look =
+            || Ok::<_, io::Error>(look(drafts)?.filter(|(_, now)| now.version == self.first_seen.version));
         while self.checksum.get().is_none() {
             if is_withdrawn() {
                 return Err(start_again());
@@ -148,7 +154,9 @@ impl Baseline {
         let Some((file, now)) = look()?.filter(|(_, now)| self.checked.get() != Some(now.ctime)) else {
             return Ok(());
         };
-        let first = self.checksum.get().copied().flatten().ok_or(Rewritten)?;
+        let Some(&Some(first)) = self.checksum.get() else {
+            return if now == self.first_seen { Ok(()) } else { Err(Rewritten.into()) };
+        };
         if again_if_gone(file.metadata())?.len() > SHORT_BYTES {
             wait_out_ctime(&file)?;
         }
@@ -179,6 +187,11 @@ fn look(drafts: Drafts<'_>) -> io::Result<Option<(File, Sighting)>> {
 /// After this, any write gives the file another ctime than it has now.
 fn wait_out_ctime(file: &File) -> io::Result<()> {
     again_if_gone(file.metadata()).map(|facts| wait_out_tick(file, facts.ctime(), facts.ctime_nsec()))
+}
+
+/// Whether the next write to `file` through any map will move its times.
+fn make_mapped_writes_show(file: &File) -> bool {
+    is_on_a_local_disk(file) && as_a_commit(|| opened_to_read(file)?.sync_data()).is_ok()
 }
 
 /// The checksum of `file` as it was `seen`. It is `None` if the file cannot be read, or has changed since.

@@ -2,10 +2,12 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
-use lanebreak_test_support::{in_own_network, in_own_process};
-use lanebreak_transfer::Transfer;
+use lanebreak_test_support::{expect_failure, in_own_network, in_own_process};
+use lanebreak_transfer::{Source, Transfer, Version};
+use memmap2::MmapMut;
 
 use crate::address::own_address;
 use crate::remote_file::RemoteFile;
@@ -16,7 +18,11 @@ const LENGTHS: [u64; 2] = [2 << 20, 40 << 20];
 const PATCH_AT: u64 = 100_000;
 
 fn with_a_file(length: u64) -> TempDir {
-    let there = TempDir::new().unwrap();
+    with_a_file_in(&std::env::temp_dir(), length)
+}
+
+fn with_a_file_in(parent: &Path, length: u64) -> TempDir {
+    let there = TempDir::new_in(parent).unwrap();
     File::create(there.path().join("a")).unwrap().set_len(length).unwrap();
     patch(there.path(), b'1');
     there
@@ -126,18 +132,77 @@ fn a_long_file_that_is_patched_as_its_push_begins_is_not_replaced() {
 }
 
 /// A page that is dirty already takes further writes without moving any time.
-#[test]
 #[allow(unsafe_code)]
+fn map_with_a_dirty_page(folder: &Path) -> MmapMut {
+    let file = File::options().read(true).write(true).open(folder.join("a")).unwrap();
+    // Otherwise any commit of the journal would write the page back.
+    file.sync_all().unwrap();
+    // SAFETY: nothing truncates the file.
+    let mut map = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    map[PATCH_AT as usize] = b'0';
+    map
+}
+
+#[test]
 fn a_short_file_that_is_patched_through_a_map_is_not_replaced() {
     in_own_process(|| {
         let there = with_a_file(LENGTHS[0]);
-        let file = File::options().read(true).write(true).open(there.path().join("a")).unwrap();
-        // SAFETY: nothing truncates the file.
-        let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
-        map[PATCH_AT as usize] = b'0';
+        let mut map = map_with_a_dirty_page(there.path());
         let draft = written(&folder(&there), "a", b"pushed");
         map[PATCH_AT as usize] = b'2';
         assert!(draft.commit().is_err() && is_patched(there.path()));
+    });
+}
+
+#[test]
+fn a_long_file_is_replaced_unless_it_is_patched_through_a_map_on_a_disk_or_in_memory() {
+    in_own_process(|| {
+        for parent in [std::env::temp_dir(), "/dev/shm".into()] {
+            for (is_reopened, is_changed) in [(false, false), (false, true), (true, false), (true, true)] {
+                let there = with_a_file_in(&parent, LENGTHS[1]);
+                let mut map = map_with_a_dirty_page(there.path());
+                let mut draft = written(&folder(&there), "a", b"pushed");
+                stored_checksum(there.path());
+                if is_reopened {
+                    drop(draft);
+                    draft = written(&folder(&there), "a", b"pushed");
+                }
+                is_changed.then(|| map[PATCH_AT as usize] = b'2');
+                let outcome = (draft.commit().is_err(), is_patched(there.path()));
+                assert_eq!(outcome, (is_changed, is_changed), "{parent:?}, reopened: {is_reopened}");
+            }
+        }
+    });
+}
+
+/// Patches its file after a push has claimed it, and just before the folder first reads it.
+struct PatchingFirst(Folder, Mutex<MmapMut>);
+
+impl Store for PatchingFirst {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        self.0.source(name)
+    }
+
+    fn version(&self, name: &str) -> std::io::Result<Option<Version>> {
+        self.0.version(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
+        self.1.lock().unwrap()[PATCH_AT as usize] = b'2';
+        self.0.draft(name, length)
+    }
+}
+
+#[test]
+fn a_file_that_is_patched_through_a_map_before_its_first_reading_is_not_replaced() {
+    in_own_process(|| {
+        // No page in tmpfs is written back, so the patch surely moves no time.
+        let there = with_a_file_in("/dev/shm".as_ref(), LENGTHS[0]);
+        let server = serve(PatchingFirst(folder(&there), map_with_a_dirty_page(there.path()).into()));
+        let _ = bind(builder()).push(server.address(), "a", "pushed").wait();
+        expect_failure("bug-a-mapped-write-as-a-push-begins-is-replaced", "is lost", || {
+            assert!(is_patched(there.path()), "the patch is lost");
+        });
     });
 }
 
