@@ -10,6 +10,7 @@ use lanebreak_transfer::{Source, Transfer, Version};
 use memmap2::MmapMut;
 
 use crate::address::own_address;
+use crate::disk::Disk;
 use crate::remote_file::RemoteFile;
 use crate::*;
 
@@ -156,8 +157,9 @@ fn a_short_file_that_is_patched_through_a_map_is_not_replaced() {
 
 #[test]
 fn a_long_file_is_replaced_unless_it_is_patched_through_a_map_on_a_disk_or_in_memory() {
-    in_own_process(|| {
-        for parent in [std::env::temp_dir(), "/dev/shm".into()] {
+    in_own_network(|| {
+        let disk = Disk::new("truncate -s 128M pool/image && mkfs.ext4 -q pool/image");
+        for parent in disk.iter().map(Disk::path).chain(["/dev/shm".into()]) {
             for (is_reopened, is_changed) in [(false, false), (false, true), (true, false), (true, true)] {
                 let there = with_a_file_in(&parent, LENGTHS[1]);
                 let mut map = map_with_a_dirty_page(there.path());
