@@ -30,13 +30,14 @@ On a file system that other hosts may share, a committed file has had one value 
 - A draft that must be emptied gets a new file. The old one is truncated only under a name that is never committed.
 - A folder's resume copies only blocks that match the manifest.
 
-A `Store` that wraps a `Folder` gets the first of these only if it gives that `folder`.
+At first a `Store` that wraps a `Folder` got the first of these only if it gave that `folder`. Now the server notices that a file's draft was opened on its thread, whatever wraps it.
+Reopening every store's draft for each push would be simpler, but a store that keeps nothing of a closed draft could then not resume a killed push.
 
 ## Test
 
 Each of these failed without the fix:
 
-- the five tests in `crates/transfer/tests/transfers/rivals/clones.rs`;
+- the six tests in `crates/transfer/tests/transfers/rivals/clones.rs`;
 - `the_copy_of_a_linked_file_gets_none_of_its_wrong_blocks`, in `crates/transfer/src/folders/draft_tests.rs`.
 
 They replace `hosts_of_a_shared_folder_that_were_cloned_with_a_draft_open_both_write_to_it`. Its clone wrote a byte that no receiver had issued, which any program that has a file open can do.

@@ -42,6 +42,23 @@ fn a_late_write_of_an_earlier_push_does_not_change_the_file_of_a_later_one() {
     });
 }
 
+/// Here the server is the clone, and the original may be committing the earlier push's file.
+#[test]
+fn a_later_push_writes_nothing_to_the_open_draft_of_an_earlier_one_though_the_store_hides_its_folder() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            // A gate's store does not give its `folder`.
+            let server = serve(Gate::opened().before(Folder::open(mounted).unwrap()));
+            let earlier = bind(builder().link_gbps(0.02)).push(server.address(), "a", object(8 * MB, 1));
+            eventually("it has written", || earlier.progress().done_bytes > 0);
+            let (original, later, mut start) = (handle_of_the_draft(here), object(8 * MB, 2), [0; 512]);
+            bind(builder()).push(server.address(), "a", later.clone()).wait().unwrap();
+            original.read_exact_at(&mut start, 0).unwrap();
+            assert!(start != later[..512], "the later push has written to it");
+        });
+    });
+}
+
 /// The resume issues the old bytes once more, as it copies them.
 #[test]
 fn a_late_write_of_a_resumes_copy_does_not_change_the_committed_file() {
