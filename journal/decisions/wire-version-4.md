@@ -22,7 +22,8 @@ Calls keep their own numbers. A **bundle** is up to 32 calls with consecutive nu
 A bundle's calls have one priority, one deadline to within 1/128 of their time, and are all declared idempotent or none is. The server is told the earliest deadline, and the caller waits until the latest.
 
 A **block** is the bytes of some of a bundle's calls: all of their requests, or the answers that were ready together. It is cut into pieces at packets' ends, so a send has no padding.
-**A block never changes, and a call is in one block of answers at most.** So `first` and `mask` name its bytes, and pieces of different tries can be mixed.
+**A block never changes, and a call is in one block of answers at most.** So pieces of different tries can be mixed.
+`first` names the block of requests, and a try's `mask` says which of them to run, which leaves out those that have been cancelled. `first` and `mask` name a block of answers.
 
 The prototype kept blocks sealed, and sent the same packets again. That cannot follow a smaller MTU or another path, the replay window drops it, and its stamp times nothing. Blocks are kept plain, which costs the same one copy.
 
@@ -37,12 +38,12 @@ From the caller
  3 CANCEL     stamp:4
  4 ACK        end:8                  the calls from first up to end have ended
  5 FETCH      stamp:4 gap            asks for the blocks that answer mask; gap applies to one with exactly that mask
- 6 INHERIT    check:8                first is the name of a lost channel
+ 6 INHERIT    channel:8 check:8      asks for a lost channel's watermark
  7 GRANT      from:4 bytes:4         credit for a page
 From the server
 16 ANSWERS    echo piece
 17 STATUS     echo gap working:4 answered:4
-18 WATERMARK  watermark:8            first is the name of the lost channel; all ones for none
+18 WATERMARK  channel:8 watermark:8  all ones for none
 19 CLOSED  20 DRAINING  21 RELAY     as in version 3
 22 GRANT      from:4 bytes:4
 23 LEASE      bytes:4 for:4          credit for pushes that have yet to be made

@@ -27,6 +27,17 @@ pub enum Read {
     Filled(Time),
 }
 
+impl Read {
+    /// The time as of which to fire timers, if the first is `due` and this pass may fire it.
+    pub(super) fn fires(self, due: Time) -> Option<Time> {
+        match self {
+            Self::Emptied(at) if at >= due => Some(at),
+            Self::Filled(at) if at >= due + MAX_TIMER_DELAY => Some(at),
+            _ => None,
+        }
+    }
+}
+
 /// Takes what a pass has for the application and for the bulk lane.
 pub trait Sink<T> {
     /// Takes an event. Returns the answer to its request, if that is known at once.
@@ -50,6 +61,22 @@ impl Default for Sends {
 }
 
 impl Sends {
+    /// Adds what `write` puts in its buffer, until it writes nothing or a pass has enough. Returns whether there may be more.
+    pub(super) fn fill(
+        &mut self,
+        mut write: impl FnMut(&mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit>,
+    ) -> bool {
+        let mut start = 0;
+        while self.transmits.len() < SENDS_PER_PASS
+            && let Some(room) = self.bytes[start..].first_chunk_mut()
+        {
+            let Some(transmit) = write(room) else { return false };
+            self.transmits.push((transmit, start));
+            start += transmit.bytes;
+        }
+        true
+    }
+
     /// Takes them out, in the order in which to send them.
     pub fn drain(&mut self) -> impl ExactSizeIterator<Item = (Transmit, &[u8])> {
         self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))
@@ -64,10 +91,8 @@ impl<T> Express<T> {
             self.longest_wait = Duration::ZERO;
         }
         self.shared.socket_wait = self.longest_wait;
-        match (read, self.poll_timeout()) {
-            (Read::Emptied(at), Some(due)) if at >= due => self.handle_timeout(at),
-            (Read::Filled(at), Some(due)) if at >= due + MAX_TIMER_DELAY => self.handle_timeout(at),
-            _ => {}
+        if let Some(at) = self.poll_timeout().and_then(|due| read.fires(due)) {
+            self.handle_timeout(at);
         }
         while let Some(event) = self.poll_event() {
             if let Some((id, answer)) = sink.event(event) {
@@ -78,14 +103,6 @@ impl<T> Express<T> {
         while let Some(order) = self.poll_handoff() {
             sink.order(order);
         }
-        let mut start = 0;
-        while sends.transmits.len() < SENDS_PER_PASS
-            && let Some(room) = sends.bytes[start..].first_chunk_mut()
-        {
-            let Some(transmit) = self.poll_transmit(now, room) else { return false };
-            sends.transmits.push((transmit, start));
-            start += transmit.bytes;
-        }
-        true
+        sends.fill(|room| self.poll_transmit(now, room))
     }
 }

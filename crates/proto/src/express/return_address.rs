@@ -48,7 +48,8 @@ impl ReturnAddress {
 
     /// Whether the session has a validated address, or gets one by a packet that has `shown` this token.
     pub fn admits(&self, id: SessionId, from: SocketAddr, shown: Token) -> bool {
-        self.is_validated() || [from, self.address].iter().any(|&it| shown == self.key.token(id.0, it))
+        self.is_validated()
+            || [from, self.address].iter().any(|&it| shown == self.key.token(id.without_route().0, it))
     }
 
     /// Takes an authentic packet, which may be a copy of an earlier one. Returns the token for its source, if that is to be
@@ -61,7 +62,7 @@ impl ReturnAddress {
     ) -> Option<Token> {
         let token = match self.proof {
             Proof::Shown { token, .. } if from == self.address => token,
-            _ => self.key.token(id.0, from),
+            _ => self.key.token(id.without_route().0, from),
         };
         match self.proof {
             Proof::Shown { newest, .. } if number <= newest => {}
@@ -70,7 +71,7 @@ impl ReturnAddress {
             }
             Proof::Shown { .. } => {}
             // The first packet has been lost, and this one has taken another path.
-            Proof::None if shown == self.key.token(id.0, self.address) => {
+            Proof::None if shown == self.key.token(id.without_route().0, self.address) => {
                 self.proof = Proof::Shown { token: shown, newest: number };
             }
             Proof::None => {}

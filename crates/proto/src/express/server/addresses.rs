@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
-use crate::express::Shared;
 use crate::express::channel::{Addressing, Channel};
 use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
 use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
 
-/// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed.
-pub(super) fn open_from_caller<'a, T>(
+/// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed. A challenge goes to `send`.
+pub(in crate::express) fn open_from_caller<'a>(
     channel: &mut Channel,
     (now, waited): (Time, Duration),
     (from, to): (SocketAddr, SocketAddr),
     (packet, bytes): (&Sealed<'_, SessionHeader>, usize),
     scratch: &'a mut [u8],
-    shared: &mut Shared<T>,
+    send: impl FnOnce(Transmit, &[u8]),
 ) -> Result<&'a [u8], Dropped> {
     let is_copy = channel.is_copy(packet);
     if is_copy && from == channel.destination() {
@@ -34,7 +33,7 @@ pub(super) fn open_from_caller<'a, T>(
     } else {
         channel.open(packet, scratch)
     }?;
-    follow_caller(channel, (now, waited), (from, to), (packet.header, bytes), shared);
+    follow_caller(channel, (now, waited), (from, to), (packet.header, bytes), send);
     match (is_copy, is_unproven) {
         (true, _) => Err(Dropped::Replayed),
         (_, true) => Err(Dropped::Stray),
@@ -43,12 +42,12 @@ pub(super) fn open_from_caller<'a, T>(
 }
 
 /// Takes the addresses of an authentic packet.
-fn follow_caller<T>(
+fn follow_caller(
     channel: &mut Channel,
     (now, waited): (Time, Duration),
     (from, to): (SocketAddr, SocketAddr),
     (header, bytes): (&SessionHeader, usize),
-    shared: &mut Shared<T>,
+    send: impl FnOnce(Transmit, &[u8]),
 ) {
     let (path, number) = Path::unpack(header.number.get());
     if channel.is_latest(number.saturating_add(1)) {
@@ -72,8 +71,6 @@ fn follow_caller<T>(
         let challenge =
             Challenge { kind: kind::CHALLENGE, session: header.session, number: header.number, sighting };
         let reply = Transmit::reply((from, to), path, header.terms);
-        shared.counters.challenges_sent += 1;
-        // A full queue loses it as the network might.
-        _ = shared.outbox.push_handshake(reply, &[&channel.secret.sign(challenge.as_bytes())]);
+        send(reply, &channel.secret.sign(challenge.as_bytes()));
     }
 }
