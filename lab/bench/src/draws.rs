@@ -1,5 +1,6 @@
 //! When calls are made, and how long they are.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::{CALL_BYTES, cores};
@@ -20,8 +21,12 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(per_second: f64, span: Duration) -> Self {
-        let next = Instant::now();
-        Self { per_second, next, end: next + span }
+        let now = Instant::now();
+        Self::during(per_second, now..now + span)
+    }
+
+    pub fn during(per_second: f64, span: Range<Instant>) -> Self {
+        Self { per_second, next: span.start, end: span.end }
     }
 
     pub fn is_over(&self) -> bool {

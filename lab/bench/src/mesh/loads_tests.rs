@@ -44,9 +44,27 @@ fn a_host_has_an_owner_for_each_core_and_its_callers_are_dealt_among_them() {
 }
 
 #[test]
+fn callers_share_a_servers_capacity_and_the_light_one_takes_no_part_in_a_burst() {
+    let plans = plans("overload --hosts 3 --burn-microseconds 20000 --light 2 --burst 8").unwrap();
+    let load = |plan: &Plan| match plan.pace {
+        Pace::Rate(rate) => Some((plan.servers.clone(), rate, plan.warm_up.share)),
+        _ => None,
+    };
+    let heavy = Some((vec![0], 25.0, 8.0));
+    assert_eq!(
+        Vec::from_iter(plans.iter().map(load)),
+        [None, heavy.clone(), heavy, Some((vec![0], 2.0, 1.0))]
+    );
+}
+
+#[test]
 fn options_that_a_load_cannot_follow_are_refused() {
     for (line, reason) in [
         ("saturated --rate 1000", "leave out --rate"),
+        ("limit --times 2", "leave out --times"),
+        ("busy --light 20", "only `overload`"),
+        ("overload --burst nan", "from 0.01 to 100"),
+        ("overload --cores 1", "two cores"),
         ("sparse --aliases 2", "needs as many peers"),
         ("sparse --step-calls 1000", "needs as many peers"),
         ("crowded --hosts 20000 --aliases 2", "too few ports"),

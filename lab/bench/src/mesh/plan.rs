@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::Question;
 use super::owner::Owner;
-use super::{Transport, Turn};
+use super::{Service, Transport, Turn};
 
 /// What one host is to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Plan {
     pub owners: Option<Vec<u16>>,
     /// This host's place among `addresses`.
     pub host: u16,
+    /// What its handlers do.
+    pub service: Service,
     /// The hosts that it calls, each as often as any other.
     pub servers: Vec<u16>,
     /// When its steps begin.
@@ -31,6 +33,8 @@ pub struct Plan {
     pub step_calls: usize,
     /// Whether every call of a step goes to another peer.
     pub is_sparse: bool,
+    /// What comes just before the measurement. Its failures count, and its times do not.
+    pub warm_up: Stage,
     /// How long it is measured.
     pub span: Duration,
     /// Whether 100 ms at twice the rate follow. Their failures count, and their times do not.
@@ -46,6 +50,17 @@ pub enum Pace {
     Rate(f64),
     /// A closed loop, with so many steps always open.
     OpenSteps(usize),
+    /// The host only serves.
+    Never,
+}
+
+/// A part of a host's schedule.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stage {
+    /// An open loop runs at this share of its rate.
+    pub share: f64,
+    /// How long it lasts.
+    pub span: Duration,
 }
 
 impl Plan {

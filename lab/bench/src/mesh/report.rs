@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::goodput::Goodput;
 use super::transport::PACKETS_SENT;
 use crate::tally::Tally;
 
@@ -14,8 +15,7 @@ use crate::tally::Tally;
 pub struct Report {
     pub(super) span: Duration,
     pub(super) calls: u64,
-    /// Those of `calls` that succeeded.
-    pub(super) answered: u64,
+    pub(super) goodput: Goodput,
     /// Each step's time, from the spawning of its task, and the calls that failed.
     pub(super) steps: Tally,
     /// Calls that succeeded, but in a step that ended more than two seconds after it was due.
@@ -33,11 +33,11 @@ impl Report {
 
     /// Its figures, unless a response was wrong.
     pub fn row(&mut self) -> anyhow::Result<String> {
-        anyhow::ensure!(self.wrong == 0, "{} responses were wrong", self.wrong);
+        self.check_answers()?;
         let [p50, p99, cpu] = self.costs_us();
         Ok(format!(
             "{:9.0} {:8} {:8} {p50:12.0} {p99:10.0} {cpu:12.1} {:13.2} {:21.2}",
-            self.calls as f64 / self.span.as_secs_f64(),
+            self.per_second(self.calls),
             self.steps.errors,
             self.late,
             self.counts.get(PACKETS_SENT).map_or(f64::NAN, |&packets| packets as f64 / self.calls as f64),
@@ -51,8 +51,17 @@ impl Report {
         [self.steps.percentile_us(50), self.steps.percentile_us(99), cpu]
     }
 
-    pub(super) fn answers_per_second(&self) -> f64 {
-        self.answered as f64 / self.span.as_secs_f64()
+    pub(super) fn check_answers(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.wrong == 0, "{} responses were wrong", self.wrong);
+        Ok(())
+    }
+
+    pub(super) fn per_second(&self, count: u64) -> f64 {
+        count as f64 / self.span.as_secs_f64()
+    }
+
+    pub(super) fn good_per_second(&self) -> f64 {
+        self.per_second(self.goodput.good)
     }
 
     pub(super) fn is_clean(&self) -> bool {
@@ -73,7 +82,7 @@ impl Sum for Report {
             Self {
                 span: sum.span.max(report.span),
                 calls: sum.calls + report.calls,
-                answered: sum.answered + report.answered,
+                goodput: sum.goodput + report.goodput,
                 steps: [sum.steps, report.steps].into_iter().sum(),
                 late: sum.late + report.late,
                 wrong: sum.wrong + report.wrong,

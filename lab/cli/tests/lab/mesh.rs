@@ -53,9 +53,37 @@ fn a_saturated_mesh_compares_calls_a_second() {
     let (_, ratios) = table.split_once("lanebreak over tcp:  calls a second ").expect(&table);
     let ratio: f64 = ratios.split(' ').next().unwrap().parse().unwrap();
     let [ours, tcps] = ["lanebreak", "tcp"].map(|contender| figures(&table, contender)[0]);
-    // All three figures are rounded.
-    assert!(
-        ((ours - 1.0) / (tcps + 1.0) - 0.01..(ours + 1.0) / (tcps - 1.0) + 0.01).contains(&ratio),
-        "{table}"
-    );
+    // The rows count calls by when they began, and the ratio by when they ended. They differ by the 32 that are open.
+    let slack = 32.0 / 0.3 + 1.0;
+    let (least, most) = ((ours - slack) / (tcps + slack), (ours + slack) / (tcps - slack).max(0.0));
+    assert!((least - 0.01..=most + 0.01).contains(&ratio), "{table}");
+}
+
+/// The server's core bounds these figures, however quick or busy the machine is.
+#[test]
+fn a_server_at_twenty_times_its_capacity_loses_calls_and_finishes_no_more_than_its_core_allows() {
+    if !has_namespaces() || std::thread::available_parallelism().unwrap().get() < 2 {
+        return;
+    }
+    let load = "overload --hosts 3 --burn-microseconds 50000 --times 20 --light 20";
+    let table = mesh(&format!("{load} --warm-up-milliseconds 0 --milliseconds 500 --transport tcp"));
+    let row = Vec::from_iter(table.lines().last().unwrap().split_whitespace());
+    let [calls, good, whole, failed, unknown] = [1, 2, 3, 4, 5].map(|at| row[at].parse::<f64>().unwrap());
+    // No more calls can have ended than the core has had time for, since the start a second before.
+    assert!(calls > 100.0 && good <= 60.0 && whole == good, "{table}");
+    assert!(failed > 0.0 && unknown == failed, "{table}");
+    let (_, light_calls) = row[8].split_once('/').expect(&table);
+    assert!(light_calls.parse::<u32>().unwrap() > 0, "{table}");
+}
+
+#[test]
+fn blocking_handlers_answer_a_burst_that_fits() {
+    if !has_namespaces() {
+        return;
+    }
+    let load = "crowded --hosts 2 --rate 600 --step-calls 2 --blocking --burst 2 --warm-up-milliseconds 100";
+    let table = mesh(&format!("{load} --milliseconds 300 --transport lanebreak"));
+    let row = Vec::from_iter(table.lines().last().unwrap().split_whitespace());
+    let [calls, failed, recovery] = [1, 4, 9].map(|at| row[at].parse::<f64>().unwrap());
+    assert!(calls > 0.0 && failed == 0.0 && recovery <= 0.3, "{table}");
 }
