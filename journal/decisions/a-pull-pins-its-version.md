@@ -23,18 +23,18 @@ Q96 was "a pull takes the new version". It is now "a pull delivers one whole ver
 | Detail | Choice |
 |---|---|
 | More files than descriptors | None of that version is pinned. Pinning some would make the outcome depend on which file goes. A process pins a quarter of its limit, and at most 4,096 |
-| When pins go | Five seconds after the last call for that version. A count of pullers would need the same timer for those that die. A puller that comes back has them taken again |
+| When pins go | Five seconds after the last call for that version. A count of pullers would need the same timer for those that die. A puller calls each second while it works at its disk, and one that comes back has them taken again |
 | Network file systems | No pins. On NFS an open file becomes `.nfsXXXX` and fails the `rm -r`, and a removal by another host ends it anyway |
 | A smaller folder after a restart | Never taken. The first trial took one that had lost a file and was no smaller in bytes. That delivers remains if the lost file is empty, or a large one was added first |
-| A save that goes on, and is then removed | The last look sees no folder, and would let half a save through. So the source's lookout, which ran only for crowds, also runs for a lone pinned pull, and remembers a write. It misses one that is removed again between two looks |
+| A save that goes on, and is then removed | The last look sees no folder, and would let half a save through. So a pinned version is watched by `inotify`, and is delivered without its folder only on the source's word. [A lookout missed writes](../bugs/fixed/bug-a-rename-hid-the-end-of-a-save.md) |
 | Another folder takes the name | The pull keeps its version, as a push does. Otherwise it would fetch all of the old version and then all of the new |
 | Pushes | Unchanged: they fail as `Changed`. The folder is the pusher's own to keep |
 
 ## What it costs
 
-- A descriptor for each file that has bytes, a sleeping thread for each pinned version, and up to 16 further manifests.
+- A descriptor for each file, a watch for each file and folder, a sleeping thread for each pinned version and each pull, and up to 16 further manifests.
 - A removed file's space is freed five seconds after its last pull, and its volume is busy until then.
-- The lookout lists a pinned folder every 200 ms during a pull, for at most a fifth of one core's time.
+- Taking the pins lists the folder once more.
 - If a file is replaced by a rename, the pull finishes the old version before it turns to the new. Earlier it turned as soon as it met that file.
 - A pull that is not pinned fails when a file is pruned. Earlier it waited ten seconds and succeeded.
 

@@ -46,14 +46,15 @@ impl Exclusions {
         Ok(Self { matcher: Some(builder.build().map_err(|error| invalid(error.to_string()))?), patterns })
     }
 
-    /// From the end of a puller's request, which earlier releases leave empty.
-    pub fn decode(encoded: &[u8]) -> Result<Self, ServerError> {
+    /// From the end of a puller's request, which earlier releases leave empty. It also gives what follows.
+    pub fn decode(encoded: &[u8]) -> Result<(Self, &[u8]), ServerError> {
         if encoded.is_empty() {
-            return Ok(Self::default());
+            return Ok((Self::default(), encoded));
         }
         // A pattern's length takes up to two bytes, and so does their count.
-        let (patterns, _) = decode(&encoded[..encoded.len().min(2 * MAX_BYTES)])?;
-        Ok(Self::new(patterns)?)
+        let start = &encoded[..encoded.len().min(2 * MAX_BYTES)];
+        let (patterns, rest) = decode(start)?;
+        Ok((Self::new(patterns)?, &encoded[start.len() - rest.len()..]))
     }
 
     pub fn patterns(&self) -> &[String] {

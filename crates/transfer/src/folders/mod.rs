@@ -36,6 +36,7 @@ mod slices;
 mod survey;
 mod throughput;
 mod tree;
+mod watch;
 mod window;
 mod wire;
 

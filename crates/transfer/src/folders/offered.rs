@@ -1,7 +1,7 @@
 //! One version that a server offers, and the hosts that pull it.
 //!
-//! Hosts that pull together can finish without their source, and a pull of a pinned version without its folder. Neither gets the
-//! source's last word. So while they pull, the source keeps looking at the folder, and tells them if that has been written to.
+//! Hosts that pull together can finish without their source, and then do not get its last word. So while they pull, the source
+//! keeps looking at the folder, and tells them if that has been written to.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -45,9 +45,20 @@ impl Offered {
         lock(&self.survey).clone()
     }
 
-    /// For a survey that has found the same version.
+    /// For a survey that has found the same version, perhaps in other files than the pinned ones.
     pub fn renew(&self, survey: Survey) {
+        self.holder.pins.release();
         *lock(&self.survey) = survey.into();
+    }
+
+    pub fn pin(&self) {
+        self.holder.pins.take(&self.holder.tree, &self.survey());
+    }
+
+    /// Whether it is pinned, and its folder has been removed or replaced with no write before that.
+    pub fn has_outlived_its_folder(&self) -> bool {
+        let Holder { pins, tree, .. } = &*self.holder;
+        pins.renew().is_some_and(|files| files.have_outlived_their_folder(tree, &self.survey()))
     }
 
     /// It also says whether the folder seems to have been written to, and waits for no disk.
@@ -58,7 +69,7 @@ impl Offered {
             self.holder.forget_what_was_given();
         }
         let (introductions, mut lookout) = (members.join(host, is_pulling, now), lock(&self.lookout));
-        let needs_a_lookout = introductions.others > 0 || self.holder.pins.are_available();
+        let needs_a_lookout = introductions.others > 0 || self.holder.pins.have_expired();
         if needs_a_lookout && lookout.due_at.is_some_and(|at| at <= now) {
             let offered = self.clone();
             let look = std::thread::Builder::new().name("lb-lookout".into()).spawn(move || offered.look());
@@ -68,9 +79,9 @@ impl Offered {
     }
 
     fn look(&self) {
-        // The pins expire while a puller spends long on its draft, or is cut off.
-        if self.holder.pins.are_available() {
-            self.holder.pin();
+        // The pins expire while a puller is paused or cut off.
+        if self.holder.pins.have_expired() {
+            self.pin();
         }
         let began = Instant::now();
         let is_written_to = self.holder.tree.seems_written_to(&self.survey());

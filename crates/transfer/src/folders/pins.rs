@@ -1,35 +1,45 @@
 //! Holds a version's files open while it is being pulled. An open file outlasts its name, so the pull survives `rm -r`.
 //!
-//! A version is pinned whole or not at all. Pins only keep a pull from failing: each block is still checked by its hash.
+//! A version is pinned whole or not at all. Each block is still checked by its hash.
+//! A pinned version is also [watched](Watch), since one that was written to before its removal may be half of a save.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak::fork::{PerProcess, Unshared};
 use rustix::process::{Resource, getrlimit};
 
-use super::manifest::{Entry, Manifest};
+use super::manifest::{Entry, ManifestId};
+use super::survey::Survey;
 use super::tree::Tree;
+use super::watch::Watch;
+use super::wire;
 use crate::descriptors::leaves_many_to_spare;
+use crate::ground::Ground;
+use crate::link::Link;
 use crate::locality::has_only_local_locks;
 use crate::lock;
 
-/// Pullers call several times a second. A version that has had no call for so long has none.
+/// Pullers call at least once a second. A version that has had no call for so long has none.
 pub const IDLE_AFTER: Duration = Duration::from_secs(5);
-/// The most files that a process pins. It also pins no more than a quarter of its limit on descriptors.
-const MAX_FILES: u64 = 4_096;
+/// The most files and folders that a process pins. It also pins no more than a quarter of its limit on descriptors.
+const MAX_ENTRIES: u64 = 4_096;
+/// Those of a version's folder and its watch.
+const OWN_DESCRIPTORS: usize = 2;
 
-static PINNED_FILES: PerProcess<AtomicUsize> = PerProcess::new();
+static PINNED: PerProcess<AtomicUsize> = PerProcess::new();
 
 #[derive(Default)]
 pub struct Pins(Mutex<State>);
 
 #[derive(Default)]
 enum State {
-    /// The files did not fit, or could not be opened, or have never been asked for.
+    /// The files did not fit, or could not be opened and watched, or have never been asked for.
     #[default]
     Unavailable,
     Held {
@@ -41,18 +51,22 @@ enum State {
 
 /// A child of `fork` that shared these would keep their disk space from being freed.
 pub struct OpenFiles {
+    top: Unshared,
     by_entry: Vec<Option<Unshared>>,
-    /// This version's part of [`PINNED_FILES`].
+    watch: Watch,
+    ground: Ground,
+    /// This version's part of [`PINNED`].
     count: usize,
 }
 
 impl Pins {
-    /// Opens the files unless they are open. They are closed after [`IDLE_AFTER`] without a [use](Self::renew).
-    pub fn take(self: &Arc<Self>, tree: &Tree, manifest: &Manifest) {
-        if self.renew().is_some() {
+    /// Opens the files unless they are open and unwritten. They are closed after [`IDLE_AFTER`] without a [use](Self::renew).
+    pub fn take(self: &Arc<Self>, tree: &Tree, survey: &Survey) {
+        if self.renew().is_some_and(|files| !files.watch.has_seen_a_write()) {
             return;
         }
-        let files = OpenFiles::of(tree, &manifest.entries).map(Arc::new);
+        self.release();
+        let files = OpenFiles::of(tree, survey).map(Arc::new);
         let (mut state, pins) = (lock(&self.0), Arc::downgrade(self));
         if !matches!(*state, State::Held { .. }) {
             let timer = std::thread::Builder::new().name("lb-pins".into());
@@ -63,6 +77,11 @@ impl Pins {
                 _ => State::Unavailable,
             };
         }
+    }
+
+    pub fn release(&self) {
+        // The files are closed once the lock is free.
+        let _files = std::mem::take(&mut *lock(&self.0));
     }
 
     /// Notes a use, and gives the files if they are open.
@@ -76,9 +95,8 @@ impl Pins {
         matches!(*lock(&self.0), State::Held { .. })
     }
 
-    /// Whether the last attempt to take them succeeded, though they may have expired since.
-    pub fn are_available(&self) -> bool {
-        !matches!(*lock(&self.0), State::Unavailable)
+    pub fn have_expired(&self) -> bool {
+        matches!(*lock(&self.0), State::Expired)
     }
 
     /// Expires idle pins, or else tells how long they have left.
@@ -95,6 +113,25 @@ impl Pins {
     }
 }
 
+/// Keeps a source's pins from expiring while its puller works at its own disk, until this is dropped.
+pub struct KeepAlive {
+    _stop: mpsc::Sender<()>,
+}
+
+impl KeepAlive {
+    pub fn of(link: &Link<'_>, id: ManifestId) -> io::Result<Self> {
+        let (endpoint, source, (_stop, stopped)) = (link.endpoint.clone(), link.peer, mpsc::channel());
+        std::thread::Builder::new().name("lb-keep-pins".into()).spawn(move || {
+            let mut _call = None;
+            while stopped.recv_timeout(IDLE_AFTER / 5) == Err(mpsc::RecvTimeoutError::Timeout) {
+                // This asks for none of the manifest's bytes.
+                _call = Some(endpoint.call(source, wire::MANIFEST, wire::encode(&(id, 0_usize, 0_usize))));
+            }
+        })?;
+        Ok(Self { _stop })
+    }
+}
+
 fn expire(pins: &Weak<Pins>) {
     while let Some(left) = pins.upgrade().and_then(|pins| pins.time_left()) {
         std::thread::sleep(left);
@@ -102,22 +139,45 @@ fn expire(pins: &Weak<Pins>) {
 }
 
 impl OpenFiles {
-    fn of(tree: &Tree, entries: &[Entry]) -> Option<Self> {
-        let has_bytes = |entry: &Entry| entry.bytes > Some(0);
-        let count = entries.iter().filter(|entry| has_bytes(entry)).count();
-        let limit = MAX_FILES.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4) as usize;
+    fn of(tree: &Tree, survey: &Survey) -> Option<Self> {
+        let (entries, watch) = (&survey.manifest.entries, Watch::new(tree.exclusions.clone()).ok()?);
+        let limit = MAX_ENTRIES.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4) as usize;
+        // On NFS an open file keeps its folder from being removed, and does not outlast a removal by another host.
+        let open = |path| tree.open(path).ok().filter(|file| has_only_local_locks(file));
+        let (top, count) = (Unshared::new(open("")?), entries.len() + OWN_DESCRIPTORS);
         let reserve = |pinned| Some(pinned + count).filter(|&total| total <= limit);
-        PINNED_FILES.get().fetch_update(Relaxed, Relaxed, reserve).ok()?;
-        let mut files = Self { by_entry: Vec::new(), count };
+        let ground = (count <= limit).then(|| ground_of(tree, entries))??;
+        PINNED.get().fetch_update(Relaxed, Relaxed, reserve).ok()?;
+        let mut files = Self { top, by_entry: Vec::new(), watch, ground, count };
         if !leaves_many_to_spare(&tree.root, count) {
             return None;
         }
-        // On NFS an open file keeps its folder from being removed, and does not outlast a removal by another host.
-        let open = |path| tree.open(path).ok().filter(|file| has_only_local_locks(file)).map(Unshared::new);
-        for entry in entries {
-            files.by_entry.push(if has_bytes(entry) { Some(open(&entry.path)?) } else { None });
+        files.watch.add_folder(&files.top, "").ok()?;
+        for Entry { path, bytes } in entries {
+            let file = open(path)?;
+            if bytes.is_some() { files.watch.add_file(&file) } else { files.watch.add_folder(&file, path) }
+                .ok()?;
+            files.by_entry.push(bytes.map(|_| Unshared::new(file)));
         }
-        Some(files)
+        // The watch knows nothing of the time before it.
+        (tree.seems_written_to(survey) == Some(false)).then_some(files)
+    }
+
+    /// Whether the version's folder has lost an entry or its name, though no volume has gone, and nothing had been written to it.
+    pub fn have_outlived_their_folder(&self, tree: &Tree, survey: &Survey) -> bool {
+        let identity = |file: &File| file.metadata().map(|facts| (facts.dev(), facts.ino())).ok();
+        let is_missing =
+            |error: io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+        let is_lost = tree.look("").map_or_else(is_missing, |top| identity(&top) != identity(&self.top))
+            || survey.manifest.entries.iter().any(|entry| tree.look(&entry.path).is_err_and(is_missing));
+        // A map that is still open shows only in its file's time.
+        let has_its_time = |(file, written_at): (&Option<Unshared>, &Option<SystemTime>)| {
+            file.as_ref().and_then(|file| file.metadata().ok()?.modified().ok()) == *written_at
+        };
+        is_lost
+            && ground_of(tree, &survey.manifest.entries).is_some_and(|now| now.has_stood_since(&self.ground))
+            && self.by_entry.iter().zip(&survey.written_at).all(has_its_time)
+            && !self.watch.has_seen_a_write()
     }
 
     pub fn get(&self, entry: usize) -> Option<&File> {
@@ -125,10 +185,16 @@ impl OpenFiles {
     }
 }
 
+/// It has the mounts of those `entries` that exist.
+fn ground_of(tree: &Tree, entries: &[Entry]) -> Option<Ground> {
+    let within = Vec::from_iter(entries.iter().map(|entry| tree.path.join(&entry.path)));
+    Ground::of(tree.served.as_ref()?, &tree.path, &within).ok()
+}
+
 impl Drop for OpenFiles {
     fn drop(&mut self) {
         // A child of `fork` has a count of its own, which begins at zero.
         let release = |pinned: usize| pinned.checked_sub(self.count);
-        let _ = PINNED_FILES.get().fetch_update(Relaxed, Relaxed, release);
+        let _ = PINNED.get().fetch_update(Relaxed, Relaxed, release);
     }
 }

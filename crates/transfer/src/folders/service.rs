@@ -35,7 +35,9 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
     let list = move |request: &Request| {
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
         let (list, rest) = wire::decode(request.body())?;
-        let (listing, details) = listed.list(&list, &Exclusions::decode(rest)?)?;
+        let (exclusions, rest) = Exclusions::decode(rest)?;
+        let arrived = wire::decode(rest).map_or(None, |(id, _)| id);
+        let (listing, details) = listed.list(&list, &exclusions, arrived)?;
         Ok(wire::encode(&(listing, &details, &details.modes)))
     };
     let described = catalog.clone();

@@ -35,7 +35,7 @@ pub struct Survey {
     /// Of the file at each opening.
     versions: Vec<Version>,
     /// These two are as in [`Walk`].
-    written_at: Vec<Option<SystemTime>>,
+    pub written_at: Vec<Option<SystemTime>>,
     pub ground: Option<Ground>,
 }
 

@@ -78,6 +78,11 @@ impl Tree {
         if self.served.is_some() { unless_a_key_file(file) } else { Ok(file) }
     }
 
+    /// Opens a file or a folder, perhaps not to be read.
+    pub fn look(&self, path: &str) -> io::Result<File> {
+        self.open_as(path, open_to_look)
+    }
+
     fn open_as(&self, path: &str, open: Opener) -> io::Result<File> {
         patiently(|| {
             let path = self.way_to(path)?;
@@ -136,7 +141,7 @@ impl Tree {
                 }
                 items => if_found(items).map_err(naming(&folder))?,
             };
-            let may_be_shared = self.open_as(&folder, open_to_look).is_ok_and(|it| !has_only_local_locks(it));
+            let may_be_shared = self.look(&folder).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
                 let item = item?;
                 if self.is_excluded(&folder, &item.file_name()) {
@@ -180,7 +185,7 @@ impl Tree {
                     return Err(too_large());
                 }
             }
-            let facts = self.open_as(&folder, open_to_look).and_then(|opened| {
+            let facts = self.look(&folder).and_then(|opened| {
                 mounts.entry(mount_of(&opened)).or_insert_with(|| self.path.join(&folder));
                 opened.metadata()
             });
@@ -196,10 +201,7 @@ impl Tree {
         }
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, (written_at, modes)): (_, (_, Vec<_>)) = found.into_iter().unzip();
-        let modes = Modes::new(
-            SourceMode::of(&self.open_as("", open_to_look)?.metadata()?, || self.open(""))?,
-            modes,
-        );
+        let modes = Modes::new(SourceMode::of(&self.look("")?.metadata()?, || self.open(""))?, modes);
         let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
@@ -229,7 +231,7 @@ impl Tree {
         path: String,
         mounts: &mut BTreeMap<Mount, PathBuf>,
     ) -> io::Result<Option<(Entry, Metadata)>> {
-        let facts = self.open_as(&path, open_to_look).and_then(|file| {
+        let facts = self.look(&path).and_then(|file| {
             mounts.extend(is_mounted(&file).then(|| (mount_of(&file), self.path.join(&path))));
             fresh_metadata(&file)
         });

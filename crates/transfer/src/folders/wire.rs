@@ -14,7 +14,7 @@ use crate::ground::Ground;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
-/// A [`List`] and any patterns to exclude in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
+/// A [`List`], any patterns to exclude and any id of a version that has wholly arrived in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
@@ -59,6 +59,8 @@ pub enum Listing {
     },
     /// The folder lost files during the survey.
     Shrinking,
+    /// The version that has arrived was removed or replaced, and had not been written to.
+    Outlived,
 }
 
 #[derive(Default, Serialize, Deserialize)]

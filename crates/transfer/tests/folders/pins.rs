@@ -1,6 +1,9 @@
 //! A pull delivers one whole version, or fails as `Changed`.
 
+use std::os::unix::fs::FileExt;
+
 use lanebreak_test_support::in_own_process;
+use lanebreak_transfer::FolderOptions;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::changes::sender;
@@ -66,6 +69,61 @@ fn a_version_whose_folder_gains_a_file_and_is_then_removed_is_not_delivered() {
     assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
 }
 
+/// No look at the folder could fall between the write and the rename.
+#[test]
+fn a_version_that_is_written_to_and_renamed_at_once_is_not_delivered() {
+    type Write = fn(&Path);
+    let writes: [Write; 4] = [
+        |model| fs::write(model.join("sub/index"), "new").unwrap(),
+        |model| fs::rename(model.with_file_name("next/shard-0"), model.join("shard-0")).unwrap(),
+        |model| fs::write(model.join("empty"), "new").unwrap(),
+        |model| {
+            let file = fs::File::options().write(true).open(model.join("config")).unwrap();
+            let time = file.metadata().unwrap().modified().unwrap();
+            file.write_all_at(b"new", 0).and_then(|()| file.set_modified(time)).unwrap();
+        },
+    ];
+    for (nth, write) in writes.into_iter().enumerate() {
+        let (client, server) = (Host::client(), sender());
+        assert!(sh(&server.path("model"), "mkdir sub && touch empty && echo old > config"));
+        let pull = client.pull(&server, "model", "copy");
+        eventually("the first files arrive", || pull.progress().done_bytes >= 8 * MIB as u64);
+        write(&server.path("model"));
+        fs::rename(server.path("model"), server.path("final")).unwrap();
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::NotFound { .. })), "write {nth}: {result:?}");
+        assert!(!client.path("copy").exists());
+    }
+}
+
+#[test]
+fn a_pull_delivers_its_whole_version_though_what_has_its_name_then_cannot_be_listed() {
+    for line in
+        ["rm model/shard-0", "rm -r model && touch model", "rm -r model && mkdir model && mkfifo model/pipe"]
+    {
+        let (client, server) = (Host::client(), sender());
+        std::os::unix::fs::symlink("shard-0", server.path("model/best")).unwrap();
+        let (whole, pull) = (contents(&server.path("model")), client.pull(&server, "model", "copy"));
+        has_begun(&pull);
+        assert!(sh(server.root.path(), line));
+        finish(pull).expect(line);
+        assert!(client.has("copy", &whole), "{line}");
+    }
+}
+
+#[test]
+fn what_a_pull_leaves_out_is_no_write_to_its_version() {
+    let (client, server) = (Host::client(), sender());
+    let (whole, options) =
+        (contents(&server.path("model")), FolderOptions::default().exclude(["*.log"]).unwrap());
+    let pull =
+        client.endpoint.pull_folder_with(server.endpoint.address(), "model", client.path("copy"), options);
+    has_begun(&pull);
+    assert!(sh(server.root.path(), "echo line > model/train.log && rm -r model"));
+    finish(pull).unwrap();
+    assert!(client.has("copy", &whole));
+}
+
 #[test]
 fn a_folder_with_too_many_files_to_pin_is_pulled_and_fails_as_changed_if_it_loses_one() {
     in_own_process(|| {
@@ -80,6 +138,52 @@ fn a_folder_with_too_many_files_to_pin_is_pulled_and_fails_as_changed_if_it_lose
         assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
         finish(client.pull(&server, "model", "copy")).unwrap();
         assert!(client.has("copy", &contents(&server.path("model"))));
+    });
+}
+
+/// The thread of this process that surveys a folder now.
+fn surveyor() -> Option<PathBuf> {
+    let mut threads = fs::read_dir("/proc/self/task").unwrap().flatten().map(|it| it.path());
+    threads.find(|thread| fs::read_to_string(thread.join("comm")).is_ok_and(|name| name == "lb-survey\n"))
+}
+
+#[test]
+fn an_unpinned_pull_does_not_take_what_a_removal_leaves_of_the_folder_that_replaced_its_own() {
+    in_own_process(|| {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(1_024), ..getrlimit(Resource::Nofile) }).unwrap();
+        let (client, server) = (Host::client(), sender());
+        for folder in ["model", "next"] {
+            (0..300).for_each(|number| write(server.path(&format!("{folder}/small/{number}")), 10));
+        }
+        let pull = client.pull(&server, "model", "copy");
+        has_begun(&pull);
+        assert!(sh(server.root.path(), "touch next/done && mv model old && mv next model"));
+        // The removal goes on until the source's next survey has seen it, and then stops.
+        let mut survey = None;
+        for number in 0..300 {
+            fs::remove_file(server.path(&format!("model/small/{number}"))).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+            survey = survey.or_else(surveyor);
+            if survey.as_ref().is_some_and(|thread| !thread.exists()) {
+                break;
+            }
+        }
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
+    });
+}
+
+#[test]
+fn an_unpinned_pull_whose_folder_is_being_removed_goes_where_its_link_leads_now() {
+    in_own_process(|| {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(1_024), ..getrlimit(Resource::Nofile) }).unwrap();
+        let (client, server) = (Host::client(), sender());
+        (0..300).for_each(|number| write(server.path(&format!("model/small/{number}")), 10));
+        let pull = client.pull(&server, "latest", "copy");
+        has_begun(&pull);
+        assert!(sh(server.root.path(), "ln -s next link && mv -T link latest && rm model/shard-3"));
+        finish(pull).unwrap();
+        assert!(client.has("copy", &contents(&server.path("next"))));
     });
 }
 
