@@ -4,9 +4,13 @@
 //! things happen (timers, probes, the replay window), and lets them happen at any time instead.
 
 mod addresses;
+mod bundles;
 mod caller;
+mod channels;
 mod server;
 mod successors;
+mod twins;
+mod wire_4;
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model};
