@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,6 +66,27 @@ func TestALentResponseIsReturnedHoweverItsCallEnds(t *testing.T) {
 		case <-returned:
 		case <-time.After(20 * time.Second):
 			t.Fatal("it was not returned after", name)
+		}
+	}
+}
+
+// The memory has room for three copies, and all handlers return at once.
+func TestResponsesFromASliceThatHasNotChangedShareOneCopy(t *testing.T) {
+	const count = 16
+	shard := bytes.Repeat([]byte{1}, 1_000_000)
+	var started sync.WaitGroup
+	started.Add(count)
+	_, peer := openWith(t, Config{WithoutKeys: true, MemoryBytes: 4 * len(shard), Handlers: map[string]Handler{
+		"get": func(context.Context, *Request) ([]byte, error) {
+			started.Done()
+			started.Wait()
+			return shard, nil
+		},
+	}})
+	caller, _ := open(t, echo)
+	for n, result := range caller.Step(t.Context(), slices.Repeat([]Call{{Peer: peer, Method: "get"}}, count)...) {
+		if result.Err != nil || !bytes.Equal(result.Response, shard) {
+			t.Fatalf("call %d did not get the shard: %v", n, result.Err)
 		}
 	}
 }

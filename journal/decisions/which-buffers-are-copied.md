@@ -14,7 +14,7 @@ Python's rule is in `crates/python/src/snapshot.rs`, and Go's in `go/serve.go`.
 | Python | A handler's response | **Now copied**, unless `Lent`. An `async` handler's is copied before any other task runs |
 | | A request of an `AsyncEndpoint`: calls, steps, quorums, one-way messages and long calls | **Now copied** when the coroutine is made, unless `Lent`. Nothing says whether it will be awaited at once |
 | | The requests of `arrivals` | **Now copied**, unless `Lent`: the caller runs between results |
-| | The requests that a generator yields to a step | **Now copied** as each is yielded, unless `Lent`. An array that is yielded again unchanged is compared, and not copied again |
+| | The requests that a generator yields to a step | **Now copied** as each is yielded, unless `Lent`. |
 | | A request of a blocking `call`, `send` or `quorum`, or of a step that is a list or a tuple | In place. The thread is blocked, and `quorum` waits for the calls that it cancels |
 | | A cancelled or interrupted call | Sound before: the cancellation waits until the lanes have let go |
 | | A stream's request and items, and a long call's response | Copied before, at once |
@@ -41,6 +41,11 @@ A `bytes`, a message that has arrived, and any read-only `memoryview` or NumPy v
 - NumPy unpickles an array into a `bytes` and then writes there, so a writable array on the way ends the search.
 - A read-only `mmap` changes with its file.
 - `MemoryStore.get` gives a read-only view of whatever was inserted, so the store remembers which objects may change.
+
+### One copy for many messages
+
+While a copy is in use, a message from the same address and length is compared with it, and shares it if nothing has changed.
+At first only the requests of one step shared. [A constant shard then filled its server's memory](../bugs/fixed/bug-copies-of-one-shard-filled-a-servers-memory.md).
 
 ### What no copy can cure
 

@@ -9,14 +9,14 @@ from collections.abc import Callable, Coroutine, Generator, Iterable
 from types import MethodType
 from typing import Any, TypeVar
 
-from ._native import Copies, Lent, lent_in, return_unsent, snapshot
+from ._native import Lent, lent_in, return_unsent, snapshot, snapshot_call
 
 T = TypeVar("T")
 
 
 def snapshot_calls(calls: Iterable[T]) -> list[T]:
     """A step's calls, each with its request as it was when the iterable gave it."""
-    return list(map(Copies().of_call, calls))
+    return list(map(snapshot_call, calls))
 
 
 # By the name of the parameter that has a method's messages.

@@ -12,7 +12,6 @@ from .errors import CallError
 __all__ = [
     "CacheClient",
     "Choice",
-    "Copies",
     "Endpoint",
     "Inbox",
     "Lent",
@@ -43,6 +42,7 @@ __all__ = [
     "return_unsent",
     "run_command",
     "snapshot",
+    "snapshot_call",
     "this_process",
 ]
 
@@ -71,6 +71,7 @@ def prepare_for_exit() -> None: ...
 def release_returned_buffer() -> None: ...
 def return_unsent(arguments: object, was_tried: bool) -> None: ...
 def snapshot(message: Message | None) -> Message | None: ...
+def snapshot_call(call: _T) -> _T: ...
 def this_process() -> tuple[int, int]: ...
 
 @final
@@ -136,11 +137,6 @@ class Pages:
     @property
     def nbytes(self) -> int:
         """The length of these pages together."""
-
-@final
-class Copies:
-    def __new__(cls) -> Self: ...
-    def of_call(self, call: _T) -> _T: ...
 
 @final
 class Lent:

@@ -52,7 +52,7 @@ mod native {
         service::{Choice, Service, WithBackup},
         settings::{RoleGuard, Settings, generate_key},
         slow_steps::SlowSteps,
-        snapshot::{Copies, snapshot},
+        snapshot::{snapshot, snapshot_call},
         source::Source,
         stream::Outlet,
         transfer::{MemoryStore, Share, Transfers},

@@ -176,3 +176,26 @@ def test_a_lent_message_comes_back_from_a_step_with_an_unusable_one(client):
     with pytest.raises(TypeError, match="encode"):
         client.step((client.address, "echo", request) for request in requests)
     eventually(returned.is_set)
+
+
+def test_responses_from_an_array_that_has_not_changed_share_one_copy():
+    """The memory has room for three copies. All handlers return in one turn of the loop, before any response is sent."""
+
+    async def main():
+        shard, waiting, all_wait = numpy.ones(1_000_000, "u1"), [], asyncio.Event()
+
+        async def get(request):
+            waiting.append(request)
+            if len(waiting) == CALLS:
+                all_wait.set()
+            await all_wait.wait()
+            return shard
+
+        async with (
+            lanebreak.AsyncEndpoint("127.0.0.1:0", {"get": get}, memory_bytes=4_000_000) as server,
+            lanebreak.AsyncEndpoint("127.0.0.1:0") as client,
+        ):
+            responses = await client.step([(server.address, "get", b"")] * CALLS)
+            assert [it for it in responses if it != shard.data] == []
+
+    asyncio.run(main())
