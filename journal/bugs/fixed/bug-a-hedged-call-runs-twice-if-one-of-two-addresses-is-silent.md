@@ -43,14 +43,18 @@ The leg now waits, and leaves once the other leg's server has answered after the
 Its server knows both legs by an id, and forgot that in a restart. A second leg now names the process that it is for. Any other refuses it, and states its name and age, and the client goes on only with one that is older than the call.
 Stating the call's age in the leg would have saved that round trip. But a leg can wait seconds for its server, and the server cannot tell.
 
+That cure was half of one. An independent review cut the first address off, let the second leg run, and restarted the server: the late *first* leg then ran on the successor. Under random faults, 15 of 13,130 calls ran twice.
+So a first leg names its server too, from a table of the last one found at each peer. Once the second leg has left, the first goes on only with a server that was up by then.
+Cancelling a first leg whose peer is silent would need no table, but would lose the answer of a peer that had only paused. Checking only at young servers would need a bound on a leg's wait.
+
 ## Test
 
     cargo test -p lanebreak-proto --lib returns::
     cargo test -p lanebreak-grpc --test unary a_successor
 
-The last failed before, and so did `first_address_cannot_answer`, `does_not_repeat_what_its_predecessor_ran` and `never_met_it_there`.
+The last two tests failed before, and so did `first_address_cannot_answer`, `does_not_repeat_what_its_predecessor_ran` and `never_met_it_there`.
 
 ## Cost
 
 A server's other address [no longer saves a call](../open/bug-a-servers-other-address-does-not-save-a-hedged-call.md), nor does a backup that restarts after the first leg has left for a dead peer.
-In `lbgrpc`, a second leg takes one more round trip.
+In `lbgrpc`, a second leg takes one more round trip. So do the first legs that a client sends before it has heard from a new server. Each such refusal counts as a stream.

@@ -23,6 +23,15 @@ struct Line(tokio::sync::Mutex<()>);
 /// Whom a call is for.
 pub type Peer = dyn ToPeer + Send + Sync;
 
+/// What an endpoint's tables know a peer by.
+pub(super) fn key_of(peer: &Peer) -> String {
+    match peer.to_peer() {
+        lanebreak::Peer::Address(address) => address.to_string(),
+        lanebreak::Peer::Name(name) => name.into(),
+        lanebreak::Peer::Service(member) => format!("{:?}", member.address()),
+    }
+}
+
 /// A call that has yet to be made.
 pub struct Call {
     /// `/package.Service/Method`.

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -13,6 +13,7 @@ use lanebreak::{Choice, Endpoint, MAX_TIMEOUT, Outcome, WithBackup};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
+use super::known_servers::KnownServers;
 use super::legs::{HedgeId, Leg, ServerId};
 use super::watcher::Watcher;
 use super::{Answer, Call, Peer};
@@ -30,9 +31,10 @@ const MAX_RECHECK: Duration = Duration::from_millis(500);
 /// Calls `peer`, and `backup` too if that is late or the transport fails it. Each is called at most once, and the first success
 /// wins. The outcome is "not executed" only if that is true of both.
 pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer) -> Answer {
-    let (began, id) = (Instant::now(), HedgeId::generate());
-    let first = pin!(call.make_as(Some(Leg { id, server: None }), endpoint, peer).map(Some));
-    let second = pin!(call_backup(call, (id, began), endpoint, peer, backup));
+    let began = Instant::now();
+    let pair = Pair { call, endpoint, id: HedgeId::generate(), began, second_left: OnceLock::new() };
+    let first = pin!(pair.call_peer(peer).map(Some));
+    let second = pin!(pair.call_backup(peer, backup));
     let (preferred, other) = match select(first, pin!(needs_backup(call, endpoint, peer))).await {
         Either::Left((answer, _)) if answer.as_ref().is_some_and(is_handlers) => (answer, None),
         Either::Left((answer, _)) => (answer, second.await),
@@ -44,10 +46,12 @@ pub async fn hedge(call: &Call, endpoint: &Endpoint, peer: &Peer, backup: &Peer)
             Either::Right((answer, first)) => (first.await, answer),
         },
     };
-    let was_too_new = other.as_ref().is_some_and(|answer| ServerId::in_refusal(&answer.trailers).is_some());
+    let too_new = [(&other, backup), (&preferred, peer)]
+        .into_iter()
+        .find_map(|(answer, whom)| ServerId::in_refusal(&answer.as_ref()?.trailers).map(|_| whom));
     let mut answer = other.into_iter().chain(preferred).max_by_key(surety).expect("the peer was called");
-    if was_too_new && outcome(&answer.trailers) == Some(Outcome::NotExecuted) {
-        answer = call.make(endpoint, backup).await;
+    if let Some(whom) = too_new.filter(|_| outcome(&answer.trailers) == Some(Outcome::NotExecuted)) {
+        answer = call.make(endpoint, whom).await;
     }
     if is_success(&answer) {
         with_policy(endpoint, |policy| policy.sample(began.elapsed()));
@@ -94,30 +98,63 @@ fn surety(answer: &Answer) -> u8 {
     }
 }
 
-/// `None` if the backup is only another name for the peer's address, where a successor would not know of the first leg.
-///
-/// Nor would a successor that has both addresses. So the leg runs only on a server that was up when the call `began`.
-async fn call_backup(
-    call: &Call,
-    (id, began): (HedgeId, Instant),
-    endpoint: &Endpoint,
-    peer: &Peer,
-    backup: &Peer,
-) -> Option<Answer> {
-    let pinger = endpoint.with_timeout(call.time_left().unwrap_or(Duration::MAX));
-    let [to_peer, mut to_backup] = [peer, backup].map(|whom| pinger.ping(whom, ""));
-    let _ = (&mut to_backup).await;
-    if to_peer.peer().is_some() && to_peer.peer() == to_backup.peer() {
-        return None;
+/// The two legs of one call. A server that has both addresses may restart between them, and its successor would not know of the
+/// leg that has run.
+struct Pair<'a> {
+    call: &'a Call,
+    endpoint: &'a Endpoint,
+    id: HedgeId,
+    began: Instant,
+    /// When the second leg was first sent to a server that may run it.
+    second_left: OnceLock<Instant>,
+}
+
+impl Pair<'_> {
+    /// Once the second leg has left, the first runs only on a server that was up by then.
+    async fn call_peer(&self, peer: &Peer) -> Answer {
+        let known = self.endpoint.extension::<KnownServers>();
+        let up_by = || self.second_left.get().copied();
+        self.call_leg(peer, known.at(peer), up_by, |server| known.insert(peer, server)).await
     }
-    let (mut leg, asks_until) = (Leg { id, server: Some(ServerId::default()) }, Instant::now() + MAX_TIMEOUT);
-    loop {
-        let (asked_at, answer) = (Instant::now(), call.make_as(Some(leg), endpoint, backup).await);
-        match ServerId::in_refusal(&answer.trailers) {
-            Some((server, age)) if age >= began.elapsed() => leg.server = Some(server),
-            // It may only seem too new because its refusal was slow to come.
-            Some((_, age)) if age >= asked_at - began && asked_at < asks_until => sleep(WATCH_AFTER).await,
-            _ => return Some(answer),
+
+    /// The second leg runs only on a server that was up when the call began. `None` if the backup is only another name for the
+    /// peer's address.
+    async fn call_backup(&self, peer: &Peer, backup: &Peer) -> Option<Answer> {
+        let pinger = self.endpoint.with_timeout(self.call.time_left().unwrap_or(Duration::MAX));
+        let [to_peer, mut to_backup] = [peer, backup].map(|whom| pinger.ping(whom, ""));
+        let _ = (&mut to_backup).await;
+        if to_peer.peer().is_some() && to_peer.peer() == to_backup.peer() {
+            return None;
+        }
+        let on_leaving = |_| _ = self.second_left.set(Instant::now());
+        Some(self.call_leg(backup, ServerId::default(), || Some(self.began), on_leaving).await)
+    }
+
+    /// Sends a leg for `server`. If another answers, and was `up_by` the time given, it sends the leg for that one.
+    async fn call_leg(
+        &self,
+        peer: &Peer,
+        mut server: ServerId,
+        up_by: impl Fn() -> Option<Instant>,
+        on_readdressed: impl Fn(ServerId),
+    ) -> Answer {
+        let mut first_refusal = None;
+        loop {
+            let (leg, asked_at) = (Leg { id: self.id, server: Some(server) }, Instant::now());
+            let answer = self.call.make_as(Some(leg), self.endpoint, peer).await;
+            let Some((found, age)) = ServerId::in_refusal(&answer.trailers) else { return answer };
+            if asked_at >= *first_refusal.get_or_insert_with(Instant::now) + MAX_TIMEOUT {
+                return answer;
+            }
+            match up_by().filter(|up_by| age < up_by.elapsed()) {
+                None => {
+                    server = found;
+                    on_readdressed(server);
+                }
+                // It may only seem too new because its refusal was slow to come.
+                Some(up_by) if age >= asked_at - up_by => sleep(WATCH_AFTER).await,
+                Some(_) => return answer,
+            }
         }
     }
 }

@@ -1,7 +1,8 @@
 //! How a server knows the two legs of one hedged call, which its client may have sent to two of its addresses.
 //!
 //! What must stay true: of the legs that have the same id, at most one is given to the handler and not refused.
-//! A restart loses the ids. So a second leg names the server that it is for, and its client names only one that is older than the call.
+//! A restart loses the ids. So each leg names the server that it is for, and its client never names one that may have begun after
+//! the other leg ran.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,7 +15,7 @@ use tonic::Status;
 use crate::status;
 
 const KEY: &str = "lanebreak-hedge";
-/// In a second leg, the server that it is for. In that leg's refusal by any other, that server.
+/// In a leg, the server that it is for. In that leg's refusal by any other, that server.
 const SERVER_KEY: &str = "lanebreak-hedge-server";
 const AGE_KEY: &str = "lanebreak-hedge-server-age-us";
 /// At least so many ids are kept after their handlers have ended. A server takes over 20 s to run that many, and a client
@@ -36,7 +37,7 @@ impl HedgeId {
 pub struct ServerId(u64);
 
 impl ServerId {
-    /// The server that has refused a second leg which was not for it, and for how long it had run by then.
+    /// The server that has refused a leg which was not for it, and for how long it had run by then.
     pub fn in_refusal(trailers: &HeaderMap) -> Option<(Self, Duration)> {
         (status::outcome(trailers)? == Outcome::NotExecuted).then_some(())?;
         Some((Self(number(trailers.get(SERVER_KEY))?), Duration::from_micros(number(trailers.get(AGE_KEY))?)))
@@ -47,7 +48,7 @@ impl ServerId {
 #[derive(Clone, Copy)]
 pub struct Leg {
     pub id: HedgeId,
-    /// `None` for a first leg, which any server may run.
+    /// Without one, any server may run it.
     pub server: Option<ServerId>,
 }
 
@@ -98,12 +99,12 @@ struct Ids {
 }
 
 impl Legs {
-    /// Fails, with this server's name and age, if a second leg names another.
+    /// Fails, with this server's name and age, if a leg names another.
     pub fn check(&self, leg: Leg) -> Result<HedgeId, Status> {
         if leg.server.is_none_or(|server| server == self.server) {
             return Ok(leg.id);
         }
-        let mut refusal = status::not_executed("the backup may be the peer itself, restarted");
+        let mut refusal = status::not_executed("this server may have restarted since the call began");
         refusal.metadata_mut().insert(SERVER_KEY, self.server.0.into());
         refusal.metadata_mut().insert(AGE_KEY, (self.began.elapsed().as_micros() as u64).into());
         Err(refusal)

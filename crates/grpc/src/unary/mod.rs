@@ -4,12 +4,14 @@
 
 mod client;
 mod hedge;
+mod known_servers;
 mod legs;
 mod server;
 mod watcher;
 
 use lanebreak::Method;
 
+use self::client::key_of;
 pub use self::client::{Answer, Call, Peer};
 pub use self::hedge::{hedge, hedge_among};
 pub use self::server::{Request, Responder, serve};

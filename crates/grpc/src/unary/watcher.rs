@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Peer;
+use super::{Peer, key_of};
 
 const PING_INTERVAL: Duration = Duration::from_millis(25);
 /// Silence is counted in these, and not by the clock, so that a pause of this process is not held against the peer.
@@ -26,10 +26,11 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn of(endpoint: &Endpoint, peer: &Peer) -> Arc<Self> {
-        let (key, peer): (String, Box<Peer>) = match peer.to_peer() {
-            lanebreak::Peer::Address(address) => (address.to_string(), Box::new(address)),
-            lanebreak::Peer::Name(name) => (name.into(), Box::new(name.to_owned())),
-            lanebreak::Peer::Service(member) => (format!("{:?}", member.address()), Box::new(member.clone())),
+        let key = key_of(peer);
+        let peer: Box<Peer> = match peer.to_peer() {
+            lanebreak::Peer::Address(address) => Box::new(address),
+            lanebreak::Peer::Name(name) => Box::new(name.to_owned()),
+            lanebreak::Peer::Service(member) => Box::new(member.clone()),
         };
         let watchers = endpoint.extension::<Watchers>();
         let mut watchers = watchers.lock().unwrap_or_else(PoisonError::into_inner);
