@@ -4,7 +4,8 @@ It returns that as it gets it: a local would let a traceback keep the work going
 `Endpoint` makes a method of it that blocks, and `AsyncEndpoint` a coroutine, with the same signature and text.
 """
 
-from collections.abc import Callable, Iterable
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, TypeAlias, TypedDict, TypeVar
 
@@ -12,7 +13,7 @@ from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Peer, Target
 from ._folders import Patterns, selection
 from ._lending import snapshot_calls
-from ._native import Operation, Share, Source, return_unsent
+from ._native import Lent, Operation, Share, Source, return_unsent
 from ._transfer import Path, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
@@ -46,6 +47,16 @@ def _start(native: Callable[..., T], options: CallOptions, *arguments: object) -
     except Exception:
         # An argument of the wrong type is refused before any message is looked at.
         return_unsent(arguments, was_tried=True)
+        raise
+
+
+@contextlib.contextmanager
+def _returning_unsent(message: object) -> Iterator[None]:
+    """For a push, as `_start` does for a call. A call cannot spare the time of a context manager."""
+    try:
+        yield
+    except Exception:
+        return_unsent(message, was_tried=True)
         raise
 
 
@@ -128,10 +139,16 @@ def drain(self: Either) -> "Operation[None]":
 
 
 def push(
-    self: Either, peer: Peer, name: str, source: Buffer, **options: Unpack[TransferOptions]
+    self: Either, peer: Peer, name: str, source: "Buffer | Lent", **options: Unpack[TransferOptions]
 ) -> Transfer[None]:
     """Puts a buffer of any size into the store of `peer`, in place of any object of that name."""
-    return Transfer(partial(self._transfers.push, peer, name, source), **options)
+
+    def start(resume_for: float) -> "Operation[None]":
+        with _returning_unsent(source):
+            return self._transfers.push(peer, name, source, resume_for)
+
+    with _returning_unsent(source):
+        return Transfer(start, **options)
 
 
 def push_file(

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Generator, Iterable
 from types import MethodType
 from typing import Any, TypeVar
 
-from ._native import Lent, lent_in, return_unsent, snapshot, snapshot_call
+from ._native import Lent, lent_in, return_unsent, snapshot, snapshot_call, snapshot_source
 
 T = TypeVar("T")
 
@@ -24,6 +24,7 @@ _SNAPSHOTS: dict[str, Callable[[Any], Any]] = {
     "request": snapshot,
     "message": snapshot,
     "calls": snapshot_calls,
+    "source": snapshot_source,
 }
 
 

@@ -19,6 +19,7 @@ mod message;
 mod operation;
 mod pages;
 mod peer;
+mod push_source;
 mod queue;
 mod request;
 mod sequence;
@@ -47,6 +48,7 @@ mod native {
         log::{collect_log, next_log_line},
         operation::Operation,
         pages::{Lent, Pages},
+        push_source::snapshot_source,
         queue::Queue,
         request::{Request, Responder},
         service::{Choice, Service, WithBackup},

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use lanebreak::Bytes;
-use lanebreak_completion::COPY_BYTES;
 use lanebreak_transfer::{
     self as transfer, EndpointExt, Folder, Progress, Source, Store, Transfer, TransferError,
 };
@@ -21,7 +20,8 @@ use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::peer::Peer;
-use crate::{error, lock, message, snapshot};
+use crate::push_source::{lend, source_of};
+use crate::{error, lock, message};
 
 /// The transfers of one endpoint.
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -42,9 +42,8 @@ impl Transfers {
     }
 
     fn push(&self, peer: Peer, name: &str, source: Bound<'_, PyAny>, resume_for: Seconds) -> Started {
-        let mut loans = Loans::default();
-        let (bytes, may_change) = lend(&mut loans, &source)?;
-        let transfer = self.0.get()?.push(&peer, name, Source::memory(bytes, may_change));
+        let mut loans = Loans::of([&source]);
+        let transfer = self.0.get()?.push(&peer, name, source_of(&mut loans, &source)?);
         Ok(follow(loans, transfer, resume_for, |()| (), nothing))
     }
 
@@ -108,15 +107,6 @@ impl Transfers {
         let wrap: Convert<transfer::Share> = |py, share| Share(ThisProcess::new(share)).into_py_any(py);
         Ok(follow(Loans::default(), transfer, resume_for, |share| share, wrap))
     }
-}
-
-/// A buffer's memory, and whether that may change. A short buffer is copied.
-fn lend(loans: &mut Loans, buffer: &Bound<'_, PyAny>) -> PyResult<(Bytes, bool)> {
-    // First, since Ctrl-C may interrupt this, and nothing would then wait for the loan's end.
-    let may_change = snapshot::may_change(buffer)?;
-    let bytes = loans.message(buffer)?;
-    let may_change = may_change && bytes.len() > COPY_BYTES;
-    Ok((bytes, may_change))
 }
 
 /// A pulled folder, which its endpoint serves for as long as other hosts need it.

@@ -1,6 +1,9 @@
 """A transfer of an array that changes meanwhile delivers one version of it, or fails."""
 
+import asyncio
 import contextlib
+import threading
+from functools import partial
 
 import numpy
 import pytest
@@ -77,3 +80,57 @@ def test_a_resumed_pull_keeps_nothing_of_an_older_version(store, array, tmp_path
             client.pull_file(server.address, "weights", tmp_path / "copy", progress=stop)
         client.pull_file(server.address, "weights", tmp_path / "copy", progress=changing(array))
     assert len(versions_in((tmp_path / "copy").read_bytes())) == 1
+
+
+def pushing(store, scene):
+    """Gives what `scene` returns for an `AsyncEndpoint`'s `push` to `store`."""
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as endpoint:
+            endpoint.serve_memory(store)
+            return await scene(partial(endpoint.push, endpoint.address))
+
+    return asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda it: it.__setitem__(0, 2),
+        lambda it: it.__setitem__(-1, 2),
+        lambda it: it.append(1),
+        bytearray.clear,
+    ],
+)
+def test_a_coroutines_push_fails_if_its_buffer_changes_before_it_begins(store, change):
+    async def scene(push):
+        pushed = push("weights", buffer := bytearray(b"\1") * 1_000_001)
+        change(buffer)
+        with pytest.raises(errors.ObjectChanged):
+            await pushed
+        assert store.get("weights") == b"\0"
+        await push("weights", source=buffer)
+        assert store.get("weights") == buffer
+
+    store.insert("weights", b"\0")
+    pushing(store, scene)
+
+
+def test_a_coroutines_push_of_a_short_buffer_sends_what_it_was_given(store):
+    buffer = numpy.empty(100, "u1")
+    pushing(store, lambda push: asyncio.gather(*(push(f"{n}", buffer.fill(n) or buffer) for n in range(3))))
+    assert [versions_in(store.get(f"{n}")) for n in range(3)] == [[0], [1], [2]]
+
+
+def test_a_lent_array_is_pushed_and_returned(store, array):
+    returned = threading.Event()
+    pushing(store, lambda push: push("weights", lanebreak.Lent(array, returned.set)))
+    assert store.get("weights") == array.data and returned.wait(20)
+
+
+def test_a_lent_array_is_returned_by_a_push_that_has_a_mistake(client, array):
+    for name, options in [(None, {}), ("weights", {"no_such_option": 1})]:
+        returned = threading.Event()
+        with pytest.raises(TypeError):
+            client.push(client.address, name, lanebreak.Lent(array, returned.set), **options)
+        assert returned.wait(20)
