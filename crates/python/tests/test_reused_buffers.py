@@ -179,7 +179,7 @@ def test_a_lent_message_comes_back_from_a_step_with_an_unusable_one(client):
 
 
 def test_responses_from_an_array_that_has_not_changed_share_one_copy():
-    """The memory has room for three copies. All handlers return in one turn of the loop, before any response is sent."""
+    """The memory has room for three copies. All handlers return in one turn of the loop."""
 
     async def main():
         shard, waiting, all_wait = numpy.ones(1_000_000, "u1"), [], asyncio.Event()
