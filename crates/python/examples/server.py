@@ -3,8 +3,8 @@
 It and its clients need the same key: name a file from `lanebreak keygen` in LANEBREAK_KEY_FILE.
 """
 
-import signal
 import sys
+import threading
 
 import lanebreak
 
@@ -16,4 +16,4 @@ def shout(request: lanebreak.Request) -> bytes:
 address = sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1:7400"
 with lanebreak.Endpoint(address, {"shout": shout}) as server:
     print("listening on", server.address, flush=True)
-    signal.pause()
+    threading.Event().wait()

@@ -1,9 +1,14 @@
 """Under gevent and eventlet, a wait lets the other greenlets run, and the application's code runs among them."""
 
+import subprocess
+import sys
 import textwrap
+from pathlib import Path
 
 import pytest
 from support import run_python
+
+import lanebreak
 
 PATCHES = {
     "gevent": "from gevent import Timeout, kill, monkey; monkey.patch_all()",
@@ -80,6 +85,23 @@ def test_returns_reports_and_the_log_reach_greenlets(run, monkeypatch):
             while "a step of" not in records.get().getMessage():
                 pass
     """)
+
+
+@pytest.mark.parametrize("library", PATCHES)
+def test_the_example_server_answers_while_it_waits(library, tmp_path, monkeypatch):
+    (key_file := tmp_path / "key").touch(0o600)
+    key_file.write_text(lanebreak.generate_key())
+    monkeypatch.setenv("LANEBREAK_KEY_FILE", str(key_file))
+    program = PATCHES[library] + "\n" + (Path(__file__).parents[1] / "examples/server.py").read_text()
+    command = [sys.executable, "-c", program, "127.0.0.1:0"]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server,
+        lanebreak.Endpoint() as client,
+    ):
+        try:
+            assert client.call(server.stdout.readline().split()[-1], "shout", b"word") == b"WORD"
+        finally:
+            server.kill()
 
 
 def test_a_timeout_cancels_its_call(run):

@@ -23,6 +23,8 @@ A Ctrl-C that lands in one of the package's greenlets is passed to the main one,
 
 Making or closing an endpoint, and resolving a `Service`'s members, still hold the real thread while they last.
 
+The guides had a server wait in `signal.pause()`, which neither library patches, so such a server never answered. They now use `threading.Event().wait()`.
+
 A child of `fork` hung the test under eventlet, whose hub shares its epoll with the parent. Plain sockets hung alike, and not once the child called `eventlet.hubs.use_hub()`. The test does so too.
 
 ## Test
