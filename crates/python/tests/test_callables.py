@@ -123,6 +123,21 @@ def test_a_decorator_that_turns_a_generator_or_a_coroutine_into_a_response_serve
     assert responses == [b"onetwo", b"done"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=errors.HandlerFailed, reason="bug-a-decorated-generator-takes-both-kinds-of-request"
+)
+@pytest.mark.parametrize(
+    ("handler", "how"),
+    [
+        (functools.wraps(words)(lambda request: b"".join(words(request))), "long_call"),
+        (decorated(words), "call"),
+    ],
+)
+def test_a_request_of_the_wrong_kind_does_not_run_a_decorator(client, handler, how):
+    with pytest.raises(errors.UnknownMethod):
+        on_threads({"it": handler}, lambda address: getattr(client, how)(address, "it"))
+
+
 @pytest.mark.parametrize(
     ("handler", "how", "advice"),
     [

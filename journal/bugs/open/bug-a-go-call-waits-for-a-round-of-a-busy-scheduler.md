@@ -4,7 +4,7 @@ Found as: an independent audit
 
 Kind: Late ends and late starts
 
-Users see: In a Go program with far more busy goroutines than processors, a call can end one round of Go's scheduler late, which can be hundreds of milliseconds. A busy host that wakes from a pause can so end its overdue calls up to 0.45 s later.
+Users see: In a Go program with far more busy goroutines than processors, a call can end one round of Go's scheduler late, which can be hundreds of milliseconds. A busy host that wakes from a pause can so end its overdue calls up to 0.45 s later. A step's metrics leave out its goroutine's last such wait.
 
 ## How it showed
 
@@ -16,6 +16,8 @@ That suggests that the servers' threads had no core, but it was not traced eithe
 
 The whole audit of e73bcd7c, with seed 9641 and no busy loops, broke Ends for 199 calls of one Go host. It had two cores, and woke from a pause of 1.7 s with about 240 steps overdue.
 They ended over the next 0.44 s, in which a thousand handlers ran too. Each overdue step polls for itself, and whether so many calls into C make that worse has not been measured.
+
+The library stops a step's clock when the queue is drained, which is before that wait. With ten busy goroutines on one processor, [steps were counted 3 to 7% short](../fixed/bug-a-slow-step-was-reported-at-a-fifth-of-its-time.md).
 
 ## Cause
 
