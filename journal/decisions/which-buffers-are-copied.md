@@ -22,7 +22,7 @@ Python's rule is in `crates/python/src/snapshot.rs`, and Go's in `go/serve.go`.
 | | Lists of parts, and `Pages` | Part by part: a long immutable part is shared, and the rest are copied. `Pages` copies only its pages |
 | | Tensors | As arrays. A tensor is always writable |
 | | `Cache.set` | In place: it blocks |
-| | `push` and `MemoryStore.insert` | In place, and [hashed twice](../bugs/fixed/bug-a-changing-array-arrived-as-two-versions.md). A coroutine's is also hashed as it is handed over, unless `Lent` |
+| | `push` and `MemoryStore.insert` | In place, and [hashed twice](../bugs/fixed/bug-a-changing-array-arrived-as-two-versions.md). A pushed one is also hashed as it is handed over, unless `Lent` |
 | | Buffers to fill | In place |
 | | The connectors | No new copy. vLLM's prefill side answers with `Lent`, and its requests are `bytes`. LMCache's and SGLang's use the cache's client |
 | Go | A handler's response | **Now copied**, unless the handler has called `Request.Lend`, which is new |

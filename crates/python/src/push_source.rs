@@ -1,7 +1,7 @@
 //! What a push sends from memory. It may be too large to copy, so the application's writes are detected by hashing.
 //!
-//! A coroutine begins some time after it was given its buffer. So the buffer is hashed as it is handed over, and the push fails
-//! unless it still has those bytes.
+//! A buffer is hashed as it is handed over, and the push fails unless it delivers those bytes. For a coroutine that is some time
+//! before the push begins.
 
 use std::sync::Arc;
 
@@ -27,8 +27,8 @@ pub fn snapshot_source<'py>(source: &Bound<'py, PyAny>) -> PyResult<Bound<'py, P
     let py = source.py();
     snapshot::unless_unusable(source, |loans| match lend(loans, source)? {
         (bytes, true) => {
-            let original = Arc::new(Fingerprint::of(&bytes));
-            Ok(Bound::new(py, Hashed { buffer: source.clone().unbind(), original })?.into_any())
+            let hashed = Hashed { buffer: source.clone().unbind(), original: fingerprint(py, &bytes) };
+            Ok(Bound::new(py, hashed)?.into_any())
         }
         (copy, false) if copy.len() <= COPY_BYTES => message::exporter(py, copy, false),
         (_immutable, false) => Ok(source.clone()),
@@ -41,8 +41,18 @@ pub fn source_of(loans: &mut Loans, given: &Bound<'_, PyAny>) -> PyResult<Source
         let bytes = loans.message(hashed.buffer.bind(given.py()))?;
         return Ok(Source::memory_as_it_was(bytes, hashed.original.clone()));
     }
-    let buffer = given.cast_exact::<Lent>().map_or(given, |lent| lent.get().message.bind(given.py()));
-    lend(loans, buffer).map(|(bytes, may_change)| Source::memory(bytes, may_change))
+    let lent = given.cast_exact::<Lent>().ok().map(|lent| lent.get().message.bind(given.py()));
+    Ok(match lend(loans, lent.unwrap_or(given))? {
+        (bytes, true) if lent.is_none() => {
+            let original = fingerprint(given.py(), &bytes);
+            Source::memory_as_it_was(bytes, original)
+        }
+        (bytes, may_change) => Source::memory(bytes, may_change),
+    })
+}
+
+fn fingerprint(py: Python<'_>, bytes: &[u8]) -> Arc<Fingerprint> {
+    py.detach(|| Fingerprint::of(bytes)).into()
 }
 
 /// A buffer's memory, and whether that may change. A short buffer is copied.

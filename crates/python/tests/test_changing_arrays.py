@@ -61,6 +61,14 @@ def test_a_push_stores_one_version_or_keeps_the_old_object(client, store, array,
     assert store.get("weights") == array.data
 
 
+def test_a_push_does_not_take_a_change_to_the_part_that_it_has_yet_to_send(client, store, array):
+    with lanebreak.Endpoint("127.0.0.1:0", **SLOW) as server, contextlib.suppress(errors.ObjectChanged):
+        server.serve_memory(store)
+        client.push(server.address, "weights", array, progress=lambda _: array[-100:].fill(2))
+        # On a busy machine, the first report may come after the last comparison.
+        assert versions_in(store.get("weights")) == [1]
+
+
 def test_a_pull_delivers_one_version(store, array):
     store.insert("weights", array)
     with lanebreak.Endpoint("127.0.0.1:0") as server, lanebreak.Endpoint(**SLOW) as client:

@@ -23,11 +23,11 @@ A copy was the other option. It would double the memory of a model, and the copy
 No reader can tell a finished update from one that rests half way. If a trainer changes one layer and stays there for the rest of the transfer, that state of the array is what arrives.
 A piece that changes, and changes back between its two readings, goes unseen too.
 
-### A coroutine's push
+### The version that was handed over
 
 That check gives one version, but not always the one that was handed over. Three tasks that each pushed an array, which was refilled between them, all stored its last contents, since a coroutine begins only when its loop gets to it.
-So an `AsyncEndpoint` hashes such an array as it is handed over, with XXH3 in blocks of 16 KiB, and the last check also compares each piece with those hashes. A short buffer is copied then.
-The loop waits for that reading, which was not timed. It cannot be left to another thread, since the next line may write to the array. `push` takes `Lent(array)` to skip it.
+Any push also took a change to the part that it had not yet sent. So `push` hashes such an array as it is handed over, with XXH3 in blocks of 16 KiB, and the last check also compares each piece with those hashes. A short buffer is copied then.
+An event loop waits for that reading. It cannot be left to another thread, since the next line may write to the array. `push` takes `Lent(array)` to skip it.
 
 ## Test
 
