@@ -163,6 +163,9 @@ fn an_index_needs_its_shards() {
     assert_eq!(of_two(&["m/one.safetensors", "m/two.safetensors"]), None);
     assert!(of_two(&["m/one.safetensors", "two.safetensors"]).unwrap().contains("\"two.safetensors\""));
     assert!(of_two(&["m/config.json"]).unwrap().starts_with(name));
+    assert!(
+        of_two(&["m/training_args.bin", "m/optimizer.pt", "m/rng_state_0.pth"]).unwrap().starts_with(name)
+    );
     let whole = index(&[]);
     assert!((0..whole.len()).all(|length| verdict_on(name, &whole[..length]).is_some()));
 }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 const WEIGHTS: [&str; 9] = ["bin", "ckpt", "gguf", "h5", "msgpack", "onnx", "pt", "pth", "safetensors"];
+/// How the names begin of what a trainer saves beside its weights, with the same extensions.
+const TRAINERS_STATE: [&str; 5] = ["optimizer", "rng_state", "scaler", "scheduler", "training_args"];
 
 pub(crate) struct Listing<'a> {
     /// A folder has no length.
@@ -13,8 +15,10 @@ pub(crate) struct Listing<'a> {
 impl<'a> FromIterator<(&'a str, Option<u64>)> for Listing<'a> {
     fn from_iter<I: IntoIterator<Item = (&'a str, Option<u64>)>>(entries: I) -> Self {
         let lengths = BTreeMap::from_iter(entries);
-        let folders_with_weights =
-            lengths.keys().filter(|it| may_be_weights(it)).map(|it| split(it).0).collect();
+        let is_state = |name: &str| TRAINERS_STATE.iter().any(|start| name.starts_with(start));
+        let weights =
+            lengths.keys().map(|it| split(it)).filter(|(_, name)| may_be_weights(name) && !is_state(name));
+        let folders_with_weights = weights.map(|(folder, _)| folder).collect();
         Self { lengths, folders_with_weights }
     }
 }
