@@ -15,6 +15,7 @@ use crate::drafts::{ABANDONED_AFTER, DRAFT_PREFIX, is_a_drafts_name};
 use crate::folders::discard_if_idle;
 use crate::locality::{has_only_local_locks, open_on_this_mount};
 use crate::locked::Locked;
+use crate::scaffold::MARK;
 use crate::store::if_found;
 
 /// The search for drafts ends after so many names, since a request waits for it.
@@ -68,6 +69,7 @@ fn for_each_hidden(top: &Dir, is_deep: bool, max_names: usize, mut visit: impl F
         for (entry, _) in folder.entries().into_iter().flatten().flatten().zip(&mut names) {
             let name = entry.file_name();
             match name.to_str().filter(|name| is_a_drafts_name(name)) {
+                Some(MARK) => {}
                 Some(hidden) => visit(&folder, &path, hidden),
                 None if is_deep && entry.file_type().is_ok_and(|it| it.is_dir()) => {
                     folders.push_back(path.join(name))

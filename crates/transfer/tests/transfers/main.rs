@@ -3,6 +3,7 @@
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
 mod cancels;
+mod cleaning;
 mod disk;
 mod disks;
 mod folders;
