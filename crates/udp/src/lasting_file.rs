@@ -53,10 +53,6 @@ impl LastingFile {
             _ = fs::remove_file(&path);
             open_locked(&path)
         })?;
-        for entry in fs::read_dir(folder)?.flatten() {
-            // Another process may be removing it too.
-            _ = remove_if_abandoned(&entry.path());
-        }
         let mut bytes = Vec::new();
         (&file).take(MAX_BYTES as u64).read_to_end(&mut bytes)?;
         let facts = file.metadata()?;
@@ -77,6 +73,14 @@ impl LastingFile {
             file: Unshared::new(file),
             path,
         })
+    }
+
+    /// Removes the files that nobody has taken over in time, from a `folder` in which one has just been [taken](Self::take).
+    pub fn remove_abandoned(folder: &Path) {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            // Another process may be removing it too.
+            _ = remove_if_abandoned(&entry.path());
+        }
     }
 
     /// How many words it has.

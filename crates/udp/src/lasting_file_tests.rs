@@ -59,7 +59,7 @@ fn a_file_is_removed_only_once_it_has_no_owner_and_has_not_been_written_for_two_
         for file in paths.iter().flat_map(File::open) {
             file.set_modified(file.metadata().unwrap().modified().unwrap() - age).unwrap();
         }
-        drop(LastingFile::take(folder.path(), "other").unwrap());
+        LastingFile::remove_abandoned(folder.path());
         paths.each_ref().map(|path| path.exists())
     };
     assert_eq!(exist_after(KEPT_FOR * 3 / 4), [true, true]);
