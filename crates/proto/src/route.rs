@@ -1,13 +1,14 @@
 //! Which of an endpoint's partitions a packet belongs to (rule W8).
 //!
 //! An endpoint may be several [`Express`](crate::Express) machines, each of which only calls or only serves. Byte 2 of
-//! every express packet is its session's *route*, which the caller chooses. The route is under the packet's tag, and
-//! no address goes into it, so a session stays in its partition whichever port its packets come from.
+//! every express packet is its session's *route*, of which each end chooses its own half. The route is under the packet's
+//! tag, and no address goes into it, so a session stays in its partition whichever port its packets come from.
 
 use crate::units::SessionId;
 use crate::wire::kind;
 
-/// The low four bits name the caller's partition. The high four are random, and choose the server's.
+/// The low four bits name the caller's partition. The high four name the server's: at random in a nonce, and as
+/// [dealt](crate::Dealer) in a session's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route(pub(crate) u8);
 
@@ -39,6 +40,13 @@ impl Route {
 
     pub(crate) fn of(session: SessionId) -> Self {
         Self(session.0.to_be_bytes()[1])
+    }
+
+    /// The same route, but to this one among `each` serving partitions. The bits that so few do not need stay random, for a
+    /// successor that has more.
+    pub(crate) fn served_by(self, partition: u8, each: usize) -> Self {
+        let mask = ((each - 1) as u8) << Self::BITS;
+        Self(self.0 & !mask | partition << Self::BITS & mask)
     }
 
     /// Makes `random` a nonce with this route.
