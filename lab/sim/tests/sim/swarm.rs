@@ -20,6 +20,8 @@ const ONLY_WITH_MIDDLEBOXES: [&str; 4] = ["chunks_in_parts", "marks_given_up", "
 const ONLY_WITH_STRIPES: &str = "chunks_striped";
 /// These need thousands of messages. The floods in `pages` reach them.
 const ONLY_IN_FLOODS: [&str; 2] = ["pulls_held", "pushes_held"];
+/// The library counts the calls of streams and transfers under names that begin so. The simulator has neither.
+const ONLY_IN_THE_LIBRARY: &str = "inner_calls_";
 
 #[test]
 fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
@@ -29,6 +31,7 @@ fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
         tally.reached.iter().filter(|&(_, &seeds)| seeds == 0).map(|(counter, _)| counter.as_str());
     let unreached = unreached
         .filter(|&counter| counter != ONLY_WITH_STRIPES && !ONLY_IN_FLOODS.contains(&counter))
+        .filter(|counter| !counter.starts_with(ONLY_IN_THE_LIBRARY))
         .filter(|counter| !ONLY_IN_FAILOVER.contains(counter) && !ONLY_WITH_MIDDLEBOXES.contains(counter));
     assert_eq!(Vec::from_iter(unreached), OUT_OF_REACH);
 }
