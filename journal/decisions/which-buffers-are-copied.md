@@ -50,7 +50,7 @@ At first only the requests of one step shared. [A constant shard then filled its
 ### What no copy can cure
 
 A write from another thread that races with the handing over. In Go that includes `defer pool.Put(buffer)` and `defer mutex.Unlock()` in a handler, which free the slice before the handler has returned it.
-The copy shortens that race from the whole sending to one `copy`, and the race detector now sees it. Only `Lend` ends it.
+The copy shortens that race from the whole sending to one `copy`, and the race detector now sees it. Only `Lend` ends it. Python's `with lock: return array` is the same race, and both are [listed as a limit](../bugs/open/bug-a-response-that-is-unlocked-before-its-return-can-change.md).
 
 ## Options
 

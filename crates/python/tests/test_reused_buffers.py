@@ -57,6 +57,23 @@ def test_a_handler_may_reuse_its_array(client, form):
         assert client.step(numbered(server.address)) == expected()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug-a-response-that-is-unlocked-before-its-return-can-change"
+)
+def test_threads_may_share_an_array_under_a_lock(client):
+    array, lock, both_have_filled = numpy.empty(LENGTH, "u1"), threading.Lock(), threading.Barrier(2)
+
+    def fill(request):
+        try:
+            with lock:
+                return filled(array, request.body[0])
+        finally:
+            both_have_filled.wait(20)  # Stands for a switch of threads as the lock is released.
+
+    with lanebreak.Endpoint("127.0.0.1:0", {"fill": fill}) as server:
+        assert client.step(numbered(server.address)[:2]) == expected()[:2]
+
+
 @pytest.mark.parametrize("length", [100, LENGTH])
 def test_coroutines_that_end_in_one_turn_of_the_loop_may_share_an_array(length):
     async def main():
