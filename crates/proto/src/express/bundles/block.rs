@@ -1,0 +1,163 @@
+//! Blocks: the bytes of a bundle's requests, or of some of its answers, one after another.
+//!
+//! A block never changes once it has been sent, so its pieces may come from different tries, cut at different places.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use zerocopy::IntoBytes;
+use zerocopy::network_endian::{U16, U64};
+
+use crate::express::Pool;
+use crate::failure::Verdict;
+use crate::ranges::Ranges;
+use crate::units::Method;
+use crate::wire::bundle::{Mask, Piece};
+use crate::wire::frame::{Gap, RawVerdict, take};
+use crate::wire::{Dropped, MAX_HEAD_BYTES};
+
+/// A block takes no further message that would make it longer, so that one send does not hold up the next for long.
+pub const FULL_BYTES: usize = 16_000;
+/// The most that a message has before its body.
+pub const MAX_PREFIX_BYTES: usize = 11;
+/// Pieces of the smallest packets leave far fewer holes than this.
+const MAX_HOLES: usize = 128;
+
+const HAS_METHOD: u8 = 1;
+const ONE_WAY: u8 = 2;
+
+const RESPONSE: u8 = 0;
+const ERROR: u8 = 1;
+const VERDICT: u8 = 2;
+
+/// One call of a bundle, at its server.
+#[derive(Debug)]
+pub struct Request {
+    /// Its place in its bundle.
+    pub index: usize,
+    /// The handler to run.
+    pub method: Method,
+    /// The caller wants an empty response as soon as the handler starts.
+    pub one_way: bool,
+    /// The request.
+    pub body: Bytes,
+}
+
+/// Appends a request. `method` is `None` if the request before it has the same.
+pub fn put_request(block: &mut BytesMut, method: Option<Method>, one_way: bool, body: &[u8]) {
+    block.put_u8(if method.is_some() { HAS_METHOD } else { 0 } | if one_way { ONE_WAY } else { 0 });
+    block.put_u16(body.len() as u16);
+    if let Some(Method(method)) = method {
+        block.put_u64(method);
+    }
+    block.put_slice(body);
+}
+
+/// Each request's method, whether it is one-way, and its body. A malformed one gives an error, and is the last.
+pub fn requests(mut block: &[u8]) -> impl Iterator<Item = Result<(Method, bool, &[u8]), Dropped>> {
+    let mut method = None;
+    std::iter::from_fn(move || {
+        let flags = *block.split_off_first()?;
+        let mut parse = || {
+            let length: U16 = take(&mut block)?;
+            if flags & HAS_METHOD != 0 {
+                method = Some(Method(take::<U64>(&mut block)?.get()));
+            }
+            let body = block.split_off(..length.get().into());
+            let is_known = flags & !(HAS_METHOD | ONE_WAY) == 0;
+            let (method, body) = method.zip(body).filter(|_| is_known).ok_or(Dropped::Malformed)?;
+            Ok((method, flags & ONE_WAY != 0, body))
+        };
+        Some(parse().inspect_err(|_| block = &[]))
+    })
+}
+
+/// What became of a request. `B` is how it holds its bytes.
+#[derive(Clone, Copy, Debug)]
+pub enum Answer<B> {
+    /// The handler's response.
+    Response(B),
+    /// The handler's own error, as [`Status::to_bytes`](crate::Status::to_bytes) gives it.
+    Error(B),
+    /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.
+    Verdict(Verdict),
+}
+
+impl<B: AsRef<[u8]>> Answer<B> {
+    pub(super) fn body_bytes(&self) -> usize {
+        match self {
+            Self::Response(body) | Self::Error(body) => body.as_ref().len(),
+            Self::Verdict(_) => size_of::<RawVerdict>(),
+        }
+    }
+
+    pub(super) fn put(&self, block: &mut Vec<u8>) {
+        let mut put = |kind, body: &[u8]| {
+            block.put_u8(kind);
+            block.put_u16(body.len() as u16);
+            block.put_slice(body);
+        };
+        match self {
+            Self::Response(body) => put(RESPONSE, body.as_ref()),
+            Self::Error(body) => put(ERROR, body.as_ref()),
+            Self::Verdict(verdict) => put(VERDICT, RawVerdict::from(*verdict).as_bytes()),
+        }
+    }
+}
+
+/// Takes the next answer off the front of a block.
+pub fn take_answer<'a>(block: &mut &'a [u8]) -> Result<Answer<&'a [u8]>, Dropped> {
+    let (kind, length) = (take::<u8>(block)?, take::<U16>(block)?);
+    let mut body = block.split_off(..length.get().into()).ok_or(Dropped::Malformed)?;
+    match kind {
+        RESPONSE => Ok(Answer::Response(body)),
+        ERROR => Ok(Answer::Error(body)),
+        VERDICT => Ok(Answer::Verdict(take::<RawVerdict>(&mut body)?.into())),
+        _ => Err(Dropped::Malformed),
+    }
+}
+
+/// Whether a block of requests is well formed, has every call of `mask`, and has no body longer than `max_bytes`.
+pub fn has_requests(block: &[u8], mask: Mask, max_bytes: usize) -> bool {
+    let count = |count, request: Result<(_, _, &[u8]), _>| {
+        request.is_ok_and(|(.., body)| body.len() <= max_bytes).then_some(count + 1)
+    };
+    requests(block).try_fold(0, count).is_some_and(|count| (mask.end()..=Mask::CALLS).contains(&count))
+}
+
+/// A block that is arriving.
+#[derive(Debug, Default)]
+pub struct Assembly {
+    bytes: BytesMut,
+    block_bytes: usize,
+    arrived: Ranges,
+}
+
+impl Assembly {
+    /// Returns the block once it is whole, and is then empty again.
+    #[inline]
+    pub fn add(&mut self, piece: Piece, data: &[u8], pool: &mut Pool) -> Result<Option<Bytes>, Dropped> {
+        if self.block_bytes == 0 && piece.block_bytes <= MAX_HEAD_BYTES + MAX_PREFIX_BYTES {
+            (self.bytes, self.block_bytes) = (pool.take(piece.block_bytes), piece.block_bytes);
+        }
+        if piece.block_bytes != self.block_bytes || self.arrived.pieces() > MAX_HOLES {
+            return Err(Dropped::Malformed);
+        }
+        let place = piece.offset..piece.offset + data.len();
+        if place.start == self.bytes.len() {
+            self.bytes.extend_from_slice(data);
+        } else {
+            self.bytes.resize(self.bytes.len().max(place.end), 0);
+            self.bytes[place.clone()].copy_from_slice(data);
+        }
+        self.arrived.insert(place.start as u64..place.end as u64);
+        let is_whole = self.arrived.covers(&(0..self.block_bytes as u64));
+        Ok(is_whole.then(|| std::mem::take(self).bytes.freeze()))
+    }
+
+    /// From the first byte that is lacking to the last.
+    pub fn gap(&self) -> Gap {
+        let (Some(first), Some(last)) = (self.arrived.first(), self.arrived.last()) else { return Gap::ALL };
+        let start = if first.start == 0 { first.end as usize } else { 0 };
+        let end = if last.end as usize == self.block_bytes { last.start as usize } else { self.block_bytes };
+        Gap::new(start..end)
+    }
+}

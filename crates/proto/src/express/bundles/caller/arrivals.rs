@@ -1,0 +1,118 @@
+//! What a server's frames do to a shard's bundles.
+
+use bytes::Bytes;
+
+use super::bundle::{BundleKey, PeerKey, Stage};
+use super::peers::Peer;
+use crate::express::bundles::block::{Answer, take_answer};
+use crate::express::caller::budget::Earning;
+use crate::failure::{Doubt, Failure, Fault, Status};
+use crate::path::Path;
+use crate::units::{SessionId, Time};
+use crate::wire::bundle::{Echo, Frame, Mask, Says};
+use crate::wire::frame::Gap;
+use crate::wire::{Dropped, Sealed, SessionHeader};
+
+use super::Caller;
+
+impl<T> Caller<T> {
+    pub(super) fn handle_frames(
+        &mut self,
+        now: Time,
+        packet: &[u8],
+        scratch: &mut [u8],
+    ) -> Result<(), Dropped> {
+        let packet = Sealed::<SessionHeader>::parse(packet)?;
+        let peer = self.peers.of_channel(SessionId(packet.header.session.get()))?;
+        let link = self.peers.all[peer].link.as_mut().ok_or(Dropped::Stray)?;
+        let mut body = link.channel.open(&packet, scratch)?;
+        link.channel.on_servers_packet(now, Path::FIRST);
+        link.heard_at = now;
+        self.counters.packets_lost += u64::from(link.channel.take_losses().lost);
+        while let Some((frame, data)) = Frame::read(&mut body)? {
+            self.handle_frame(now, peer, frame, data)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn handle_frame(
+        &mut self,
+        now: Time,
+        peer: PeerKey,
+        Frame { first, mask, says }: Frame,
+        data: &[u8],
+    ) -> Result<(), Dropped> {
+        let echo = match says {
+            Says::Answers(echo, _) | Says::Status { echo, .. } => echo,
+            Says::Watermark { channel, watermark } => {
+                self.on_watermark(peer, channel, watermark);
+                return Ok(());
+            }
+            _ => return Err(Dropped::Malformed),
+        };
+        let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
+        let (Some(key), address) = (link.find(first), *address) else { return Ok(()) };
+        let (bundle, asked_at) = (&mut self.bundles[key], echo.stamp.before(now));
+        let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
+        link.clock.on_reading(now, echo.clock);
+        link.session.trust.prove(asked_at);
+        if (mask & bundle.open).is_empty() {
+            return Ok(());
+        }
+        match says {
+            Says::Answers(_, piece) => {
+                let Some(block) = flight.on_piece(now, (mask, piece), data, &mut self.pool)? else {
+                    return Ok(());
+                };
+                match flight.earning(asked_at) {
+                    Some(Earning::Repair) => self.rto.on_loss(link.channel.id),
+                    Some(_) => link.response_time = now - flight.left_at,
+                    None => self.rto.on_needless_retry(now, link.channel.id, now - flight.left_at),
+                }
+                self.budget.earn(flight.earning(asked_at).unwrap_or(Earning::FirstTry));
+                self.sample(now, asked_at, echo);
+                self.take_answers(key, (mask, &block), address)
+            }
+            Says::Status { lacks, working, answered, .. } => {
+                self.sample(now, asked_at, echo);
+                let earning = self.with_flight(now, key, |flight, sender| {
+                    flight.on_status(asked_at, (lacks, answered), sender)
+                });
+                earning.into_iter().for_each(|earning| self.budget.earn(earning));
+                self.set_timer(now, key);
+                if lacks == Gap::NONE {
+                    self.fail(key, mask - working - answered, &Failure::Unknown(Doubt::TimedOut));
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn sample(&mut self, now: Time, asked_at: Time, echo: Echo) {
+        self.rto.sample(now, (now - asked_at).saturating_sub(echo.held));
+    }
+
+    /// Ends the `calls` that a whole block answers.
+    #[inline]
+    fn take_answers(
+        &mut self,
+        key: BundleKey,
+        (calls, block): (Mask, &Bytes),
+        peer: std::net::SocketAddr,
+    ) -> Result<(), Dropped> {
+        let (bundle, mut rest) = (&mut self.bundles[key], &block[..]);
+        let taken = calls.indexes().try_for_each(|index| {
+            let result = match take_answer(&mut rest)? {
+                Answer::Response(body) => Ok(block.slice_ref(body)),
+                Answer::Error(status) => Err(Failure::Executed(Fault::Handler(Status::from_bytes(status)))),
+                Answer::Verdict(verdict) => Err(Failure::of_verdict(verdict, peer)),
+            };
+            bundle.end_call(index, result, &mut self.steps, &mut self.counters);
+            Ok(())
+        });
+        self.free_if_ended(key, false);
+        taken
+    }
+}

@@ -1,0 +1,172 @@
+//! A bundle at its caller: up to 32 calls for one peer, from the first call's making to the last one's end.
+//!
+//! What must stay true: each call ends once, when it leaves `open`. A call that may have run never ends "not executed".
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use smallvec::SmallVec;
+
+use super::flight::Flight;
+use super::steps::{Place, Steps};
+use crate::counters::Counters;
+use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
+use crate::failure::{Doubt, Failure};
+use crate::units::{Method, Priority, Seq, SessionId, Time};
+use crate::wire::bundle::Mask;
+
+/// Deadlines in one bundle differ by at most one part in so many of a call's time. That is 15 ms at the most.
+const SPREAD_PARTS: u32 = 128;
+/// A call does not leave with less than one part in so many of its time left (rule D1). It would most likely end in doubt.
+const TOO_LATE_PARTS: u32 = 32;
+/// Most blocks fit in this, and so are never moved as they grow.
+const FIRST_CAPACITY: usize = 4_096;
+
+slotmap::new_key_type! {
+    pub struct BundleKey;
+    pub struct PeerKey;
+}
+
+/// A call to start.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<B> {
+    /// The server's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The request. It is copied at once.
+    pub body: B,
+    /// Tells the server that the caller waits only for the handler to start.
+    pub one_way: bool,
+    /// It may run twice. So it needs no handshake on a known session, and is sent again after a restart. A one-way
+    /// call is never taken to be so.
+    pub is_idempotent: bool,
+}
+
+/// What calls must have in common to share a bundle.
+#[derive(Clone, Copy)]
+pub struct Class {
+    pub priority: Priority,
+    pub is_idempotent: bool,
+    pub deadline: Time,
+    pub timeout: Duration,
+}
+
+pub struct Bundle {
+    pub peer: PeerKey,
+    /// With the earliest of its calls' deadlines, which is the one that the server is told.
+    pub class: Class,
+    pub last_deadline: Time,
+    /// When its timer fires.
+    pub due: Time,
+    pub open: Mask,
+    /// The open calls that the server has been asked to stop.
+    pub cancelled: Mask,
+    /// It has left before, for a server that may have run it. Only an idempotent bundle leaves again.
+    pub may_have_run: bool,
+    pub stage: Stage,
+    places: SmallVec<[Place; 4]>,
+}
+
+pub enum Stage {
+    /// It has not left, and may take more calls. The method is that of its last.
+    Forming(BytesMut, Option<Method>),
+    /// It has been taken back from a lost channel, and waits to leave again.
+    Returned(Bytes),
+    Sent(Flight),
+    /// It waits to hear the watermark of the channel in which it left, from that server's successor.
+    Lost {
+        block: Bytes,
+        first: Seq,
+        channel: SessionId,
+        check: u64,
+    },
+}
+
+impl Bundle {
+    pub fn new(peer: PeerKey, class: Class) -> Self {
+        let (open, cancelled, may_have_run, places) = Default::default();
+        let stage = Stage::Forming(BytesMut::with_capacity(FIRST_CAPACITY), None);
+        Self {
+            peer,
+            class,
+            last_deadline: class.deadline,
+            due: Time::NEVER,
+            open,
+            cancelled,
+            may_have_run,
+            stage,
+            places,
+        }
+    }
+
+    /// Whether a call of this `class`, with a request of so many `bytes`, may join.
+    #[inline]
+    pub fn takes(&self, class: &Class, bytes: usize) -> bool {
+        let spread = self.last_deadline.max(class.deadline) - self.class.deadline.min(class.deadline);
+        matches!(&self.stage, Stage::Forming(block, _) if block.len() + MAX_PREFIX_BYTES + bytes <= FULL_BYTES)
+            && self.places.len() < Mask::CALLS
+            && (self.class.priority, self.class.is_idempotent) == (class.priority, class.is_idempotent)
+            && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
+    }
+
+    /// Adds a call that it [takes](Self::takes), or its first. Returns whether that is its first of the step.
+    #[inline]
+    pub fn add(&mut self, place: Place, class: &Class, call: &Call<impl AsRef<[u8]>>) -> bool {
+        let Stage::Forming(block, last_method) = &mut self.stage else { unreachable!("it takes the call") };
+        let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
+        put_request(block, method, call.one_way, call.body.as_ref());
+        self.class.deadline = self.class.deadline.min(class.deadline);
+        self.class.timeout = self.class.timeout.min(class.timeout);
+        self.last_deadline = self.last_deadline.max(class.deadline);
+        self.open |= Mask::of(self.places.len());
+        let is_first = self.places.last().is_none_or(|last| last.step != place.step);
+        self.places.push(place);
+        is_first
+    }
+
+    /// How many numbers it takes.
+    pub fn calls(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Its open calls that are at these places.
+    pub fn calls_at(&self, is_wanted: impl Fn(Place) -> bool) -> Mask {
+        self.open.indexes().filter(|&index| is_wanted(self.places[index])).collect()
+    }
+
+    /// The last moment at which it may leave.
+    pub fn leave_by(&self) -> Time {
+        self.class.deadline - self.class.timeout / TOO_LATE_PARTS
+    }
+
+    /// Takes the block out of a bundle that is changing its stage.
+    pub fn take_block(&mut self) -> Bytes {
+        match std::mem::replace(&mut self.stage, Stage::Returned(Bytes::new())) {
+            Stage::Forming(block, _) => block.freeze(),
+            Stage::Returned(block) | Stage::Lost { block, .. } | Stage::Sent(Flight { block, .. }) => block,
+        }
+    }
+
+    /// Ends a call, unless it has ended.
+    #[inline]
+    pub fn end_call<T>(
+        &mut self,
+        index: usize,
+        result: Result<Bytes, Failure>,
+        steps: &mut Steps<T>,
+        counters: &mut Counters,
+    ) {
+        if self.open.has(index) {
+            self.open -= Mask::of(index);
+            let is_in_doubt = self.may_have_run && matches!(result, Err(Failure::NotExecuted(_)));
+            let result = if is_in_doubt { Err(Failure::Unknown(Doubt::SessionLost)) } else { result };
+            steps.end_call(self.places[index], result, counters);
+        }
+    }
+
+    pub fn fail<T>(&mut self, calls: Mask, failure: &Failure, steps: &mut Steps<T>, counters: &mut Counters) {
+        calls.indexes().for_each(|index| self.end_call(index, Err(failure.clone()), steps, counters));
+    }
+}

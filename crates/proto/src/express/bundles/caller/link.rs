@@ -1,0 +1,124 @@
+//! A shard's channel to one peer: which of its bundles are open, and which the server has yet to be told have ended.
+//!
+//! What must stay true: no number is given twice, and neither a floor nor an ack covers a bundle that is open.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::bundle::BundleKey;
+use super::directory::{Directory, Session};
+use super::server_clock::ServerClock;
+use crate::config::Config;
+use crate::express::bundles::channel_of;
+use crate::express::bundles::outbox::Outbox;
+use crate::express::channel::{Addressing, Channel};
+use crate::express::tokens::Tokens;
+use crate::path::Path;
+use crate::ranges::Ranges;
+use crate::units::{Priority, Seq, Time};
+use crate::wire::bundle::{Frame, Mask, Says};
+
+/// When so many calls have ended behind one that is still open, the server is told, so that it can free their answers.
+const ACK_AFTER_CALLS: usize = 256;
+
+pub struct Link {
+    pub channel: Channel,
+    pub session: Arc<Session>,
+    pub clock: ServerClock,
+    /// When the server last welcomed or answered this shard.
+    pub heard_at: Time,
+    /// How long the latest bundle that lost nothing took, with its handlers.
+    pub response_time: Duration,
+    /// A reset has hinted that the server lacks the session. Only a welcome clears that.
+    pub is_doubted: bool,
+    next: Seq,
+    /// In the order of their numbers.
+    open: VecDeque<(Seq, BundleKey)>,
+    /// The calls that have ended above the floor, and how many they are.
+    unacknowledged: (Ranges, usize),
+}
+
+impl Link {
+    /// `None` if this shard has had its channel of the session before.
+    pub fn open(
+        now: Time,
+        peer: SocketAddr,
+        session: Arc<Session>,
+        (config, directory): (&Config, &Directory),
+    ) -> Option<Self> {
+        session.take_channel(config.partition).then_some(())?;
+        let (name, secret) = channel_of(session.name, &session.secret, config.partition);
+        let mut tokens = Tokens::new(now, directory.own_addresses.clone());
+        tokens.by_path[Path::FIRST.index()] = session.token;
+        let (addressing, ours) = (Addressing::Caller(tokens), config.parameters_for(peer));
+        let channel =
+            Channel::new(addressing, name, (None, peer), (session.key, secret), ours, session.theirs);
+        let (response_time, is_doubted, next, open, unacknowledged) = Default::default();
+        Some(Self {
+            channel,
+            clock: session.clock,
+            session,
+            heard_at: now,
+            response_time,
+            is_doubted,
+            next,
+            open,
+            unacknowledged,
+        })
+    }
+
+    /// Gives a bundle of so many `calls` its numbers, and returns the first.
+    pub fn number(&mut self, bundle: BundleKey, calls: usize) -> Seq {
+        let first = self.next;
+        self.open.push_back((first, bundle));
+        self.next = Seq(first.0 + calls as u64);
+        first
+    }
+
+    #[inline]
+    pub fn find(&self, first: Seq) -> Option<BundleKey> {
+        Some(self.open[self.position(first)?].1)
+    }
+
+    /// Every call below this has ended.
+    pub fn floor(&self) -> Seq {
+        self.open.front().map_or(self.next, |&(first, _)| first)
+    }
+
+    pub fn bundles(&self) -> impl ExactSizeIterator<Item = BundleKey> {
+        self.open.iter().map(|&(_, bundle)| bundle)
+    }
+
+    /// Notes that a bundle has ended. The next floor tells the server, unless it `may_still_run` there.
+    #[inline]
+    pub fn close(&mut self, (first, calls): (Seq, usize), may_still_run: bool, outbox: &mut Outbox) {
+        self.position(first).and_then(|at| self.open.remove(at));
+        let (floor, (ended, count)) = (self.floor(), &mut self.unacknowledged);
+        if first < floor && !may_still_run {
+            ended.remove(0..floor.0);
+            return;
+        }
+        ended.insert(first.0..first.0 + calls as u64);
+        *count += calls;
+        if may_still_run || *count >= ACK_AFTER_CALLS {
+            for range in std::mem::take(&mut self.unacknowledged).0.iter() {
+                let ack = Frame {
+                    first: Seq(range.start),
+                    mask: Mask::NONE,
+                    says: Says::Ack { end: Seq(range.end) },
+                };
+                outbox.say(self.channel.id, Priority::TOP, ack);
+            }
+        }
+    }
+
+    #[inline]
+    fn position(&self, first: Seq) -> Option<usize> {
+        match self.open.front()? {
+            &(oldest, _) if oldest == first => Some(0),
+            _ => self.open.binary_search_by_key(&first, |&(first, _)| first).ok(),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! A calling shard. It gathers calls into bundles, and brings each packet and timer to its bundle.
+//!
+//! Steps only form bundles, and `finish_pass` sends them. So all steps that are made between two passes share their sends.
+//!
+//! What must stay true: after a pass, each bundle has a timer set for its deadline or sooner. A bundle leaves in a second channel
+//! only if it is idempotent, or a watermark has shown that it did not run in the first (rule O1).
+
+mod arrivals;
+mod bundle;
+mod departures;
+mod directory;
+mod flight;
+mod handshake;
+mod link;
+mod peers;
+mod server_clock;
+mod steps;
+mod timeouts;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotmap::SlotMap;
+
+pub use self::bundle::Call;
+use self::bundle::{Bundle, BundleKey, Class, PeerKey, Stage};
+pub use self::directory::Directory;
+use self::flight::{Flight, Sender};
+use self::link::Link;
+use self::peers::Peers;
+use self::steps::Steps;
+pub use self::steps::{Ended, StepId};
+use super::outbox::Outbox;
+use crate::MAX_TIMEOUT;
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::crypto::{Keys, expand};
+use crate::express::caller::budget::Budget;
+use crate::express::caller::rto::Rto;
+use crate::express::{Pool, Read, Sends};
+use crate::failure::{Doubt, Failure, Refusal};
+use crate::timers::Timers;
+use crate::units::Time;
+use crate::wire::bundle::Mask;
+use crate::wire::{Dropped, Parameters, kind};
+
+/// A channel that brings nothing is dropped after this long, well before its server forgets it.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// A call joins one of so many of its peer's latest bundles: one for each priority, declared idempotent or not.
+const FORMING_BUNDLES: usize = 4;
+
+const LOST: Failure = Failure::Unknown(Doubt::SessionLost);
+const CANCELLED: Failure = Failure::NotExecuted(Refusal::Cancelled);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Bundle(BundleKey),
+    /// Its hello is due again, or it may have become idle.
+    Peer(PeerKey),
+}
+
+/// One calling shard of an endpoint. `T` is whatever the application ties to a step.
+pub struct Caller<T> {
+    steps: Steps<T>,
+    bundles: SlotMap<BundleKey, Bundle>,
+    peers: Peers,
+    /// The peers whose unsent bundles this pass is to look at.
+    ready: Vec<PeerKey>,
+    timers: Timers<Timer>,
+    rto: Rto,
+    budget: Budget,
+    outbox: Outbox,
+    pool: Pool,
+    counters: Counters,
+    /// What this endpoint allows, which stands in for a peer's until that has welcomed it.
+    ours: Parameters,
+    /// Where a packet's frames are decrypted.
+    scratch: Box<[u8]>,
+}
+
+impl<T> Caller<T> {
+    /// The shard whose index is `config.partition`, among those that share `directory`. `seed` must be random, secret and never
+    /// used again.
+    pub fn new(config: Config, keys: Keys, seed: [u8; 32], directory: Arc<Directory>) -> Self {
+        let rto = Rto::new(config.tuning.fixed_rto, u64::from_be_bytes(expand(&seed, &[b"jitter"])));
+        let (ours, scratch) = (config.parameters_for(([0; 4], 0).into()), vec![0; config.max_mtu()].into());
+        let (steps, ready, timers, budget, outbox, pool, counters) = Default::default();
+        let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
+        Self { steps, bundles, peers, ready, timers, rto, budget, outbox, pool, counters, ours, scratch }
+    }
+
+    /// Makes a step of calls that were `issued` then. It ends within `timeout`, and gives its `token` back. Nothing of it leaves
+    /// before the next pass.
+    pub fn step<B: AsRef<[u8]>>(
+        &mut self,
+        issued: Time,
+        timeout: Duration,
+        calls: impl IntoIterator<Item = Call<B>>,
+        token: T,
+    ) -> StepId {
+        let (calls, timeout) = (calls.into_iter(), timeout.min(MAX_TIMEOUT));
+        let step = self.steps.begin(token, calls.size_hint().0);
+        for call in calls {
+            let (place, bytes) = (self.steps.add_call(step), call.body.as_ref().len());
+            if bytes > self.ours.short_bytes.get().into() {
+                self.steps.end_call(place, Err(Failure::NotExecuted(Refusal::TooLarge)), &mut self.counters);
+                continue;
+            }
+            let key = self.peers.find_or_add(call.peer);
+            let peer = &mut self.peers.all[key];
+            let priority = self.ours.priority(bytes);
+            let class = Class {
+                priority,
+                is_idempotent: call.is_idempotent && !call.one_way,
+                deadline: issued + timeout,
+                timeout,
+            };
+            let mut latest = peer.unsent.iter().rev().take(FORMING_BUNDLES).copied();
+            let joined = latest.find(|&it| self.bundles.get(it).is_some_and(|it| it.takes(&class, bytes)));
+            let bundle = joined.unwrap_or_else(|| {
+                let bundle = self.bundles.insert(Bundle::new(key, class));
+                peer.bundles += 1;
+                peer.unsent.push(bundle);
+                self.ready.push(key);
+                bundle
+            });
+            if self.bundles[bundle].add(place, &class, &call) {
+                self.steps.add_bundle(step, bundle);
+            }
+        }
+        self.steps.release(step);
+        step
+    }
+
+    /// Asks that a step's calls stop, or only the one at `place`. Each still ends, with whatever turns out to be true.
+    pub fn cancel(&mut self, now: Time, step: StepId, place: Option<usize>) {
+        for key in self.steps.bundles(step).to_vec() {
+            let Some(bundle) = self.bundles.get_mut(key) else { continue };
+            let calls =
+                bundle.calls_at(|it| it.step == step && place.is_none_or(|place| it.call as usize == place));
+            let calls = calls - bundle.cancelled;
+            bundle.cancelled |= calls;
+            match bundle.stage {
+                Stage::Forming(..) | Stage::Returned(_) => self.fail(key, calls, &CANCELLED),
+                Stage::Sent(_) if !calls.is_empty() => {
+                    self.with_flight(now, key, |flight, sender| flight.cancel(calls, sender));
+                    self.set_timer(now, key);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes a UDP payload.
+    pub fn handle_packet(&mut self, now: Time, packet: &[u8]) {
+        self.counters.packets_received += 1;
+        let handled = match packet.first().copied() {
+            Some(kind::FROM_SERVER) => {
+                let mut scratch = std::mem::take(&mut self.scratch);
+                let handled = self.handle_frames(now, packet, &mut scratch);
+                self.scratch = scratch;
+                handled
+            }
+            Some(kind::WELCOME) => self.handle_welcome(now, packet),
+            Some(kind::REJECT | kind::MISDIRECTED) => self.handle_reject(packet),
+            Some(kind::RESET) => self.handle_reset(now, packet),
+            _ => Err(Dropped::Malformed),
+        };
+        if let Err(dropped) = handled {
+            dropped.count(&mut self.counters);
+        }
+    }
+
+    /// Fires the timers that are due, sends the bundles that may leave, and seals a pass's worth of packets into `sends`, which is
+    /// empty. Moves the steps that have ended to `ended`. Returns whether more may be waiting to be sealed.
+    pub fn finish_pass(
+        &mut self,
+        now: Time,
+        read: Read,
+        ended: &mut Vec<Ended<T>>,
+        sends: &mut Sends,
+    ) -> bool {
+        if let Some(at) = read.fires(self.poll_timeout()) {
+            self.handle_timeout(at, now);
+        }
+        while let Some(peer) = self.ready.pop() {
+            self.send_unsent(now, peer, now);
+        }
+        ended.append(&mut self.steps.ended);
+        let (packets, has_more) = self.outbox.seal(&mut self.peers, sends);
+        self.counters.packets_sent += packets as u64;
+        has_more
+    }
+
+    /// When something will next be due.
+    pub fn poll_timeout(&mut self) -> Time {
+        self.timers.next(due_of(&self.bundles, &self.peers))
+    }
+
+    /// Totals so far.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// How many steps have not ended.
+    pub fn open_steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// Whether nothing at all is remembered, as after half a minute of silence.
+    pub fn is_empty(&self) -> bool {
+        self.steps.len() == 0 && self.bundles.is_empty() && self.peers.all.is_empty()
+    }
+
+    fn with_flight<R>(
+        &mut self,
+        now: Time,
+        key: BundleKey,
+        act: impl FnOnce(&mut Flight, &mut Sender<'_>) -> R,
+    ) -> Option<R> {
+        let bundle = &mut self.bundles[key];
+        let mut sender = sender(now, bundle, self.peers.all[bundle.peer].link.as_ref()?, &mut self.outbox);
+        let Stage::Sent(flight) = &mut bundle.stage else { return None };
+        Some(act(flight, &mut sender))
+    }
+
+    fn fail(&mut self, key: BundleKey, calls: Mask, failure: &Failure) {
+        self.bundles[key].fail(calls, failure, &mut self.steps, &mut self.counters);
+        self.free_if_ended(key, true);
+    }
+
+    #[inline]
+    fn free_if_ended(&mut self, key: BundleKey, may_still_run: bool) {
+        if self.bundles[key].open.is_empty()
+            && let Some(bundle) = self.bundles.remove(key)
+        {
+            let peer = &mut self.peers.all[bundle.peer];
+            peer.bundles -= 1;
+            if let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &mut peer.link) {
+                link.close((flight.first, bundle.calls()), may_still_run, &mut self.outbox);
+            }
+        }
+    }
+}
+
+fn sender<'a>(now: Time, bundle: &Bundle, link: &'a Link, outbox: &'a mut Outbox) -> Sender<'a> {
+    let (Class { priority, deadline, is_idempotent, .. }, open) = (bundle.class, bundle.open);
+    Sender { now, link, outbox, priority, deadline, is_idempotent, open, cancelled: bundle.cancelled & open }
+}
+
+fn due_of<'a>(
+    bundles: &'a SlotMap<BundleKey, Bundle>,
+    peers: &'a Peers,
+) -> impl Fn(Timer) -> Option<Time> + 'a {
+    |timer| match timer {
+        Timer::Bundle(key) => Some(bundles.get(key)?.due),
+        Timer::Peer(key) => Some(peers.all.get(key)?.due),
+    }
+}

@@ -1,0 +1,147 @@
+//! The frames that a pass has to send. They leave by priority, and all that one channel has at a priority share a send.
+//!
+//! Every packet of a send but the last is full, as segmentation offload requires. A block is cut wherever a packet ends.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::block::FULL_BYTES;
+use crate::crypto::TRAILER_BYTES;
+use crate::express::Sends;
+use crate::express::channel::Channel;
+use crate::units::{Priority, SessionId};
+use crate::wire::bundle::{Frame, MAX_FRAME_BYTES, Piece, Says};
+use crate::wire::frame::Gap;
+use crate::wire::handshake::HELLO_BYTES;
+use crate::wire::{self, Dropped, SessionHeader, Transmit};
+
+/// A peer can ask for more than a shard can send. Beyond so many frames or handshake packets, the rest is lost as in a full port.
+const MAX_WAITING: usize = 16_384;
+
+struct Waiting {
+    priority: Priority,
+    channel: SessionId,
+    frame: Frame,
+    /// The frame's piece begins at its offset in this, and ends at `end`.
+    block: Bytes,
+    end: usize,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    frames: Vec<Waiting>,
+    handshakes: Vec<(Transmit, SmallVec<[u8; HELLO_BYTES.next_power_of_two()]>)>,
+}
+
+/// Finds the channel that has a name.
+pub trait Channels {
+    fn channel(&mut self, name: SessionId) -> Option<&mut Channel>;
+}
+
+impl Outbox {
+    /// Queues a frame that has no data.
+    pub fn say(&mut self, channel: SessionId, priority: Priority, frame: Frame) {
+        self.push(Waiting { priority, channel, frame, block: Bytes::new(), end: 0 });
+    }
+
+    /// Queues the `gap` of a block, in the frame that is made for its piece.
+    pub fn send_block(
+        &mut self,
+        channel: SessionId,
+        priority: Priority,
+        (block, gap): (&Bytes, Gap),
+        frame: impl FnOnce(Piece) -> Frame,
+    ) {
+        let part = gap.within(block.len());
+        if !part.is_empty() {
+            let frame = frame(Piece { block_bytes: block.len(), offset: part.start });
+            self.push(Waiting { priority, channel, frame, block: block.clone(), end: part.end });
+        }
+    }
+
+    fn push(&mut self, waiting: Waiting) {
+        if self.frames.len() < MAX_WAITING {
+            self.frames.push(waiting);
+        }
+    }
+
+    /// Queues a packet that is not sealed.
+    pub fn send_handshake(&mut self, transmit: Transmit, parts: &[&[u8]]) -> Result<(), Dropped> {
+        if self.handshakes.len() == MAX_WAITING {
+            return Err(Dropped::NoRoom);
+        }
+        let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
+        self.handshakes
+            .push((Transmit { bytes: packet.len(), segment_bytes: packet.len(), ..transmit }, packet));
+        Ok(())
+    }
+
+    /// Drops a channel's frames. Another server may give a channel the same name.
+    pub fn forget(&mut self, channel: SessionId) {
+        self.frames.retain(|waiting| waiting.channel != channel);
+    }
+
+    /// Seals a pass's worth into `sends`, which is empty. Returns how many packets that makes, and whether more may be waiting.
+    pub fn seal(&mut self, channels: &mut impl Channels, sends: &mut Sends) -> (usize, bool) {
+        // The sort is stable, so a probe stays behind the request that it asks about.
+        self.frames.sort_by_key(|waiting| (Reverse(waiting.priority), waiting.channel));
+        let (mut frames, mut handshakes, mut packets) = (&mut self.frames[..], &self.handshakes[..], 0);
+        let has_more = sends.fill(|buffer| {
+            let transmit = loop {
+                let Some(next) = frames.first() else {
+                    let (transmit, packet) = handshakes.split_off_first()?;
+                    wire::put(buffer, &packet[..]);
+                    break *transmit;
+                };
+                match channels.channel(next.channel) {
+                    Some(channel) => break write_send(channel, &mut frames, buffer),
+                    None => _ = frames.split_off_first_mut(),
+                }
+            };
+            packets += transmit.packets();
+            Some(transmit)
+        });
+        let (frames_left, handshakes_left) = (frames.len(), handshakes.len());
+        self.frames.drain(..self.frames.len() - frames_left);
+        self.handshakes.drain(..self.handshakes.len() - handshakes_left);
+        (packets, has_more)
+    }
+}
+
+/// Takes frames of one channel and priority off the front of `frames`, and seals them into packets that lie back to back.
+fn write_send(channel: &mut Channel, frames: &mut &mut [Waiting], buffer: &mut [u8]) -> Transmit {
+    let (priority, packet_bytes) = (frames[0].priority, channel.packet_bytes());
+    let (mut start, mut end, mut has_head) = (0, size_of::<SessionHeader>(), false);
+    while end <= FULL_BYTES
+        && frames.first().is_some_and(|next| (next.priority, next.channel) == (priority, channel.id))
+        && let Some(Waiting { frame, block, end: piece_end, .. }) = frames.split_off_first_mut()
+    {
+        let mut data = match frame.says {
+            Says::Requests(_, piece) | Says::Answers(_, piece) => &block[piece.offset..*piece_end],
+            _ => &[],
+        };
+        has_head |= !data.is_empty();
+        loop {
+            let limit = start + packet_bytes - TRAILER_BYTES;
+            if limit - end <= MAX_FRAME_BYTES {
+                buffer[end..limit].fill(0);
+                channel.seal(&mut buffer[start..][..packet_bytes]);
+                start += packet_bytes;
+                end = start + size_of::<SessionHeader>();
+                continue;
+            }
+            end += frame.write(&mut data, &mut buffer[end..limit]);
+            if data.is_empty() {
+                break;
+            }
+        }
+    }
+    let bytes = (end + TRAILER_BYTES).max(start + channel.least_packet_bytes());
+    buffer[end..bytes - TRAILER_BYTES].fill(0);
+    channel.seal(&mut buffer[start..bytes]);
+    let first =
+        Transmit::control(channel.local, channel.destination(), channel.path, bytes.min(packet_bytes));
+    Transmit { priority, bytes, has_head, ..first.marked(channel.terms().is_marked) }
+}

@@ -1,0 +1,261 @@
+//! One channel at its server: its duplicate table, its watermark, and the bundles that it still keeps.
+//!
+//! What must stay true: a call's number is recorded before the call is accepted or refused (rule O2), and only a call whose
+//! number was unrecorded is accepted. Bundles come and go, and records stay.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::acceptor::Session;
+use super::served::{Asked, Served, Way};
+use super::work::{Accepted, BundleId, Work};
+use crate::MAX_TIMEOUT;
+use crate::express::Pool;
+use crate::express::bundles::block::{Answer, has_requests};
+use crate::express::bundles::outbox::Outbox;
+use crate::express::channel::Channel;
+use crate::express::server::duplicates::DuplicateTable;
+use crate::express::watermarks::{Slot, Watermarks};
+use crate::failure::Verdict;
+use crate::units::{Seq, Time};
+use crate::wire::Dropped;
+use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
+
+/// A channel keeps no more bundles. Further ones are ignored, and come again.
+const MAX_BUNDLES: usize = 16_384;
+
+pub struct Inbound {
+    pub channel: Channel,
+    pub session: Arc<Session>,
+    /// When its timer fires.
+    pub due: Time,
+    seen: DuplicateTable,
+    /// In the order of their numbers.
+    bundles: VecDeque<Served>,
+    /// No call from this one on has been accepted, unless it is idempotent (rule S8).
+    watermark: Seq,
+    stored: Seq,
+    /// Where a successor will find the watermark.
+    slot: Option<(Arc<Watermarks>, Slot)>,
+}
+
+/// The time, and all outside a channel that its frames may change.
+pub struct Context<'a> {
+    pub now: Time,
+    pub outbox: &'a mut Outbox,
+    pub pool: &'a mut Pool,
+    pub work: &'a mut Work,
+}
+
+impl Inbound {
+    pub fn new(channel: Channel, session: Arc<Session>, slot: Option<(Arc<Watermarks>, Slot)>) -> Self {
+        let (seen, bundles, watermark, stored) = Default::default();
+        Self { channel, session, due: Time::NEVER, seen, bundles, watermark, stored, slot }
+    }
+
+    /// Takes a frame that has `waited` in the socket.
+    pub fn handle_frame(
+        &mut self,
+        Frame { first, mask, says }: Frame,
+        (data, waited): (&[u8], Duration),
+        cx: &mut Context<'_>,
+    ) -> Result<(), Dropped> {
+        let asked = |stamp| Asked { stamp, waited, read_at: cx.now };
+        match says {
+            Says::Requests(this_try, piece) => {
+                return self.add_piece((first, mask), asked(this_try.stamp), this_try, (piece, data), cx);
+            }
+            Says::Probe(stamp) => self.tell(first, mask, asked(stamp), cx),
+            Says::Cancel(stamp) => return self.cancel(first, mask, asked(stamp), cx),
+            Says::Fetch(stamp, gap) => {
+                if let Ok(at) = self.find(first) {
+                    self.bundles[at].asked = asked(stamp);
+                    self.bundles[at].repeat(mask, gap, &mut way(&self.channel, cx));
+                }
+            }
+            Says::Ack { end } => {
+                let [from, to] = [first, end].map(|seq| self.find(seq).unwrap_or_else(|at| at));
+                self.bundles.drain(from..to).for_each(|served| stop(&self.channel, &served, cx.work));
+                self.seen.record(first..end)?;
+            }
+            _ => return Err(Dropped::Malformed),
+        }
+        Ok(())
+    }
+
+    /// Accepts a bundle's unrecorded calls once their block is whole.
+    #[inline]
+    fn add_piece(
+        &mut self,
+        (first, mask): (Seq, Mask),
+        asked: Asked,
+        Try { floor, time_left, start_by, is_idempotent, .. }: Try,
+        (piece, data): (Piece, &[u8]),
+        cx: &mut Context<'_>,
+    ) -> Result<(), Dropped> {
+        if floor > self.seen.floor() {
+            self.seen.raise_floor(floor);
+            while let Some(served) = self.bundles.pop_front_if(|served| served.first < floor) {
+                stop(&self.channel, &served, cx.work);
+            }
+        }
+        let (fresh, deadline) =
+            (self.unrecorded(first, mask), cx.now + time_left.saturating_sub(asked.waited));
+        // A late request has been held on its way, or its caller is wrong about our clock. The status has the time (rule D4).
+        if fresh.is_empty() || cx.now >= start_by.min(deadline) {
+            if piece.offset == 0 {
+                self.tell(first, mask, asked, cx);
+            }
+            return Ok(());
+        }
+        let at = self.find_or_add(first, deadline, asked)?;
+        let Some(block) = self.bundles[at].arriving.add(piece, data, cx.pool)? else { return Ok(()) };
+        if !has_requests(&block, mask, self.channel.ours.short_bytes.get().into()) {
+            return Err(Dropped::Malformed);
+        }
+        self.record(first, fresh)?;
+        self.bundles[at].running |= fresh;
+        if !is_idempotent {
+            self.watermark = self.watermark.max(Seq(first.0 + fresh.end() as u64));
+        }
+        cx.work.accepted.push(Accepted {
+            id: BundleId { channel: self.channel.id, first },
+            peer: self.channel.callers_address(),
+            caller: self.session.caller(),
+            key: self.channel.key,
+            read_at: cx.now,
+            start_by: start_by.min(deadline),
+            deadline,
+            calls: fresh,
+            block,
+        });
+        Ok(())
+    }
+
+    /// A cancellation may overtake its request, so it records the numbers as the request would have (rule O4).
+    fn cancel(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) -> Result<(), Dropped> {
+        let fresh = self.unrecorded(first, mask);
+        if !fresh.is_empty() {
+            let at = self.find_or_add(first, cx.now + MAX_TIMEOUT, asked)?;
+            self.record(first, fresh)?;
+            let verdicts = Vec::from_iter(
+                fresh.indexes().map(|index| (index, Answer::<&[u8]>::Verdict(Verdict::Cancelled))),
+            );
+            self.bundles[at].running |= fresh;
+            self.bundles[at].answer(&verdicts, &mut way(&self.channel, cx));
+        }
+        // Only the application knows whether a handler has started.
+        if let Ok(at) = self.find(first) {
+            let served = &mut self.bundles[at];
+            cx.work.stop(
+                BundleId { channel: self.channel.id, first },
+                (mask & served.running) - served.stopping,
+            );
+            served.stopping |= mask & served.running;
+        }
+        self.tell(first, mask - fresh, asked, cx);
+        Ok(())
+    }
+
+    fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
+        let (unrecorded, found) = (self.unrecorded(first, mask), self.find(first));
+        let served = match found {
+            Ok(at) => &mut self.bundles[at],
+            Err(_) => &mut Served::new(first, cx.now, asked),
+        };
+        served.asked = asked;
+        served.tell(mask, unrecorded, &mut way(&self.channel, cx));
+    }
+
+    /// Ignores the answers of calls that have been answered or given up.
+    pub fn answer<B: AsRef<[u8]>>(
+        &mut self,
+        (first, queued): (Seq, Duration),
+        answers: &[(usize, Answer<B>)],
+        cx: &mut Context<'_>,
+    ) {
+        if let Ok(at) = self.find(first) {
+            self.bundles[at].queued = queued;
+            self.bundles[at].answer(answers, &mut way(&self.channel, cx));
+        }
+    }
+
+    /// Comes before any call that it has accepted may start (rule S8).
+    pub fn store_watermark(&mut self) {
+        if let Some((file, slot)) = self.slot.as_ref().filter(|_| self.stored < self.watermark) {
+            file.raise(*slot, self.watermark);
+            self.stored = self.watermark;
+        }
+    }
+
+    /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Returns the next deadline.
+    pub fn sweep(&mut self, now: Time, work: &mut Work) -> Option<Time> {
+        self.bundles.retain(|served| now < served.deadline || (stop(&self.channel, served, work), false).1);
+        self.seen.close_old_gaps(now);
+        if self.bundles.is_empty() {
+            self.bundles.shrink_to_fit();
+        }
+        self.bundles.iter().map(|served| served.deadline).min()
+    }
+
+    /// For a channel whose session is forgotten.
+    pub fn close(self, work: &mut Work) {
+        self.bundles.iter().for_each(|served| stop(&self.channel, served, work));
+        if let Some((file, slot)) = self.slot {
+            file.forget(slot);
+        }
+    }
+
+    #[inline]
+    fn unrecorded(&self, first: Seq, mask: Mask) -> Mask {
+        if first >= self.seen.end() {
+            return mask;
+        }
+        mask.indexes().filter(|&index| !self.seen.is_recorded(Seq(first.0 + index as u64))).collect()
+    }
+
+    /// If that fails part of the way, the recorded calls count as forgotten.
+    #[inline]
+    fn record(&mut self, first: Seq, calls: Mask) -> Result<(), Dropped> {
+        let number = |index: usize| Seq(first.0 + index as u64);
+        if calls.len() == calls.end() {
+            return self.seen.record(first..number(calls.end()));
+        }
+        calls.indexes().try_for_each(|index| self.seen.record(number(index)..number(index + 1)))
+    }
+
+    /// Where the bundle is, or else where it belongs.
+    #[inline]
+    fn find(&self, first: Seq) -> Result<usize, usize> {
+        match self.bundles.back().map(|last| last.first) {
+            Some(last) if last == first => Ok(self.bundles.len() - 1),
+            Some(last) if last > first => self.bundles.binary_search_by_key(&first, |served| served.first),
+            _ => Err(self.bundles.len()),
+        }
+    }
+
+    #[inline]
+    fn find_or_add(&mut self, first: Seq, deadline: Time, asked: Asked) -> Result<usize, Dropped> {
+        match self.find(first) {
+            Ok(at) => {
+                self.bundles[at].asked = asked;
+                Ok(at)
+            }
+            Err(_) if self.bundles.len() == MAX_BUNDLES => Err(Dropped::NoRoom),
+            Err(at) => {
+                self.bundles.insert(at, Served::new(first, deadline, asked));
+                Ok(at)
+            }
+        }
+    }
+}
+
+fn way<'a>(channel: &'a Channel, cx: &'a mut Context<'_>) -> Way<'a> {
+    Way { now: cx.now, channel, outbox: cx.outbox }
+}
+
+/// Stops the calls of a bundle that is being freed.
+fn stop(channel: &Channel, served: &Served, work: &mut Work) {
+    work.stop(BundleId { channel: channel.id, first: served.first }, served.running - served.stopping);
+}

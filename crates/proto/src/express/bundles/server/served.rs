@@ -1,0 +1,132 @@
+//! One bundle at its server, from its first piece until its caller has acknowledged it or its deadline has passed.
+//!
+//! What must stay true: a call is put in one block of answers at most, and that block is kept as it was first sent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES, MAX_PREFIX_BYTES};
+use crate::express::bundles::outbox::Outbox;
+use crate::express::channel::Channel;
+use crate::express::head::CHEAP_BYTES;
+use crate::failure::Verdict;
+use crate::units::{Priority, Seq, Time};
+use crate::wire::bundle::{Echo, Frame, Mask, Says};
+use crate::wire::frame::{Gap, Stamp};
+
+/// The caller's latest frame about a bundle, which the server's frames echo.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub stamp: Stamp,
+    pub waited: Duration,
+    pub read_at: Time,
+}
+
+pub struct Served {
+    pub first: Seq,
+    pub deadline: Time,
+    pub asked: Asked,
+    pub arriving: Assembly,
+    /// The calls that the application has, and has not answered.
+    pub running: Mask,
+    /// Those of them that it has been asked to stop.
+    pub stopping: Mask,
+    /// How long its requests waited for their handlers.
+    pub queued: Duration,
+    blocks: SmallVec<[Block; 1]>,
+}
+
+struct Block {
+    calls: Mask,
+    priority: Priority,
+    bytes: Bytes,
+}
+
+/// Where a bundle's frames go, and when.
+pub struct Way<'a> {
+    pub now: Time,
+    pub channel: &'a Channel,
+    pub outbox: &'a mut Outbox,
+}
+
+impl Served {
+    pub fn new(first: Seq, deadline: Time, asked: Asked) -> Self {
+        let (arriving, running, stopping, queued, blocks) = Default::default();
+        Self { first, deadline, asked, arriving, running, stopping, queued, blocks }
+    }
+
+    /// Saves and sends the `answers` of running calls, which are in the order of their indexes. Each priority has blocks of its own.
+    pub fn answer<B: AsRef<[u8]>>(&mut self, answers: &[(usize, Answer<B>)], way: &mut Way<'_>) {
+        let (theirs, too_large) = (way.channel.theirs, Answer::Verdict(Verdict::ResponseTooLarge));
+        let fitting = answers.iter().map(|(index, answer)| {
+            (*index, if answer.body_bytes() > theirs.short_bytes.get().into() { &too_large } else { answer })
+        });
+        let size = |answer: &Answer<B>| answer.body_bytes() + MAX_PREFIX_BYTES;
+        while let Some((_, next)) = fitting.clone().find(|&(index, _)| self.running.has(index)) {
+            let (priority, mut calls) = (theirs.priority(next.body_bytes()), Mask::NONE);
+            let mut bytes =
+                Vec::with_capacity(fitting.clone().map(|(_, it)| size(it)).sum::<usize>().min(FULL_BYTES));
+            for (index, answer) in fitting.clone() {
+                let joins = self.running.has(index)
+                    && index >= calls.end()
+                    && theirs.priority(answer.body_bytes()) == priority;
+                if joins && (bytes.is_empty() || bytes.len() + size(answer) <= FULL_BYTES) {
+                    answer.put(&mut bytes);
+                    calls |= Mask::of(index);
+                }
+            }
+            self.running -= calls;
+            let block = Block { calls, priority, bytes: bytes.into() };
+            self.send(&block, Gap::ALL, way);
+            self.blocks.push(block);
+        }
+    }
+
+    /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been
+    /// early, so no more than a small block is sent again.
+    pub fn tell(&self, mut mask: Mask, unrecorded: Mask, way: &mut Way<'_>) {
+        let (mut answered, mut priority) = (Mask::NONE, Priority::TOP);
+        for block in self.blocks_of(mask) {
+            if block.bytes.len() <= CHEAP_BYTES {
+                self.send(block, Gap::ALL, way);
+                mask -= block.calls;
+            } else {
+                // The status must not overtake the block, or the caller would take that for lost.
+                (answered, priority) = (answered | block.calls & mask, priority.min(block.priority));
+            }
+        }
+        if !mask.is_empty() {
+            let lacks = if unrecorded.is_empty() { Gap::NONE } else { self.arriving.gap() };
+            let says =
+                Says::Status { echo: self.echo(way.now), lacks, working: self.running & mask, answered };
+            way.outbox.say(way.channel.id, priority, Frame { first: self.first, mask, says });
+        }
+    }
+
+    /// Sends the blocks that answer `mask` again. Of one with exactly those calls, the caller lacks only the `gap`.
+    pub fn repeat(&self, mask: Mask, gap: Gap, way: &mut Way<'_>) {
+        for block in self.blocks_of(mask) {
+            self.send(block, if block.calls == mask { gap } else { Gap::ALL }, way);
+        }
+    }
+
+    fn blocks_of(&self, mask: Mask) -> impl Iterator<Item = &Block> {
+        self.blocks.iter().filter(move |block| !(block.calls & mask).is_empty())
+    }
+
+    fn send(&self, block: &Block, gap: Gap, way: &mut Way<'_>) {
+        let frame = |piece| Frame {
+            first: self.first,
+            mask: block.calls,
+            says: Says::Answers(self.echo(way.now), piece),
+        };
+        way.outbox.send_block(way.channel.id, block.priority, (&block.bytes, gap), frame);
+    }
+
+    fn echo(&self, now: Time) -> Echo {
+        let Asked { stamp, waited, read_at } = self.asked;
+        Echo { stamp, waited, queued: self.queued, held: now - read_at, clock: now }
+    }
+}

@@ -1,0 +1,182 @@
+//! What calls cost and how they end, while the server stays up.
+
+use std::time::Duration;
+
+use super::world::{MS, ONE_WAY, Order, SECOND, SMALL, World};
+use crate::Outcome;
+
+fn packets(world: &World) -> [u64; 2] {
+    [world.callers_count(|it| it.packets_sent), world.callers_count(|it| it.packets_received)]
+}
+
+/// Loses the packets that have these places among all that are sent from now on.
+fn lose(world: &mut World, places: &'static [usize]) {
+    let mut sent = 0..;
+    world.network =
+        Box::new(move |_| Vec::from_iter(sent.next().filter(|it| !places.contains(it)).map(|_| ONE_WAY)));
+}
+
+#[test]
+fn steps_that_are_made_together_share_one_packet_each_way() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    let before = packets(&world);
+    for _ in 0..10 {
+        world.step(0, SECOND, &[SMALL]);
+    }
+    world.run(2 * ONE_WAY);
+    assert_eq!(world.outcomes(1), [None; 10]);
+    assert_eq!(packets(&world), before.map(|count| count + 1));
+    world.check();
+}
+
+#[test]
+fn messages_of_every_short_size_arrive_whole() {
+    let mut world = World::new(1, 1);
+    let most = crate::Tuning::default().short_bytes;
+    for bytes in (0..3_000).chain((3_000..most).step_by(97)).chain([most]) {
+        world.step(
+            0,
+            SECOND,
+            &[SMALL, Order { request_bytes: bytes, response_bytes: most - bytes, ..SMALL }],
+        );
+        world.run(MS);
+    }
+    assert!(world.outcomes(0).iter().all(Option::is_none));
+    assert_eq!(world.callers_count(|it| it.retries_sent), 0);
+    world.check();
+}
+
+#[test]
+fn all_shards_share_one_handshake_and_reach_every_serving_shard() {
+    let mut world = World::new(8, 4);
+    world.warm();
+    assert_eq!(world.callers_count(|it| it.hellos_sent), 1);
+    assert_eq!(
+        Vec::from_iter(world.servers.iter().map(|server| server.counters().requests_dispatched)),
+        [2; 4]
+    );
+    world.check();
+}
+
+#[test]
+fn a_slow_call_does_not_hold_up_its_bundle() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    world.step(0, SECOND, &[Order { takes: 500 * MS, ..SMALL }]);
+    world.step(0, SECOND, &[SMALL]);
+    world.run(2 * ONE_WAY);
+    assert_eq!(world.outcomes(2), [None]);
+    world.run(501 * MS);
+    assert_eq!(world.outcomes(1), [None; 2]);
+    world.check();
+}
+
+#[test]
+fn the_loss_of_any_packet_or_two_is_repaired() {
+    const LOSSES: [&[usize]; 8] = [&[0], &[1], &[2], &[3], &[5], &[0, 3], &[2, 3], &[4, 6]];
+    for (places, bytes) in LOSSES.into_iter().flat_map(|places| [(places, 100), (places, 4_000)]) {
+        let mut world = World::new(1, 1);
+        world.warm();
+        lose(&mut world, places);
+        world.step(0, SECOND, &[Order { request_bytes: bytes, response_bytes: bytes, ..SMALL }]);
+        world.run(50 * MS);
+        assert_eq!(world.outcomes(1), [None], "{places:?} of {bytes}");
+        world.check();
+    }
+}
+
+#[test]
+fn a_cancelled_call_is_stopped_alone() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    let step = world.step(0, SECOND, &[Order { takes: 10 * MS, ..SMALL }; 3]);
+    world.callers[0].cancel(world.now, step, Some(0));
+    world.run(MS);
+    world.callers[0].cancel(world.now, step, Some(2));
+    world.run(10 * MS);
+    assert_eq!(world.outcomes(1), [Some(Outcome::NotExecuted), None, Some(Outcome::Executed)]);
+    assert_eq!(world.stopped, [3]);
+    world.check();
+}
+
+#[test]
+fn a_cancellation_that_overtakes_its_request_keeps_it_from_running() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    let mut delays = [5 * MS].into_iter();
+    world.network = Box::new(move |_| vec![delays.next().unwrap_or(ONE_WAY)]);
+    let step = world.step(0, SECOND, &[SMALL]);
+    world.run(ONE_WAY);
+    world.callers[0].cancel(world.now, step, None);
+    world.run(10 * MS);
+    assert_eq!(world.outcomes(1), [Some(Outcome::NotExecuted)]);
+    world.check();
+}
+
+#[test]
+fn a_deadline_ends_a_call_and_stops_its_handler() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    world.step(0, 50 * MS, &[Order { takes: SECOND, ..SMALL }]);
+    world.run(51 * MS);
+    assert_eq!((world.outcomes(1), &world.stopped[..]), (vec![Some(Outcome::Unknown)], &[1][..]));
+    world.check();
+}
+
+#[test]
+fn a_request_that_is_held_past_its_deadline_does_not_run() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    world.network = Box::new(|_| vec![60 * MS]);
+    world.step(0, 50 * MS, &[SMALL]);
+    world.run(SECOND);
+    assert_eq!(world.records[1].starts, []);
+    world.check();
+}
+
+#[test]
+fn a_call_to_a_silent_peer_is_not_executed() {
+    for quiet_for in [None, Some(SECOND)] {
+        let mut world = World::new(1, 1);
+        if let Some(time) = quiet_for {
+            world.warm();
+            world.run(time);
+        }
+        world.network = Box::new(|_| Vec::new());
+        world.step(0, 100 * MS, &[SMALL]);
+        world.run(100 * MS);
+        assert_eq!(world.outcomes(world.records.len() - 1), [Some(Outcome::NotExecuted)]);
+        world.check();
+    }
+}
+
+#[test]
+fn only_a_declared_call_to_a_quiet_peer_takes_one_round_trip() {
+    for (is_idempotent, trips) in [(true, 1), (false, 2)] {
+        let mut world = World::new(1, 1);
+        world.warm();
+        world.run(10 * SECOND);
+        let began = world.now;
+        world.step(0, SECOND, &[Order { is_idempotent, ..SMALL }]);
+        world.run(MS);
+        assert!(matches!(world.records[1].ended, Some((at, Ok(_))) if at - began == 2 * trips * ONE_WAY));
+        world.check();
+    }
+}
+
+#[test]
+fn a_shard_that_has_dropped_its_channel_takes_a_new_session_and_disturbs_no_other() {
+    let mut world = World::new(2, 2);
+    world.warm();
+    for _ in 0..80 {
+        world.step(0, SECOND, &[Order { takes: Duration::from_millis(600), ..SMALL }]);
+        world.run(500 * MS);
+    }
+    assert!(world.callers[1].is_empty());
+    world.step(1, SECOND, &[SMALL]);
+    world.run(SECOND);
+    assert!(world.outcomes(0).iter().all(Option::is_none));
+    assert_eq!(world.callers_count(|it| it.sessions_lost), 0);
+    world.check();
+}

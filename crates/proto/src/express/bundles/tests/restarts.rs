@@ -1,0 +1,61 @@
+//! What becomes of calls whose server crashes and is replaced (rule S8).
+
+use super::world::{MS, Order, SECOND, SMALL, World};
+use crate::Outcome;
+
+const SLOW: Order = Order { takes: SECOND, ..SMALL };
+
+#[test]
+fn a_call_that_never_arrived_moves_to_the_successor_and_one_that_ran_does_not() {
+    for shards in [1, 2, 8] {
+        let mut world = World::new(2, 2);
+        world.warm();
+        world.step(1, SECOND, &[SLOW]);
+        world.run(MS);
+        world.restart(shards);
+        world.step(1, SECOND, &[SMALL]);
+        world.run(10 * MS);
+        assert_eq!(world.outcomes(2), [Some(Outcome::Unknown), None]);
+        world.check();
+    }
+}
+
+#[test]
+fn a_call_moves_from_a_channel_that_the_old_server_never_saw() {
+    let mut world = World::new(2, 2);
+    world.step(0, SECOND, &[SMALL]);
+    world.run(MS);
+    world.restart(2);
+    world.step(1, SECOND, &[SMALL]);
+    world.run(10 * MS);
+    assert_eq!((world.outcomes(1), world.callers_count(|it| it.calls_moved)), (vec![None], 1));
+    world.check();
+}
+
+#[test]
+fn no_call_that_ran_moves_whichever_files_are_lost() {
+    for lost in 0..8 {
+        let mut world = World::new(2, 2);
+        world.step(0, SECOND, &[SLOW]);
+        world.run(MS);
+        world.step(1, SECOND, &[SLOW]);
+        world.run(MS);
+        (0..3).filter(|file| lost & 1 << file != 0).for_each(|file| world.files[file] = Default::default());
+        world.restart(2);
+        world.run(200 * MS);
+        assert_eq!(world.outcomes(0), [Some(Outcome::Unknown); 2]);
+        world.check();
+    }
+}
+
+#[test]
+fn a_declared_call_runs_again_with_no_file() {
+    let mut world = World::new(1, 1);
+    world.step(0, SECOND, &[Order { takes: 10 * MS, is_idempotent: true, ..SMALL }]);
+    world.run(MS);
+    world.files.clear();
+    world.restart(1);
+    world.run(200 * MS);
+    assert_eq!((world.outcomes(0), world.records[0].starts.len()), (vec![None], 2));
+    world.check();
+}

@@ -1,0 +1,396 @@
+//! The frames of the new express lane, each of which speaks of some calls of one bundle (`journal/decisions/wire-version-4.md`).
+//!
+//! Every frame states its length. So a reader skips a frame of an unknown type, and any fields after those that it knows.
+
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub, SubAssign};
+use std::time::Duration;
+
+use zerocopy::network_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::challenge::Sighting;
+use super::frame::{Gap, Stamp, checked_seq, take};
+use super::handshake::{Hello, Preamble};
+use super::terms::RawTerms;
+use super::{Dropped, Features, Parameters, from_micros, put, to_micros};
+use crate::MAX_TIMEOUT;
+use crate::units::{Seq, SessionId, Time};
+
+/// The feature that a session of the new lane has.
+pub(crate) const BUNDLES: Features = Features(U32::new(16));
+
+const PADDING: u8 = 0;
+const REQUESTS: u8 = 1;
+const PROBE: u8 = 2;
+const CANCEL: u8 = 3;
+const ACK: u8 = 4;
+const FETCH: u8 = 5;
+const INHERIT: u8 = 6;
+const ANSWERS: u8 = 16;
+const STATUS: u8 = 17;
+const WATERMARK: u8 = 18;
+
+const IS_COPY: u8 = 1;
+const IS_IDEMPOTENT: u8 = 2;
+const NO_WATERMARK: u64 = u64::MAX;
+
+/// The longest frame, not counting its data.
+pub(crate) const MAX_FRAME_BYTES: usize =
+    size_of::<RawStart>() + size_of::<RawEcho>() + size_of::<RawStatus>();
+
+/// Some calls of a bundle. Bit `i` stands for its `i`th call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mask(pub(crate) u32);
+
+impl Mask {
+    /// The most calls in a bundle.
+    pub const CALLS: usize = u32::BITS as usize;
+    /// No call.
+    pub const NONE: Self = Self(0);
+
+    /// Only the call at `index`.
+    pub fn of(index: usize) -> Self {
+        Self(1 << index)
+    }
+
+    /// Whether it has no call.
+    pub fn is_empty(self) -> bool {
+        self == Self::NONE
+    }
+
+    /// How many calls it has.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether it has the call at `index`.
+    pub fn has(self, index: usize) -> bool {
+        !(self & Self::of(index)).is_empty()
+    }
+
+    /// One more than its highest index.
+    pub(crate) fn end(self) -> usize {
+        Self::CALLS - self.0.leading_zeros() as usize
+    }
+
+    /// Its indexes, from the lowest.
+    pub fn indexes(mut self) -> impl Iterator<Item = usize> {
+        std::iter::from_fn(move || {
+            let lowest = (!self.is_empty()).then(|| self.0.trailing_zeros() as usize);
+            self.0 &= self.0.wrapping_sub(1);
+            lowest
+        })
+    }
+}
+
+impl FromIterator<usize> for Mask {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        indexes.into_iter().fold(Self::NONE, |all, index| all | Self::of(index))
+    }
+}
+
+impl BitAnd for Mask {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for Mask {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Sub for Mask {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl BitOrAssign for Mask {
+    fn bitor_assign(&mut self, other: Self) {
+        *self = *self | other;
+    }
+}
+
+impl SubAssign for Mask {
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+/// One statement about the calls in `mask`, of the bundle whose first call has the number `first`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame {
+    pub first: Seq,
+    pub mask: Mask,
+    pub says: Says,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Says {
+    /// Caller: here is a piece of the bundle's requests. Run these of them.
+    Requests(Try, Piece),
+    /// Caller: how do these calls stand?
+    Probe(Stamp),
+    /// Caller: stop these calls if you can, and say what became of them.
+    Cancel(Stamp),
+    /// Caller: the calls from `first` up to `end` have ended.
+    Ack { end: Seq },
+    /// Caller: send these calls' answers again. Of a block with exactly these, only the gap is lacking.
+    Fetch(Stamp, Gap),
+    /// Caller: what is the watermark of this channel of your predecessor's, in the session with this check?
+    Inherit { channel: SessionId, check: u64 },
+    /// Server: here is a piece of the block that answers these calls.
+    Answers(Echo, Piece),
+    /// Server: I lack this gap of the requests, and have yet to answer these calls, and have answered those. If nothing is lacking,
+    /// I have forgotten what became of the rest.
+    Status { echo: Echo, lacks: Gap, working: Mask, answered: Mask },
+    /// Server: no call of that channel from this number on has run, or ever will. `None` if I do not know.
+    Watermark { channel: SessionId, watermark: Option<Seq> },
+}
+
+/// What may differ from one sending of a bundle's requests to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Try {
+    pub stamp: Stamp,
+    /// Every call below this has ended.
+    pub floor: Seq,
+    pub time_left: Duration,
+    /// The earliest of the calls' deadlines, on the server's clock (rule D4).
+    pub start_by: Time,
+    pub is_copy: bool,
+    /// The calls may run twice, so they need no watermark.
+    pub is_idempotent: bool,
+}
+
+/// Places a frame's data within its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Piece {
+    pub block_bytes: usize,
+    pub offset: usize,
+}
+
+/// Says where the time has gone since the caller's latest frame about a bundle reached the server's host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Echo {
+    /// That frame's.
+    pub stamp: Stamp,
+    /// How long the frame lay in the server's socket.
+    pub waited: Duration,
+    /// How long the requests then waited for their handlers.
+    pub queued: Duration,
+    /// From the reading of that frame to the sending of this one.
+    pub held: Duration,
+    /// The server's clock.
+    pub clock: Time,
+}
+
+/// Names the session to use: the hello's previous one if that is live, else a new one. Signed.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Welcome {
+    pub preamble: Preamble,
+    pub sent_at: U64,
+    pub session: U64,
+    pub incarnation: [u8; 8],
+    pub clock: Clock,
+    pub parameters: Parameters,
+    pub tenure_ms: U32,
+    /// It lies where the old lane's welcome has it, so that either can tell the other's.
+    pub features: Features,
+    pub sighting: Sighting,
+    pub terms: RawTerms,
+}
+
+const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
+
+/// A time on a server's clock, in microseconds from its start.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Clock(U64);
+
+impl From<Time> for Clock {
+    fn from(time: Time) -> Self {
+        Self((time.0 / 1_000).into())
+    }
+}
+
+impl From<Clock> for Time {
+    fn from(clock: Clock) -> Self {
+        Self(clock.0.get().saturating_mul(1_000))
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct RawStart {
+    kind: u8,
+    /// The length of all that follows this field.
+    size: U16,
+    first: U64,
+    mask: U32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct RawTry {
+    stamp: Stamp,
+    above_floor: U32,
+    time_left_us: U32,
+    start_by: Clock,
+    flags: u8,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct RawEcho {
+    stamp: Stamp,
+    /// Waited, queued and held.
+    spans_us: [U32; 3],
+    clock: Clock,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct RawStatus {
+    lacks: Gap,
+    working: U32,
+    answered: U32,
+}
+
+impl Frame {
+    /// A frame that speaks of no bundle.
+    pub fn apart(says: Says) -> Self {
+        Self { first: Seq(0), mask: Mask::NONE, says }
+    }
+
+    /// Writes the frame with as much of `data` as fits, and makes it the frame for the rest. `out` has more than
+    /// [`MAX_FRAME_BYTES`]. Returns the bytes written.
+    #[inline]
+    pub fn write(&mut self, data: &mut &[u8], out: &mut [u8]) -> usize {
+        let fields = &mut out[size_of::<RawStart>()..];
+        let (kind, field_bytes) = match self.says {
+            Says::Requests(Try { stamp, floor, time_left, start_by, is_copy, is_idempotent }, _) => {
+                let raw = RawTry {
+                    stamp,
+                    above_floor: u32::try_from(self.first.0 - floor.0).unwrap_or(u32::MAX).into(),
+                    time_left_us: to_micros(time_left),
+                    start_by: start_by.into(),
+                    flags: if is_copy { IS_COPY } else { 0 } | if is_idempotent { IS_IDEMPOTENT } else { 0 },
+                };
+                (REQUESTS, put(fields, &raw))
+            }
+            Says::Probe(stamp) => (PROBE, put(fields, &stamp)),
+            Says::Cancel(stamp) => (CANCEL, put(fields, &stamp)),
+            Says::Ack { end } => (ACK, put(fields, &U64::new(end.0))),
+            Says::Fetch(stamp, gap) => (FETCH, put_both(fields, &stamp, &gap)),
+            Says::Inherit { channel, check } => (INHERIT, put(fields, &[channel.0, check].map(U64::new))),
+            Says::Answers(echo, _) => (ANSWERS, put(fields, &RawEcho::from(echo))),
+            Says::Status { echo, lacks, working, answered } => {
+                let status = RawStatus { lacks, working: working.0.into(), answered: answered.0.into() };
+                (STATUS, put_both(fields, &RawEcho::from(echo), &status))
+            }
+            Says::Watermark { channel, watermark } => {
+                let watermark = watermark.map_or(NO_WATERMARK, |seq| seq.0);
+                (WATERMARK, put(fields, &[channel.0, watermark].map(U64::new)))
+            }
+        };
+        let mut end = size_of::<RawStart>() + field_bytes;
+        if let Says::Requests(_, piece) | Says::Answers(_, piece) = &mut self.says {
+            end += put(&mut out[end..], &[piece.block_bytes, piece.offset].map(|it| U16::new(it as u16)));
+            let (taken, rest) = data.split_at(data.len().min(out.len() - end));
+            end += put(&mut out[end..], taken);
+            (*data, piece.offset) = (rest, piece.offset + taken.len());
+        }
+        let size = ((end - std::mem::offset_of!(RawStart, first)) as u16).into();
+        put(out, &RawStart { kind, size, first: self.first.0.into(), mask: self.mask.0.into() });
+        end
+    }
+
+    /// Takes the next known frame and its data off the front of `body`. `None` at its end or at padding.
+    #[inline]
+    pub fn read<'a>(body: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Dropped> {
+        while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
+            let size: U16 = take(body)?;
+            let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
+            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=WATERMARK) {
+                return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves the frame's data in `fields`.
+    #[inline]
+    fn parse(kind: u8, fields: &mut &[u8]) -> Result<Self, Dropped> {
+        let (first, mask) = (checked_seq(take(fields)?)?, Mask(take::<U32>(fields)?.get()));
+        let says = match kind {
+            REQUESTS => {
+                let RawTry { stamp, above_floor, time_left_us, start_by, flags } = take(fields)?;
+                let this_try = Try {
+                    stamp,
+                    floor: Seq(first.0.checked_sub(above_floor.get().into()).ok_or(Dropped::Malformed)?),
+                    time_left: from_micros(time_left_us).min(MAX_TIMEOUT),
+                    start_by: start_by.into(),
+                    is_copy: flags & IS_COPY != 0,
+                    is_idempotent: flags & IS_IDEMPOTENT != 0,
+                };
+                Says::Requests(this_try, take_piece(fields)?)
+            }
+            PROBE => Says::Probe(take(fields)?),
+            CANCEL => Says::Cancel(take(fields)?),
+            ACK => Says::Ack { end: checked_seq(take(fields)?)?.max(first) },
+            FETCH => Says::Fetch(take(fields)?, take(fields)?),
+            INHERIT => {
+                let [channel, check] = take::<[U64; 2]>(fields)?.map(U64::get);
+                Says::Inherit { channel: SessionId(channel), check }
+            }
+            ANSWERS => Says::Answers(take::<RawEcho>(fields)?.into(), take_piece(fields)?),
+            STATUS => {
+                let (echo, RawStatus { lacks, working, answered }) =
+                    (take::<RawEcho>(fields)?.into(), take(fields)?);
+                Says::Status { echo, lacks, working: Mask(working.get()), answered: Mask(answered.get()) }
+            }
+            _ => {
+                let [channel, watermark]: [U64; 2] = take(fields)?;
+                Says::Watermark { channel: SessionId(channel.get()), watermark: checked_seq(watermark).ok() }
+            }
+        };
+        Ok(Self { first, mask, says })
+    }
+}
+
+impl From<Echo> for RawEcho {
+    fn from(Echo { stamp, waited, queued, held, clock }: Echo) -> Self {
+        Self { stamp, spans_us: [waited, queued, held].map(to_micros), clock: clock.into() }
+    }
+}
+
+impl From<RawEcho> for Echo {
+    fn from(RawEcho { stamp, spans_us, clock }: RawEcho) -> Self {
+        let [waited, queued, held] = spans_us.map(from_micros);
+        Self { stamp, waited, queued, held, clock: clock.into() }
+    }
+}
+
+fn put_both(
+    out: &mut [u8],
+    one: &(impl IntoBytes + Immutable),
+    other: &(impl IntoBytes + Immutable),
+) -> usize {
+    let length = put(out, one);
+    length + put(&mut out[length..], other)
+}
+
+fn take_piece(fields: &mut &[u8]) -> Result<Piece, Dropped> {
+    let [block_bytes, offset] = take::<[U16; 2]>(fields)?.map(|it| usize::from(it.get()));
+    let fits = !fields.is_empty() && offset + fields.len() <= block_bytes;
+    if fits { Ok(Piece { block_bytes, offset }) } else { Err(Dropped::Malformed) }
+}
