@@ -39,14 +39,14 @@ From the caller
  4 ACK        end:8                  the calls from first up to end have ended
  5 FETCH      stamp:4 gap            asks for the blocks that answer mask; gap applies to one with exactly that mask
  6 INHERIT    channel:8 check:8      asks for a lost channel's watermark
- 7 GRANT      from:4 bytes:4         credit for a page
+ 7 GRANT      as 22                  credit for a page
 From the server
 16 ANSWERS    echo piece
 17 STATUS     echo gap working:4 answered:4
 18 WATERMARK  channel:8 watermark:8  all ones for none
 19 CLOSED  20 DRAINING  21 RELAY     as in version 3
-22 GRANT      from:4 bytes:4
-23 LEASE      bytes:4 for:4          credit for pushes that have yet to be made
+22 GRANT      stamp:4 from:4 bytes:4 priority:1 hold:4
+23 LEASE      limit:8 until:8        credit for pushes that have yet to be made
 
 piece       length:2 offset:2 data
 gap         from:2 to:2
@@ -55,12 +55,14 @@ echo        stamp:4 waited:4 queued:4 held:4 clock:8
 request     flags:1 length:2 [method:8] [long] [credit:4] [twin] body
 answer      kind:1 length:2 [long] body
 long        total:4 chunk_bytes:2
-twin        incarnation:8 channel:8 number:8
+twin        incarnation:8 channel:8 number:8 check:8
 ```
 
 - A request's flags say which optional fields follow: 1 method, 4 long, 8 credit, 16 twin. Flag 2 is *one-way*. A request with no method has that of the one before.
 - An answer's kind is 0 for a response, 1 for a handler's error and 2 for a verdict, whose body is `code:1 retry_after:4`. With 128 added, `long` follows. So a verdict is saved and repeated as any answer is.
-- One STATUS replaces MISSING, WORKING and ANSWERED. Its `gap` is what the server lacks of the requests. A call of its `mask` that is in neither `working` nor `answered`, with no gap, is *forgotten*.
+- One STATUS replaces MISSING, WORKING and ANSWERED. Its `gap` is what the server lacks of the requests. A call of its `mask` that is in neither `working` nor `answered`, with no gap, is *forgotten*. One that is in both has run, and its answer is gone: a block cannot be rewritten to say so.
+- CLOSED names one above the highest number that its channel has *recorded*. The watermark would not do, since declared calls raise none.
+- Invitations go. A long response's head is an answer like any other.
 - REQUESTS' flag 1 says that it is a copy, and flag 2 that its calls are declared idempotent.
 
 A call of 100 B costs 51 bytes of framing alone, where it cost 44, and 3 or 11 in a bundle.
@@ -81,7 +83,7 @@ Each shard of a caller needs its own numbers, or shards would share a lock. In v
 | One session, with atomic counters | Floors and loss counts still need a space for each shard, which is a channel with more contention |
 | **Channels derived from one session** | A shard opens one with no round trip. Any shard's answer proves the session for all |
 
-A **channel** is what version 3 called a session, less the handshake. A session has up to 16.
+A **channel** is what version 3 called a session, less the handshake. A session has up to 16. Eight are for calls, so a caller with more shards has a session for each eight.
 
 ```text
 route  = ((dealt + index) mod 16) << 4 | index       index: the caller's shard; dealt: the top four bits of the session's route
@@ -92,13 +94,14 @@ secret = Expand(the session's secret, "channel" + route, 32)
 Every key, tag and check of version 3 follows from that secret as before, so the bulk lane needs no change, and the kernel sorts packets by the same byte. The server deals `dealt`, so it spreads sessions over its shards, and one busy pair still uses several.
 
 Two rules keep Once. **A caller opens each channel once**, and takes a new session if it has dropped one. **A server keeps a channel until it has forgotten the whole session**, so it never makes one twice. It makes one only for an authentic packet.
+So an idle channel is not dropped but shrinks to its counters, which P116 needs.
 A token (V2) is for the session, so the WELCOME's validates every channel.
 
 ### Watermarks
 
-One HELLO now stands for many channels, so the WELCOME no longer has a watermark. Its `succession:8 clock:4` become `clock:8 tenure_ms:4`. After a restart each shard asks by INHERIT, which costs a moved call one more round trip.
+One HELLO now stands for many channels, so the WELCOME no longer has a watermark. Its `succession:8 clock:4` become `clock:8 tenure_ms:4`, and the tenure saturates. After a restart each shard asks by INHERIT, with the *session's* check, since its channel may never have arrived. That costs a moved call one more round trip.
 
-Each serving shard has a file for its channels. One more file has, for each session, a bit for each channel that was opened, stored before that channel runs a call. So a successor can tell a channel that never arrived, whose watermark is 0, from one whose file is missing.
+Each serving shard has a file for its channels. One more file has, for each session, a bit for each channel that was opened, stored after the channel's own slot and before it runs a call. So a successor can tell a channel that never arrived, whose watermark is 0, from one whose file is missing.
 
 ## Overload
 
@@ -108,14 +111,23 @@ Those are the inputs of the caller's gates. Explicit credit, the rival, would be
 ## Pages
 
 A page is a message of up to about 4 MB whose chunks travel in a channel, in a packet kind of their own. Indexes 8 to 15 are for pages, so no step queues behind one, and they need no further session or port.
-A pull's `credit` is its first grant. GRANT gives more, many to a packet, and names a range, so it also repairs. LEASE lets pushes leave unasked. All three come from the bulk lane's scheduler.
+A pull's `credit` is its first grant. GRANT gives more, many to a packet, and names a range, so it also repairs. LEASE lets pushes leave unasked. Its limit counts all bytes so far and its time is on the server's clock, so a lost or late one does no harm. All three come from the bulk lane's scheduler.
+
+```text
+page packet   the session header, with kind 0x0b from a caller or 0x0c from a server, then
+chunk         number:8 offset:4 size:2 data      as many as fit
+```
+
+A caller makes a call on a page channel if its request is a page, or if it gives credit for one. A page that answers any other call travels in that call's own channel. `long` with a `chunk_bytes` of 0 means a page, and its `leased:4` follows.
+These layouts have not met code yet, and may change until the version is raised. P137 says that long calls fail when the second port is closed. Pages will not, so that promise needs a checked change.
 
 ## Fleet
 
 - **Declared calls** leave at once on a known session, and raise no watermark. After a restart they are sent again, and a failure is then *unknown*.
 - **Other calls** always need a session that was proven in the past 750 ms. The exception for a congested caller goes, and `is_kept` with it.
 - **A second leg** has `twin`, which names the first. A server of that incarnation records both numbers or neither, and answers both. That lets [a server's other address save a call](../bugs/open/bug-a-servers-other-address-does-not-save-a-hedged-call.md) again.
-  The two legs' sessions may be dealt to different shards. The second leg must therefore take the channel of its session whose route leads to the first leg's shard, or else be withheld as today.
+  Channels' names travel in clear, so `twin` has the first session's check, and both legs must have the same key. If the first leg's channel never arrived, the twin opens it. If its session is forgotten, the second leg is refused.
+  Both legs must reach one shard. So a HELLO's nonce may ask for a `dealt`, and a caller asks for the one that it has at that server's other address.
 - **Flows.** Shards share the endpoint's ports, and pages use the express port. A pair that moves no shard has one flow for both directions, which makes 153,600 a host.
 
 The rival for quiet peers was a fence on the kernel's clock. It took a call from 3.86 packets to 2.26 with no declaration and no file, and held in a model of 6.8 million states.
@@ -124,6 +136,17 @@ It was not chosen, since it weakens P28: of 617 calls to an address that had mov
 ## TCP and certificates
 
 Neither changes a packet. Over TCP each packet follows its length in two bytes, on one connection for short calls and one for the rest. A channel's numbers lie above the carrier, so a change of carrier repeats no call.
-TLS exports a key for a pair of processes, and the HELLO names that by its `key_id` like any other.
+TLS exports a key for a pair of processes, and the HELLO names that by its `key_id` like any other. The server chooses the id inside TLS, since random ones would collide with odds of 4% among 19,200 callers.
+A restarted server has lost those keys, so a REJECT of such a key starts TLS again at once. A connection's first byte says which of the three it is, and its TCP handshake stands in for address validation.
 
 A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
+
+## What a review changed
+
+An independent review of the first draft found these, each of which would have broken a promise or forced a second change:
+
+- `twin` had no proof, so any member could have named another's call and taken its response. A second leg could reach the first one's shard only one time in 16.
+- Nothing could say "it ran, and its answer is gone" once a block had been sent.
+- CLOSED would have used the watermark, and so told a declared call that had run that it had not.
+- LEASE was an increment with a relative time, so a loss put the two ends out of step.
+- A channel's bit was stored before its slot. A crash between the two gave *unknown* for a call that was never accepted.
