@@ -67,3 +67,17 @@ Each of these must be there before an endpoint may use the lane.
 | Idle peers | An idle channel keeps its keys and windows, against P116. A kept response keeps its whole block alive |
 | The driver | Only Tokio, with its timers of 1 ms. No watchdog or takeover, blocking handlers, polling, `fork`, metrics or spans. Shards are fixed at the start. A step of the wall clock is not told from a wait in the socket |
 | Checks | The simulator, the endpoint tests, the audit, the fuzzers and the planted bugs do not reach it |
+
+## What a review found
+
+`crates/proto/tests/model/` checks bundles, channels and twins against Once. An independent review then attacked the state machines, and found no double run, wrong byte or false outcome. It found these:
+
+| Find | Cause | Cure |
+|---|---|---|
+| After an outage, no hello left for a second (P28) | Probes of silent bundles took every token of the one retry budget | Hellos have their own, and a link's first RESET sends one at once |
+| A handler outlived its deadline (P14) | A CANCEL that overtook its bundle gave it the longest deadline | The requests lower it |
+| A call paid a round trip more on an old session | Each channel began with the first welcome's reading of the server's clock | A session has one reading, in an atomic, which every welcome and answer improves |
+| Eight shards that began together kept eight sessions | Nothing made them meet | A shard with no open bundle moves to the directory's latest. They still send eight hellos |
+| One packet of FETCHes drew 11,520 packets | Each was answered | A block leaves once in a pass |
+| A server with a smaller `short_bytes` dropped whole bundles | It checked each request's size | The check went. A block's own limit is enough |
+| 0.7 MB of a member's packets held 614 MB | A piece at a block's end takes the whole block | **Open.** It needs the bound on a server's memory |

@@ -115,12 +115,10 @@ pub fn take_answer<'a>(block: &mut &'a [u8]) -> Result<Answer<&'a [u8]>, Dropped
     }
 }
 
-/// Whether a block of requests is well formed, has every call of `mask`, and has no body longer than `max_bytes`.
-pub fn has_requests(block: &[u8], mask: Mask, max_bytes: usize) -> bool {
-    let count = |count, request: Result<(_, _, &[u8]), _>| {
-        request.is_ok_and(|(.., body)| body.len() <= max_bytes).then_some(count + 1)
-    };
-    requests(block).try_fold(0, count).is_some_and(|count| (mask.end()..=Mask::CALLS).contains(&count))
+/// Whether a block of requests is well formed, and has every call of `mask`.
+pub fn has_requests(block: &[u8], mask: Mask) -> bool {
+    let count = requests(block).try_fold(0, |count, request| request.map(|_| count + 1));
+    count.is_ok_and(|count| (mask.end()..=Mask::CALLS).contains(&count))
 }
 
 /// A block that is arriving.

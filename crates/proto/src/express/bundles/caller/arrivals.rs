@@ -55,7 +55,7 @@ impl<T> Caller<T> {
         let (Some(key), address) = (link.find(first), *address) else { return Ok(()) };
         let (bundle, asked_at) = (&mut self.bundles[key], echo.stamp.before(now));
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
-        link.clock.on_reading(now, echo.clock);
+        link.session.clock.on_reading(now, echo.clock);
         link.session.trust.prove(asked_at);
         if (mask & bundle.open).is_empty() {
             return Ok(());

@@ -17,14 +17,14 @@ impl<T> Caller<T> {
     /// Sends the peer's bundles that its session can be trusted with `as_of` then, and asks for a welcome for the rest (rule S5).
     pub(super) fn send_unsent(&mut self, now: Time, key: PeerKey, as_of: Time) {
         let Some(peer) = self.peers.all.get_mut(key).filter(|peer| !peer.unsent.is_empty()) else { return };
-        let is_trusted = |link: &Link| !link.is_doubted && link.session.trust.holds(as_of);
+
         let mut unsent = std::mem::take(&mut peer.unsent);
-        if !peer.link.as_deref().is_some_and(is_trusted) {
+        if peer.link.as_ref().is_none_or(|link| !link.is_trusted(as_of) || link.is_superseded()) {
             self.peers.adopt_session(now, key, &mut self.outbox);
         }
         let link = self.peers.all[key].link.as_deref();
         let (is_known, is_trusted) =
-            (link.is_some_and(|link| !link.is_doubted), link.is_some_and(is_trusted));
+            (link.is_some_and(|link| !link.is_doubted), link.is_some_and(|link| link.is_trusted(as_of)));
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
             let waits = now >= bundle.leave_by() || !(is_trusted || is_known && bundle.class.is_idempotent);
@@ -62,7 +62,7 @@ impl<T> Caller<T> {
         let Welcomed { peer, sent_at, began, replaced } =
             self.peers.on_welcome(now, packet, &mut self.outbox)?;
         self.rto.sample(now, now - sent_at);
-        self.budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
+        self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
         if let Some(link) = replaced {
             self.counters.sessions_lost += 1;
             link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
@@ -86,9 +86,9 @@ impl<T> Caller<T> {
         let Peer { link: Some(link), handshake, bundles, .. } = &mut self.peers.all[key] else {
             return Err(Dropped::Stray);
         };
-        link.is_doubted = true;
+        let is_news = !std::mem::replace(&mut link.is_doubted, true);
         link.session.trust.withdraw();
-        if *bundles > 0 && handshake.is_none() {
+        if *bundles > 0 && (is_news || handshake.is_none()) {
             self.send_hello(now, key);
         }
         Ok(())

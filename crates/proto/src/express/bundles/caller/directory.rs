@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ pub struct Session {
     pub trust: Trust,
     /// A bit for each channel that has been opened.
     pub opened: AtomicU16,
+    /// The directory has a later one.
+    pub is_superseded: AtomicBool,
 }
 
 /// Until when a server is likely to have a session still.
@@ -86,7 +88,11 @@ impl Directory {
     }
 
     pub(super) fn insert(&self, peer: SocketAddr, session: &Arc<Session>) {
-        self.sessions().insert(peer, Arc::downgrade(session));
+        if let Some(earlier) =
+            self.sessions().insert(peer, Arc::downgrade(session)).and_then(|it| it.upgrade())
+        {
+            earlier.is_superseded.store(true, Relaxed);
+        }
     }
 
     /// Comes after a shard has let go of its session with `peer`.

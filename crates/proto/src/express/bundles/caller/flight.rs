@@ -178,7 +178,7 @@ impl Flight {
 
     fn send_requests(&self, gap: Gap, is_copy: bool, sender: &mut Sender<'_>) {
         let Sender { now, link, priority, deadline, is_idempotent, .. } = *sender;
-        let (stamp, floor, start_by) = (Stamp::of(now), link.floor(), link.clock.at(deadline));
+        let (stamp, floor, start_by) = (Stamp::of(now), link.floor(), link.session.clock.at(deadline));
         let this_try = Try { stamp, floor, time_left: deadline - now, start_by, is_copy, is_idempotent };
         let mask = sender.open - sender.cancelled;
         if !mask.is_empty() {

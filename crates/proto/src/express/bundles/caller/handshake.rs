@@ -96,13 +96,15 @@ impl Handshake {
                 secret: keys.first().secret(peer.into(), &self.nonce, &welcome.incarnation, name.0),
                 theirs: welcome.parameters,
                 token: welcome.sighting.token,
-                clock: ServerClock { reading: welcome.clock.into(), read_at: now },
+                clock: ServerClock::new(now, welcome.clock.into()),
                 trust: Default::default(),
                 opened: 0.into(),
+                is_superseded: false.into(),
             })
         });
         let sent_at = Time(Path::unpack(welcome.sent_at.get()).1).clamp(self.began, now.max(self.began));
         session.trust.prove(sent_at);
+        session.clock.on_reading(now, welcome.clock.into());
         Ok((session, sent_at))
     }
 }

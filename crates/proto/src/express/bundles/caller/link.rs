@@ -5,11 +5,12 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
-use super::server_clock::ServerClock;
+
 use crate::config::Config;
 use crate::express::bundles::channel_of;
 use crate::express::bundles::outbox::Outbox;
@@ -26,13 +27,15 @@ const ACK_AFTER_CALLS: usize = 256;
 pub struct Link {
     pub channel: Channel,
     pub session: Arc<Session>,
-    pub clock: ServerClock,
+
     /// When the server last welcomed or answered this shard.
     pub heard_at: Time,
     /// How long the latest bundle that lost nothing took, with its handlers.
     pub response_time: Duration,
     /// A reset has hinted that the server lacks the session. Only a welcome clears that.
     pub is_doubted: bool,
+    /// It has tried to move to a later session, and could not.
+    pub stays: bool,
     next: Seq,
     /// In the order of their numbers.
     open: VecDeque<(Seq, BundleKey)>,
@@ -55,18 +58,29 @@ impl Link {
         let (addressing, ours) = (Addressing::Caller(tokens), config.parameters_for(peer));
         let channel =
             Channel::new(addressing, name, (None, peer), (session.key, secret), ours, session.theirs);
-        let (response_time, is_doubted, next, open, unacknowledged) = Default::default();
+        let (response_time, is_doubted, stays, next, open, unacknowledged) = Default::default();
         Some(Self {
             channel,
-            clock: session.clock,
+
             session,
             heard_at: now,
             response_time,
             is_doubted,
+            stays,
             next,
             open,
             unacknowledged,
         })
+    }
+
+    /// Whether a call that may run only once can be trusted to it `as_of` then (rule S5).
+    pub fn is_trusted(&self, as_of: Time) -> bool {
+        !self.is_doubted && self.session.trust.holds(as_of)
+    }
+
+    /// Whether another shard has since made a session with the same peer. Shards that begin together each make one.
+    pub fn is_superseded(&self) -> bool {
+        !self.stays && self.session.is_superseded.load(Relaxed)
     }
 
     /// Gives a bundle of so many `calls` its numbers, and returns the first.

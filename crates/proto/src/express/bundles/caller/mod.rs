@@ -69,6 +69,8 @@ pub struct Caller<T> {
     timers: Timers<Timer>,
     rto: Rto,
     budget: Budget,
+    /// Apart from the probes', which a silent peer would otherwise use up before the hello that finds its successor.
+    hello_budget: Budget,
     outbox: Outbox,
     pool: Pool,
     counters: Counters,
@@ -84,9 +86,23 @@ impl<T> Caller<T> {
     pub fn new(config: Config, keys: Keys, seed: [u8; 32], directory: Arc<Directory>) -> Self {
         let rto = Rto::new(config.tuning.fixed_rto, u64::from_be_bytes(expand(&seed, &[b"jitter"])));
         let (ours, scratch) = (config.parameters_for(([0; 4], 0).into()), vec![0; config.max_mtu()].into());
-        let (steps, ready, timers, budget, outbox, pool, counters) = Default::default();
+        let (steps, ready, timers, budget, hello_budget, outbox, pool, counters) = Default::default();
         let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
-        Self { steps, bundles, peers, ready, timers, rto, budget, outbox, pool, counters, ours, scratch }
+        Self {
+            steps,
+            bundles,
+            peers,
+            ready,
+            timers,
+            rto,
+            budget,
+            hello_budget,
+            outbox,
+            pool,
+            counters,
+            ours,
+            scratch,
+        }
     }
 
     /// Makes a step of calls that were `issued` then. It ends within `timeout`, and gives its `token` back. Nothing of it leaves

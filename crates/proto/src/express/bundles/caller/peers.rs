@@ -88,14 +88,17 @@ impl Peers {
     /// Takes a channel of the session that another shard has with the peer, if that is no worse than this shard's own and no call
     /// depends on its own.
     pub fn adopt_session(&mut self, now: Time, key: PeerKey, outbox: &mut Outbox) {
-        let Peer { address, link, handshake, .. } = &self.all[key];
-        if handshake.is_none()
-            && link.as_ref().is_none_or(|link| link.bundles().len() == 0)
-            && let Some(session) = self.directory.find(*address)
-            && session.is_unused_by(self.config.partition)
-            && (link.is_none() || session.trust.holds(now))
-        {
-            _ = self.open_channel(now, key, session, outbox);
+        let Peer { address, link, handshake, .. } = &mut self.all[key];
+        if handshake.is_some() || link.as_ref().is_some_and(|link| link.bundles().len() > 0) {
+            return;
+        }
+        let is_usable = |it: &Arc<Session>| {
+            it.is_unused_by(self.config.partition) && (link.is_none() || it.trust.holds(now))
+        };
+        match (self.directory.find(*address).filter(is_usable), link) {
+            (Some(session), _) => _ = self.open_channel(now, key, session, outbox),
+            (None, Some(link)) => link.stays |= link.is_superseded(),
+            (None, None) => {}
         }
     }
 

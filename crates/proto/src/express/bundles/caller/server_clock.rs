@@ -3,36 +3,53 @@
 //! A reading is taken before it leaves the server, so the server's clock shows at least that when it is read here. A deadline that is
 //! worked out from it is thus never late, and is early by the time that the reading took to come.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use crate::rtt::drift_over;
 use crate::units::Time;
 
 /// A reading older than this makes way for any new one, since the server's clock may have stood still meanwhile.
 const KEPT_FOR: Duration = Duration::from_secs(1);
+/// A recent one makes way only for one that is better by so many nanoseconds, so that shards do not contend for it.
+const WORTHWHILE_NS: i64 = 50_000;
 /// The server's clock is taken to lose one part in so many, which is twice what NTP's slewing can do.
-const DRIFT_PARTS: u32 = 1_000;
+const DRIFT_PARTS: u64 = 1_000;
 
-/// The recent reading that came soonest, and when we read it.
-#[derive(Clone, Copy)]
+/// The recent reading that came soonest, to any shard.
 pub struct ServerClock {
-    pub reading: Time,
-    pub read_at: Time,
+    /// How far that was ahead of our own [slowed] time, in nanoseconds.
+    lead: AtomicI64,
+    read_at: AtomicU64,
 }
 
 impl ServerClock {
+    pub fn new(now: Time, reading: Time) -> Self {
+        Self { lead: lead(now, reading).into(), read_at: now.0.into() }
+    }
+
     #[inline]
-    pub fn on_reading(&mut self, now: Time, reading: Time) {
-        let age = now - self.read_at;
-        if age >= KEPT_FOR || self.at(now) - reading <= drift_over(age) {
-            *self = Self { reading, read_at: now };
+    pub fn on_reading(&self, now: Time, reading: Time) {
+        let lead = lead(now, reading);
+        if lead > self.lead.load(Relaxed).saturating_add(WORTHWHILE_NS)
+            || now >= Time(self.read_at.load(Relaxed)) + KEPT_FOR
+        {
+            self.lead.store(lead, Relaxed);
+            self.read_at.store(now.0, Relaxed);
         }
     }
 
     /// The least that the server's clock shows at this time of ours, which is not before the reading.
     #[inline]
     pub fn at(&self, time: Time) -> Time {
-        let since = time.0.saturating_sub(self.read_at.0);
-        Time(self.reading.0.saturating_add(since - since / u64::from(DRIFT_PARTS)))
+        Time(slowed(time).saturating_add_signed(self.lead.load(Relaxed)))
     }
+}
+
+fn slowed(time: Time) -> u64 {
+    time.0 - time.0 / DRIFT_PARTS
+}
+
+fn lead(now: Time, reading: Time) -> i64 {
+    reading.0.checked_signed_diff(slowed(now)).unwrap_or(i64::MAX)
 }

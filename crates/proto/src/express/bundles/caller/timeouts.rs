@@ -79,10 +79,10 @@ impl<T> Caller<T> {
                 idle_at
             }
             (None, _) => idle_at.max(now + MAX_TIMEOUT),
-            (Some(handshake), _) => match self.budget.ready_at(handshake.hellos > 2) {
+            (Some(handshake), _) => match self.hello_budget.ready_at(handshake.hellos > 2) {
                 ready_at if now < ready_at => ready_at.max(now + (now - handshake.began).min(MAX_BACKOFF)),
                 _ => {
-                    self.budget.spend(now);
+                    self.hello_budget.spend(now);
                     return self.send_hello(now, key);
                 }
             },

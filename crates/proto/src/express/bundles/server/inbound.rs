@@ -111,7 +111,7 @@ impl Inbound {
         }
         let at = self.find_or_add(first, deadline, asked)?;
         let Some(block) = self.bundles[at].arriving.add(piece, data, cx.pool)? else { return Ok(()) };
-        if !has_requests(&block, mask, self.channel.ours.short_bytes.get().into()) {
+        if !has_requests(&block, mask) {
             return Err(Dropped::Malformed);
         }
         self.record(first, fresh)?;
@@ -239,7 +239,9 @@ impl Inbound {
     fn find_or_add(&mut self, first: Seq, deadline: Time, asked: Asked) -> Result<usize, Dropped> {
         match self.find(first) {
             Ok(at) => {
-                self.bundles[at].asked = asked;
+                let served = &mut self.bundles[at];
+                // A cancellation that came first did not know the deadline.
+                (served.asked, served.deadline) = (asked, served.deadline.min(deadline));
                 Ok(at)
             }
             Err(_) if self.bundles.len() == MAX_BUNDLES => Err(Dropped::NoRoom),

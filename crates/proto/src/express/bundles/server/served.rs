@@ -42,6 +42,8 @@ struct Block {
     calls: Mask,
     priority: Priority,
     bytes: Bytes,
+    /// The pass in which it was last sent. One copy serves all that ask in a pass.
+    sent_at: Time,
 }
 
 /// Where a bundle's frames go, and when.
@@ -78,19 +80,20 @@ impl Served {
                 }
             }
             self.running -= calls;
-            let block = Block { calls, priority, bytes: bytes.into() };
-            self.send(&block, Gap::ALL, way);
+            let mut block = Block { calls, priority, bytes: bytes.into(), sent_at: Time::NEVER };
+            block.send((self.first, self.echo(way.now)), Gap::ALL, way);
             self.blocks.push(block);
         }
     }
 
     /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been
     /// early, so no more than a small block is sent again.
-    pub fn tell(&self, mut mask: Mask, unrecorded: Mask, way: &mut Way<'_>) {
+    pub fn tell(&mut self, mut mask: Mask, unrecorded: Mask, way: &mut Way<'_>) {
         let (mut answered, mut priority) = (Mask::NONE, Priority::TOP);
+        let about = (self.first, self.echo(way.now));
         for block in self.blocks_of(mask) {
             if block.bytes.len() <= CHEAP_BYTES {
-                self.send(block, Gap::ALL, way);
+                block.send(about, Gap::ALL, way);
                 mask -= block.calls;
             } else {
                 // The status must not overtake the block, or the caller would take that for lost.
@@ -106,27 +109,28 @@ impl Served {
     }
 
     /// Sends the blocks that answer `mask` again. Of one with exactly those calls, the caller lacks only the `gap`.
-    pub fn repeat(&self, mask: Mask, gap: Gap, way: &mut Way<'_>) {
+    pub fn repeat(&mut self, mask: Mask, gap: Gap, way: &mut Way<'_>) {
+        let about = (self.first, self.echo(way.now));
         for block in self.blocks_of(mask) {
-            self.send(block, if block.calls == mask { gap } else { Gap::ALL }, way);
+            block.send(about, if block.calls == mask { gap } else { Gap::ALL }, way);
         }
     }
 
-    fn blocks_of(&self, mask: Mask) -> impl Iterator<Item = &Block> {
-        self.blocks.iter().filter(move |block| !(block.calls & mask).is_empty())
-    }
-
-    fn send(&self, block: &Block, gap: Gap, way: &mut Way<'_>) {
-        let frame = |piece| Frame {
-            first: self.first,
-            mask: block.calls,
-            says: Says::Answers(self.echo(way.now), piece),
-        };
-        way.outbox.send_block(way.channel.id, block.priority, (&block.bytes, gap), frame);
+    fn blocks_of(&mut self, mask: Mask) -> impl Iterator<Item = &mut Block> {
+        self.blocks.iter_mut().filter(move |block| !(block.calls & mask).is_empty())
     }
 
     fn echo(&self, now: Time) -> Echo {
         let Asked { stamp, waited, read_at } = self.asked;
         Echo { stamp, waited, queued: self.queued, held: now - read_at, clock: now }
+    }
+}
+
+impl Block {
+    fn send(&mut self, (first, echo): (Seq, Echo), gap: Gap, way: &mut Way<'_>) {
+        if std::mem::replace(&mut self.sent_at, way.now) != way.now {
+            let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
+            way.outbox.send_block(way.channel.id, self.priority, (&self.bytes, gap), frame);
+        }
     }
 }

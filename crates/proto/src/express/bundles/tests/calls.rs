@@ -180,3 +180,57 @@ fn a_shard_that_has_dropped_its_channel_takes_a_new_session_and_disturbs_no_othe
     assert_eq!(world.callers_count(|it| it.sessions_lost), 0);
     world.check();
 }
+
+#[test]
+fn a_handler_is_stopped_at_its_deadline_though_a_cancel_overtook_its_bundle() {
+    for overtakes in [false, true] {
+        let mut world = World::new(1, 1);
+        world.warm();
+        world.network = Box::new(move |_| vec![if overtakes { 10 * ONE_WAY } else { ONE_WAY }]);
+        let step = world.step(0, 100 * MS, &[SMALL, Order { takes: 5 * SECOND, ..SMALL }]);
+        world.run(ONE_WAY / 2);
+        world.network = Box::new(|_| vec![ONE_WAY]);
+        world.callers[0].cancel(world.now, step, Some(0));
+        world.run(MS);
+        world.network = Box::new(|_| Vec::new());
+        world.run(130 * MS);
+        assert_eq!(world.records[2].starts.len(), 1);
+        assert_eq!(world.stopped, [2], "overtakes: {overtakes}");
+    }
+}
+
+#[test]
+fn a_new_shard_of_an_old_session_needs_no_retry() {
+    let mut world = World::new(2, 1);
+    for _ in 0..600 {
+        world.step(0, SECOND, &[SMALL]);
+        world.run(SECOND / 2);
+    }
+    world.step(1, 200 * MS, &[SMALL]);
+    world.run(2 * ONE_WAY);
+    assert!(world.records[600].ended.is_some());
+}
+
+#[test]
+fn a_welcome_corrects_the_servers_clock() {
+    for quiet in [2, 25] {
+        let mut world = World::new(1, 1);
+        world.network = Box::new(|_| vec![4 * MS]);
+        world.step(0, SECOND, &[SMALL]);
+        world.run(quiet * SECOND);
+        world.step(0, 30 * MS, &[SMALL]);
+        world.run(16 * MS);
+        assert!(world.records[1].ended.is_some(), "after {quiet} s");
+    }
+}
+
+#[test]
+fn shards_that_begin_together_come_to_share_a_session() {
+    let mut world = World::new(8, 1);
+    for _ in 0..1_000 {
+        (0..8).for_each(|shard| _ = world.step(shard, SECOND, &[SMALL]));
+        world.run(100 * MS);
+    }
+    let counters = world.servers[0].counters();
+    assert_eq!(counters.sessions_opened - counters.sessions_forgotten, 1);
+}

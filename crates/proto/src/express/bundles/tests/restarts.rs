@@ -1,6 +1,6 @@
 //! What becomes of calls whose server crashes and is replaced (rule S8).
 
-use super::world::{MS, Order, SECOND, SMALL, World};
+use super::world::{MS, ONE_WAY, Order, SECOND, SMALL, World};
 use crate::Outcome;
 
 const SLOW: Order = Order { takes: SECOND, ..SMALL };
@@ -58,4 +58,28 @@ fn a_declared_call_runs_again_with_no_file() {
     world.run(200 * MS);
     assert_eq!((world.outcomes(0), world.records[0].starts.len()), (vec![None], 2));
     world.check();
+}
+
+#[test]
+fn a_restart_costs_no_call_that_begins_a_second_later() {
+    for order in [SMALL, Order { is_idempotent: true, ..SMALL }] {
+        let mut world = World::new(1, 1);
+        world.warm();
+        world.network = Box::new(|_| Vec::new());
+        for _ in 0..3_000 {
+            world.step(0, 2 * SECOND, &[order]);
+            world.step(0, 2 * SECOND, &[SMALL]);
+            world.run(MS);
+        }
+        world.restart(1);
+        world.network = Box::new(|_| vec![ONE_WAY]);
+        for _ in 0..1_000 {
+            world.step(0, 2 * SECOND, &[order]);
+            world.run(MS);
+        }
+        let late = world.records.len();
+        world.step(0, 100 * MS, &[SMALL]);
+        world.run(2 * SECOND);
+        assert_eq!(world.outcomes(late), [None], "{order:?}");
+    }
 }
