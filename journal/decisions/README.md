@@ -2,6 +2,17 @@
 
 An entry that was *overtaken* describes a mechanism that has since been replaced.
 
+## Since bcfcbf23
+
+- [A pull pins its version](a-pull-pins-its-version.md)
+- [A reset of vLLM's prefix cache counts as new weights](a-reset-counts-as-new-weights.md)
+- [Checkpoints that contradict themselves, exact versions, and exclusions](checkpoints-that-contradict-themselves.md)
+- [Git's rule tells whether a push's target has changed](gits-rule-for-a-changed-file.md)
+- [Cache keys that name their contents need no owner](immutable-cache-keys-need-no-owner.md)
+- [The new express lane: its seams, and what is built](the-new-lane.md)
+- [Which buffers are copied](which-buffers-are-copied.md)
+- [Wire version 4: bundles, channels and stated waits](wire-version-4.md)
+
 ## The third version
 
 - [An address is trusted for a process, and not for a time](an-address-is-trusted-for-a-process.md)

@@ -1,5 +1,10 @@
 # Runs
 
+## Since bcfcbf23
+
+- [An independent check of the limits' proofs](an-independent-check-of-the-limits.md)
+- [Faults that were seen but have no test](faults-that-have-no-test.md)
+
 ## Since 44806875
 
 - [The frozen promises of 44806875](the-frozen-promises-of-44806875.md), with the conditions that its guides set

@@ -12,7 +12,7 @@ Independent reviews searched d84114cc. Each find was shown on real processes, wi
 tally's 1.3 million Rust calls kept P1, P3 and P15 to P17 under faults, and 156,000 Python calls gave no wrong result.
 These searches did not run C, tonic, SGLang, NFS, SMB or crowds of pullers.
 
-Every bug is [mended](../bugs/fixed), [open with an expected failure](../bugs/open), or [open without one](../bugs/untested/README.md). Its entry says what was tried, if anything.
+Every bug is [mended](../bugs/fixed), [open with an expected failure](../bugs/open), or open without one. Its entry says what was tried, if anything.
 
 ## The audit
 

@@ -25,4 +25,4 @@ None.
 ## Review
 
 An independent review found that a successor still ran both legs, since only the first to leave was remembered (doors-1). It also found that a cut of one address failed calls (doors-3).
-Each leg's server is now remembered, and a withheld leg leaves after all once the other's address is silent. [That can run it twice](../open/bug-a-hedged-call-runs-twice-if-one-of-two-addresses-is-silent.md).
+Each leg's server is now remembered, and a withheld leg leaves after all once the other's address is silent. [That can run it twice](bug-a-hedged-call-runs-twice-if-one-of-two-addresses-is-silent.md).

@@ -12,7 +12,7 @@ The caller cannot tell whether the first request arrived. P35 asks that it send 
 
 ## What was tried
 
-[The first fix](../fixed/bug-a-hedged-call-ran-twice-on-a-server-with-two-addresses.md) never sent it. A cut then failed every call of 0.7 s, which had all succeeded before. A method with a backup is idempotent, so the second run is the lesser harm.
+[The first fix](bug-a-hedged-call-ran-twice-on-a-server-with-two-addresses.md) never sent it. A cut then failed every call of 0.7 s, which had all succeeded before. A method with a backup is idempotent, so the second run is the lesser harm.
 Only the server could keep both, by an id in each leg and by sending one answer in two sessions. That was not built.
 Nor was sending the first leg's own packets to the second address. A server answers a session only from the address of its hello, so that an outsider's copy cannot move it.
 `lbgrpc` has such ids, but a server forgets them as it restarts.
