@@ -1,4 +1,4 @@
-# Cache keys that name their contents need no owner
+# Cache keys that name their contents need no witnesses
 
 ## Problem
 
@@ -30,7 +30,10 @@ LMCache's `weights_tag` is inside the salt, where the storage connector cannot s
 | A flag in each request, and two tables in the server | Not built. It changes the wire, and every method needs a twin |
 | **A reserved prefix of the key** | Built. The key itself tells every client and server which kind it is, so the kinds cannot mix |
 
-A request with no permit already meant "this server alone", so the wire is unchanged. The server has one new condition: it always believes an immutable value.
+## Which rules they skip
+
+The first design skipped all six rules. That overlooked that `clear` is the remedy for a bad value: [cleared values came back](../bugs/fixed/bug-a-clear-missed-the-immutable-values-of-an-unlisted-server.md).
+Now they skip only rules 4 and 6, which are the two that cost the misses. Every key of a fixed list of addresses already skips those. The wire is unchanged.
 
 ## Result
 
@@ -41,8 +44,7 @@ Of 100 values of each kind, after 1.5 s with no client of a service, a new clien
 
 ## Cost
 
-- A server that was out of the list during a `delete` or `clear` gives the value when it returns. The value is still the right one for its key,
-  unless [other code altered a model unseen](../bugs/open/bug-engines-share-kv-though-other-code-altered-a-model.md).
+- A removed value [can come back](../bugs/open/bug-an-immutable-value-outlives-a-clear-that-no-server-recalls.md) if no server that saw the removal answers.
 - The connectors' keys are 20 bytes longer, and differ from the last release's. So upgraded engines begin with a cold cache, and share nothing with older ones.
 - A batch with both kinds makes two lookups at each server, side by side.
 - No code was removed, since ordinary keys keep every rule.

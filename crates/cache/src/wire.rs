@@ -60,9 +60,8 @@ pub const MAX_LIST_BYTES: usize = 8_000;
 
 /// A key that begins with this promises to name its contents, as a hash does: every value stored under it is as good as any other.
 ///
-/// Such a value cannot be stale, so clients use it without agreeing on which server owns the key. It survives times with no
-/// client, and a store never waits for a change of members. In return, a server that comes back to the cache gives the value
-/// even if the key was deleted or cleared while that server was away.
+/// Such a value survives times with no client, and the silence of other servers. A delete or clear reaches it as it does any
+/// other, but for one case, which the cache's guide gives: a server that missed it returns while none that saw it answers.
 pub const IMMUTABLE_PREFIX: &str = "lanebreak/immutable/";
 
 pub fn is_immutable(key: &[u8]) -> bool {

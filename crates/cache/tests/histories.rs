@@ -504,10 +504,10 @@ fn immutable_keys() -> impl Iterator<Item = String> {
 }
 
 impl User {
-    /// Stores each immutable key as its own value. There is no second try, since no store of such a key is ever held back.
+    /// Stores each immutable key as its own value.
     fn store_immutable(&self) {
-        let stored = block_on(self.0.set(immutable_keys().map(|key| (key.clone(), key))));
-        assert_eq!(stored, vec![Ok(()); KEYS]);
+        let store = || block_on(self.0.set(immutable_keys().map(|key| (key.clone(), key))));
+        eventually("every key was stored", || store().iter().all(Result::is_ok));
     }
 
     fn count_immutable(&self) -> usize {
@@ -547,17 +547,58 @@ fn a_server_that_died_while_no_client_was_open_costs_only_its_own_immutable_valu
     let reader = User::new("engine", &[a, b]);
     let on_a = immutable_keys().filter(|key| reader.0.server_of(key) == a.address.to_string()).count();
     assert_eq!((reader.count("value"), reader.count_immutable()), (0, on_a));
+
+    reader.follow(&[a]);
+    eventually("another key was stored", || block_on(reader.0.set([("another", "value")])) == [Ok(())]);
+    assert_eq!((reader.count("value"), reader.count_immutable()), (0, on_a));
 }
 
 #[test]
-fn a_client_of_immutable_keys_with_another_list_costs_no_value_of_either_kind() {
-    let [a, b, c] = &nodes();
-    let ordinary = User::with_fixed_list(&[a, b]);
-    ordinary.store("value");
-    ordinary.store_immutable();
-    User::with_fixed_list(&[b, c]).store_immutable();
+fn immutable_values_survive_their_servers_absence_from_the_list() {
+    let [a, b] = &nodes();
+    let user = User::new("engine", &[a, b]);
+    user.store_immutable();
+    user.follow(&[a]);
+    eventually("another key was stored", || block_on(user.0.set([("another", "value")])) == [Ok(())]);
     let_the_leases_run_out();
-    assert_eq!((ordinary.count("value"), ordinary.count_immutable()), (KEYS, KEYS));
+    user.follow(&[a, b]);
+    assert_eq!(user.count_immutable(), KEYS);
+}
+
+#[test]
+fn a_clear_or_delete_reaches_the_immutable_values_of_a_server_that_is_unlisted() {
+    let clear = |user: &User| block_on(user.0.clear()).is_ok();
+    let delete = |user: &User| block_on(user.0.delete(immutable_keys())).iter().all(Result::is_ok);
+    for (remove, is_silent) in [clear, delete].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let [a, b] = &mut nodes();
+        User::new("engine", &[a, b]).store_immutable();
+        if is_silent {
+            b.silence();
+        }
+        let admin = User::new("admin", &[a]);
+        eventually("the values were removed", || remove(&admin));
+        drop(admin);
+        if is_silent {
+            b.resume();
+        }
+        for role in ["router", "engine"] {
+            assert_eq!(User::new(role, &[a, b]).count_immutable(), 0);
+        }
+    }
+}
+
+#[test]
+fn a_clear_holds_for_immutable_values_though_no_server_that_saw_it_is_left() {
+    let [a, b] = &mut nodes();
+    User::new("engine", &[a]).store_immutable();
+    let admin = User::new("admin", &[b]);
+    eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
+    b.silence();
+    admin.follow(&[a]);
+    assert_eq!(admin.count_immutable(), 0);
+    expect_failure("bug-an-immutable-value-outlives-a-clear-that-no-server-recalls", "came back", || {
+        assert_eq!(User::new("engine", &[a]).count_immutable(), 0, "cleared values came back");
+    });
 }
 
 #[test]

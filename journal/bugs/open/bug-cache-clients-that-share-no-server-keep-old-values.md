@@ -6,7 +6,7 @@ Kind: Wrong answers
 
 Users see: A cache client can get a value that another client has replaced or deleted, if the two clients' lists of servers have no server in common. That happens when all servers are replaced while one client still has the old DNS record, or when a fixed list is replaced and put back while no client is open. Clients that start a cache at the same moment with different lists also miss each other's changes, until the lists agree.
 
-What to do: Use [immutable keys](../../../docs/cache.md#immutable-keys), which cannot be stale, as the connectors for vLLM and SGLang do. Otherwise replace servers a few at a time, and restart a server before you put it back.
+What to do: Use keys that name their contents, so that no value needs replacing, as the connectors for vLLM and SGLang do. Otherwise replace servers a few at a time, and restart a server before you put it back.
 
 Proof: No message passes between the two groups of clients and servers. The old group sees exactly what it would see if nothing had changed.
 

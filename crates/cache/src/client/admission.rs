@@ -1,6 +1,4 @@
 //! How an operation gets its permit. It asks for a round for each kind of obstacle, but only once, so it always ends.
-//!
-//! [Immutable keys](crate::IMMUTABLE_PREFIX) need no permit.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,7 +9,7 @@ use lanebreak::{CallError, Failure, Method, Refusal};
 
 use super::keeper::{Demand, Keeper};
 use super::remote::{Opening, Remote};
-use crate::ownership::{Agreement, Obstacle, Permit, Use};
+use crate::ownership::{Agreement, Attesting, Obstacle, Permit, Use};
 use crate::{Error, wire};
 
 /// Makes an operation's short call, about those of `keys` that may be used, and says which those are. `None` is every key.
@@ -21,10 +19,6 @@ pub(super) async fn open(
     method: Method,
     keys: &[Option<&[u8]>],
 ) -> Result<(Opening, Vec<bool>), Error> {
-    if keys.iter().all(|key| key.is_some_and(wire::is_immutable)) {
-        let list = wire::write_keys(keys.iter().copied().flatten());
-        return Ok((remote.open(method, list, None).await?, vec![true; keys.len()]));
-    }
     let usage = if method == wire::LOOK_UP { Use::Read } else { Use::Change };
     for agreement in [keeper.current(), None] {
         let (agreement, permit, admitted) = admit(keeper, agreement, remote, usage, keys).await?;
@@ -38,7 +32,7 @@ pub(super) async fn open(
                 Ok(()) => {}
             }
         }
-        match remote.open(method, wire::write_keys(keys().flatten()), Some(permit)).await {
+        match remote.open(method, wire::write_keys(keys().flatten()), permit).await {
             Err(Error::Moving) => {}
             opening => return Ok((opening?, admitted)),
         }
@@ -82,10 +76,13 @@ async fn admit(
         None => try_join(remote.greet(), keeper.round(demand)).await?.1,
     };
     let mut has_waited = false;
+    let is_exempt = !keeper.has_cleared() && keys.iter().all(|key| key.is_some_and(wire::is_immutable));
+    let attesting = if is_exempt { Attesting::Waived } else { Attesting::Required };
     loop {
         let now = keeper.now();
-        let verdicts =
-            Vec::from_iter(keys.iter().map(|&key| agreement.admit(remote.member, key, usage, now)));
+        let verdicts = Vec::from_iter(
+            keys.iter().map(|&key| agreement.admit(remote.member, key, usage, attesting, now)),
+        );
         let is_due = usage == Use::Change
             && agreement.calls_for_a_claim(verdicts.contains(&Err(Obstacle::Disputed)), now);
         demand.since = now;

@@ -2,6 +2,7 @@
 //!
 //! What must stay true: no waker runs while the state is locked.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -32,6 +33,7 @@ pub(super) struct Keeper {
     endpoint: Endpoint,
     process: Process,
     began: Instant,
+    has_cleared: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -49,12 +51,21 @@ struct State {
 impl Keeper {
     pub fn new(servers: Arc<Servers>, endpoint: Endpoint) -> Arc<Self> {
         let (process, began, state) = (Process::current(), Instant::now(), Mutex::default());
-        Arc::new(Self { servers, endpoint, process, began, state })
+        Arc::new(Self { servers, endpoint, process, began, has_cleared: AtomicBool::new(false), state })
     }
 
     /// The client's clock.
     pub fn now(&self) -> Duration {
         self.began.elapsed()
+    }
+
+    /// A client that clears wants no value from before it ran, so from then on it waives rule 6 for no key.
+    pub fn note_clear(&self) {
+        self.has_cleared.store(true, Ordering::SeqCst);
+    }
+
+    pub fn has_cleared(&self) -> bool {
+        self.has_cleared.load(Ordering::SeqCst)
     }
 
     /// The last round's agreement, if it still holds.

@@ -47,7 +47,6 @@ impl Default for Options {
 /// Its futures run on any executor. Dropping one cancels its calls.
 ///
 /// From its first use, a thread of its own tells the servers of each change of members, even while it is idle.
-/// [Immutable keys](crate::IMMUTABLE_PREFIX) need no such thread, and changes of members and idle times do not expire them.
 pub struct Client {
     servers: Arc<Servers>,
     keeper: Arc<Keeper>,
@@ -85,6 +84,7 @@ impl Client {
     /// two seconds. For as long as clients disagree on the members, its changes may fail with [`Error::Moving`].
     ///
     /// Values last only while some client of the cache runs: after a second with none, the members may have been others.
+    /// Those of [immutable keys](crate::IMMUTABLE_PREFIX) outlast such a time.
     pub fn of_service(
         service: &Service,
         options: Options,
@@ -155,6 +155,7 @@ impl Client {
 
     /// Has every server forget all its values, whoever stored them. Gives the first error, once all have been asked.
     pub async fn clear(&self) -> Result<(), Error> {
+        self.keeper.note_clear();
         let remotes = self.servers.now();
         let clears = remotes.iter().map(|remote| async {
             remote.cleared(&open(&self.keeper, remote, wire::CLEAR, &[None]).await?.0)
@@ -198,7 +199,7 @@ impl Client {
         }
         let mut asking = Vec::new();
         for (remote, share) in remotes.iter().zip(shares) {
-            // Immutable keys go apart, so that they never wait for the others' permit.
+            // Immutable keys go apart, since their permit asks for less.
             let (immutable, ordinary) =
                 share.into_iter().partition(|(_, (key, _))| wire::is_immutable(key.as_ref()));
             asking.extend(

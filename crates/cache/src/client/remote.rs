@@ -78,8 +78,8 @@ impl Remote {
     }
 
     /// The short call about a `list` of keys. It gives [`Error::Moving`] if the permit is out of date.
-    pub async fn open(&self, method: Method, list: Bytes, permit: Option<Permit>) -> Result<Opening, Error> {
-        let permit = permit.as_ref().map(wire::encode).unwrap_or_default();
+    pub async fn open(&self, method: Method, list: Bytes, permit: Permit) -> Result<Opening, Error> {
+        let permit = wire::encode(&permit);
         let short_calls = self.transport.short_calls.with_metadata(permit.clone());
         let call = || async {
             let mut call = short_calls.call(&self.choice, method, list.clone());

@@ -4,12 +4,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::view::Seat;
-use super::{LEASE, Member, Permit, View};
+use super::{LEASE, Member, Permit, Stamp, View};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Use {
     Read,
     Change,
+}
+
+/// Whether rule 6 applies to a use.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Attesting {
+    Required,
+    Waived,
 }
 
 /// Why a key cannot be used. Each takes another round.
@@ -47,6 +54,8 @@ pub(super) struct Standing {
     /// It is in some view, and has heard all the news.
     pub is_informed: bool,
     pub may_change: bool,
+    /// Rule 6: older values do not count.
+    pub attested_since: Stamp,
     /// Rule 6.
     pub settling: Option<Settling>,
 }
@@ -83,11 +92,17 @@ impl Agreement {
         member: Member,
         key: Option<&[u8]>,
         usage: Use,
+        attesting: Attesting,
         now: Duration,
     ) -> Result<Permit, Obstacle> {
         let standing = self.standings.iter().find(|it| it.member == member).ok_or(Obstacle::Silent)?;
+        let (attested_since, settling) = match attesting {
+            Attesting::Required => (standing.attested_since, standing.settling.as_ref()),
+            Attesting::Waived => (Stamp::default(), None),
+        };
+        let permit = Permit { floor: standing.permit.floor.max(attested_since), ..standing.permit };
         if usage == Use::Read {
-            return Ok(standing.permit);
+            return Ok(permit);
         }
         if !standing.may_change {
             // The server's policy gives the better reason.
@@ -112,8 +127,8 @@ impl Agreement {
         };
         let is_new = |it: &&Settling| it.views.as_ref().is_none_or(|views| !views.iter().all(gives_it));
         let ends = self.holds.iter().filter(covers).map(|hold| hold.until);
-        let end = ends.chain(standing.settling.iter().filter(is_new).map(|it| it.until)).max();
-        end.filter(|&end| end > now).map_or(Ok(standing.permit), |end| Err(Obstacle::HeldUntil(end)))
+        let end = ends.chain(settling.filter(is_new).map(|it| it.until)).max();
+        end.filter(|&end| end > now).map_or(Ok(permit), |end| Err(Obstacle::HeldUntil(end)))
     }
 
     /// Where a `key` that has been admitted must be removed before it is changed.

@@ -10,6 +10,7 @@ use super::listing::Listing;
 use super::messages::{MAX_VIEWS, Record, Status, Term, Testimony, Update, Version};
 use super::view::Seat;
 use super::{LAPSE_AFTER, LEASE, MAX_SERVERS, Member, Permit, Query, Reply, Run, Stamp, View};
+use crate::wire::is_immutable;
 
 /// Each new client fetches them, so a large cache remembers fewer views, but at least two.
 const MAX_SEATS_IN_VIEWS: usize = 1_024;
@@ -28,6 +29,8 @@ pub struct Ledger {
     left_behind: BTreeSet<Run>,
     /// Older values are forgotten.
     floor: Stamp,
+    /// Older values are hidden for good, since a witness left before it had answered.
+    witnessed_since: Stamp,
     /// Oldest first.
     cuts: Vec<Cut>,
     doubts: BTreeMap<Run, Doubt>,
@@ -69,6 +72,7 @@ impl Ledger {
             lease_ends,
             listing: Listing::default(),
             spared_at: Stamp::default(),
+            witnessed_since: Stamp::default(),
         }
     }
 
@@ -81,7 +85,7 @@ impl Ledger {
         let owns = |key| self.views.last().and_then(|(view, _)| view.owner(key)?.run()) == Some(permit.run);
         self.is_meant_by(permit)
             && key.is_none_or(owns)
-            && permit.checked_at >= self.spared_at
+            && permit.checked_at >= self.spared_at.max(self.witnessed_since)
             && self.has_kept(key, permit.checked_at)
     }
 
@@ -91,7 +95,9 @@ impl Ledger {
     }
 
     pub fn believes(&self, key: &[u8], stored: Stamp) -> bool {
-        self.has_kept(Some(key), stored) && self.doubts.values().all(|doubt| stored >= doubt.at)
+        let is_witnessed =
+            || stored >= self.witnessed_since && self.doubts.values().all(|doubt| stored >= doubt.at);
+        self.has_kept(Some(key), stored) && (is_immutable(key) || is_witnessed())
     }
 
     /// No value from before this is ever believed again.
@@ -235,7 +241,7 @@ impl Ledger {
         let witnesses = self.witnesses();
         // Nobody will ask a witness that has left.
         for (_, doubt) in self.doubts.extract_if(.., |run, _| !witnesses.contains(run)) {
-            self.floor = self.floor.max(doubt.at);
+            self.witnessed_since = self.witnessed_since.max(doubt.at);
         }
         let former = self.heard.iter().filter(|(run, _)| !witnesses.contains(run));
         let latest_first = BTreeSet::from_iter(former.map(|(&run, &(_, at))| (at, run))).into_iter().rev();

@@ -15,6 +15,7 @@
 //!    since, with no break of a lease. It changes a key only once they have seen that for a handover on end.
 //!
 //! Rule 6 alone keeps clients that have the same members from old values. The others are for fixed lists, and for clients that disagree.
+//! [Immutable keys](crate::IMMUTABLE_PREFIX) are exempt from rules 4 and 6, like every key of a fixed list of addresses.
 //!
 //! A server that a view leaves out is *spared* rule 2 for as long as it answers: a client removes each key there before it changes it.
 //!
@@ -33,7 +34,7 @@ mod view;
 
 use std::time::Duration;
 
-pub use self::agreement::{Agreement, Obstacle, Use};
+pub use self::agreement::{Agreement, Attesting, Obstacle, Use};
 pub use self::ledger::Ledger;
 pub use self::messages::{Permit, Query, Reply};
 pub use self::survey::{Listed, Step, Survey};

@@ -234,7 +234,16 @@ impl World {
         members.sort_by_key(|(member, _)| member.bid(&KEYS[key]));
         let at = |(member, server): (Member, usize)| {
             let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
-            Ok((server, agreement.ok_or(Obstacle::Silent)?.admit(member, Some(&KEYS[key]), usage, self.now)?))
+            Ok((
+                server,
+                agreement.ok_or(Obstacle::Silent)?.admit(
+                    member,
+                    Some(&KEYS[key]),
+                    usage,
+                    Attesting::Required,
+                    self.now,
+                )?,
+            ))
         };
         let owner = members.pop().unwrap();
         // A batch may have placed its keys by earlier members.

@@ -68,7 +68,8 @@ impl Survey {
             let settles_at = self.is_of_service.then(|| self.vigil.since(listed.member) + HANDOVER);
             Some(Standing {
                 member: listed.member,
-                permit: permit(known, known.attested.map_or(floor, |it| it.1.max(floor))),
+                permit: permit(known, floor),
+                attested_since: known.attested.map(|(_, since)| since).unwrap_or_default(),
                 settling: settles_at.filter(|&at| at > now).and_then(|until| settling(known, until)),
                 is_informed: known.view().is_some() && !known.is_behind,
                 may_change: known.status.may_change,
