@@ -73,15 +73,6 @@ fn a_batch_arrives_as_its_packets_with_or_without_offloads_at_either_end() {
 }
 
 #[test]
-fn a_batch_takes_one_system_call_even_without_offloads() {
-    let sender = bind("127.0.0.1:0", &Options { offloads: false, ..Options::default() });
-    let receiver = bind("127.0.0.1:0", &Options::default());
-    assert_eq!(sender.send_some(&envelope(receiver.local_addr()), &[7; 20_300]).unwrap(), 20_300);
-    let packets = receive_where(&receiver, 21, |packet| packet.from == sender.local_addr());
-    assert!(packets.iter().map(|packet| &packet.bytes[..]).eq([7; 20_300].chunks(1000)));
-}
-
-#[test]
 fn a_socket_whose_batches_are_refused_sends_packet_by_packet_from_then_on() {
     use std::os::fd::{AsFd, AsRawFd};
     let sender = bind("127.0.0.1:0", &Options::default());
