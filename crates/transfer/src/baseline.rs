@@ -27,6 +27,7 @@ use crate::drafts::Drafts;
 use crate::error::Rewritten;
 use crate::file_times::wait_out_tick;
 use crate::file_version::version_of;
+use crate::folders::parallel::{Stop, hashing_threads};
 use crate::locality::is_on_a_local_disk;
 use crate::message::{decode, encode};
 use crate::page_cache::fresh_metadata;
@@ -121,14 +122,14 @@ impl Baseline {
         if ctime != now.ctime || !is_short && recorded.is_some() {
             let _ = checksum.set(Some(recorded.ok_or(Rewritten)?));
         } else if is_short {
-            let first = read(&file, now, || false)?.inspect(|&first| Record::store(drafts, now, first));
+            let first = read(&file, now, 1, &|| false)?.inspect(|&first| Record::store(drafts, now, first));
             let _ = checksum.set(first.or(recorded));
         } else {
             wait_out_ctime(&file)?;
             checked = make_mapped_writes_show(&file).then_some(ctime);
             let (wanted, place) = (Arc::downgrade(&checksum), drafts.place.clone());
             std::thread::Builder::new().name("lb-old-file".into()).spawn(move || {
-                let first = patiently(|| read(&file, now, || wanted.strong_count() == 0)).unwrap_or(None);
+                let first = patiently(|| read(&file, now, 1, &|| wanted.strong_count() == 0)).unwrap_or(None);
                 drop(file);
                 if let Some((first, folder)) = first.zip(patiently(|| place.folder()).ok()) {
                     Record::store(Drafts { folder: &folder, place: &place }, now, first);
@@ -160,7 +161,8 @@ impl Baseline {
         if again_if_gone(file.metadata())?.len() > SHORT_BYTES {
             wait_out_ctime(&file)?;
         }
-        match read(&file, now, is_withdrawn)? {
+        // The first reading had the whole upload to run in, but the commit waits for all of this one.
+        match read(&file, now, hashing_threads(), &is_withdrawn)? {
             Some(again) if again == first => self.checked.set(Some(now.ctime)),
             None if is_withdrawn() || look()?.is_none_or(|(_, later)| later != now) => {
                 return Err(start_again());
@@ -195,10 +197,10 @@ fn make_mapped_writes_show(file: &File) -> bool {
 }
 
 /// The checksum of `file` as it was `seen`. It is `None` if the file cannot be read, or has changed since.
-fn read(file: &File, seen: Sighting, stop: impl Fn() -> bool) -> io::Result<Option<Checksum>> {
+fn read(file: &File, seen: Sighting, threads: usize, stop: Stop<'_>) -> io::Result<Option<Checksum>> {
     let checksum = || {
         let file = opened_to_read(file)?;
-        let checksum = Checksum::afresh(&file, stop)?;
+        let checksum = Checksum::afresh(&file, threads, stop)?;
         fresh_metadata(&file)?;
         Ok(Some(checksum).filter(|_| Sighting::of(&file).is_ok_and(|now| now == seen)))
     };

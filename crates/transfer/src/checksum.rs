@@ -6,7 +6,9 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,11 +16,16 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::buffers::Buffers;
 use crate::commit::{is_withdrawn, start_again};
+use crate::folders::parallel::{self, Stop};
 use crate::locality::has_only_local_locks;
+use crate::lock;
 use crate::on_disk::{next_data, not_as_written, read_back};
 
 const BLOCK_BYTES: usize = 16 << 10;
 const READ_BYTES: u64 = 2 << 20;
+/// What one thread reads in a row, or more in a huge file, which may be mostly holes.
+const TASK_BYTES: u64 = 32 << 20;
+const MAX_TASKS: u64 = 4_096;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,34 +34,45 @@ pub(crate) struct Checksum(u128);
 impl Checksum {
     /// Of the first `length` bytes of a file, as any reader sees them.
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
-        Self::by_reading(file, length, is_withdrawn, read_cached)
+        Self::by_reading(file, 0..length, is_withdrawn, read_cached)
     }
 
     /// Of a whole file that others write to. A client may keep its pages for as long as the file's time of writing stays, so a
-    /// shared file is read past the cache. This fails once `stop` says so.
-    pub fn afresh(file: &File, stop: impl Fn() -> bool) -> io::Result<Self> {
-        let read = if has_only_local_locks(file) { read_cached } else { read_back };
-        Self::by_reading(file, file.metadata()?.len(), stop, read)
+    /// shared file is read past the cache. Any other is read by up to so many `threads`. This fails once `stop` says so.
+    pub fn afresh(file: &File, threads: usize, stop: Stop<'_>) -> io::Result<Self> {
+        let length = file.metadata()?.len();
+        if !has_only_local_locks(file) {
+            return Self::by_reading(file, 0..length, stop, read_back);
+        }
+        let (step, sum) = ((length / MAX_TASKS).next_multiple_of(READ_BYTES).max(TASK_BYTES), Mutex::new(0));
+        parallel::for_each(length.div_ceil(step) as usize, threads, stop, |nth| {
+            let start = nth as u64 * step;
+            let part = Self::by_reading(file, start..length.min(start + step), stop, read_cached)?;
+            *lock(&sum) ^= part.0;
+            Ok(())
+        })?;
+        Ok(Self(*lock(&sum)))
     }
 
     /// The same of a synced file, as its disk has them.
     pub fn on_disk(file: &File, length: u64) -> io::Result<Self> {
-        Self::by_reading(file, length, is_withdrawn, read_back)
+        Self::by_reading(file, 0..length, is_withdrawn, read_back)
     }
 
+    /// The range starts at a multiple of [`READ_BYTES`].
     fn by_reading(
         file: &File,
-        length: u64,
+        Range { start: mut done, end }: Range<u64>,
         stop: impl Fn() -> bool,
         read: fn(&File, u64, usize, &Buffers) -> io::Result<Bytes>,
     ) -> io::Result<Self> {
-        let (mut sum, mut done, buffers) = (Self::default(), 0, Buffers::default());
-        while let Some(data) = next_data(file, done).filter(|&data| data.max(done) < length) {
+        let (mut sum, buffers) = (Self::default(), Buffers::default());
+        while let Some(data) = next_data(file, done).filter(|&data| data.max(done) < end) {
             if stop() {
                 return Err(start_again());
             }
             let start = done.max(data / READ_BYTES * READ_BYTES);
-            done = length.min(start + READ_BYTES);
+            done = end.min(start + READ_BYTES);
             let bytes = read(file, start, (done - start) as usize, &buffers).map_err(if_cut_short)?;
             (start..)
                 .step_by(BLOCK_BYTES)

@@ -15,6 +15,7 @@ fn it_follows_writes_of_any_order_and_overlap_and_shows_one_changed_byte() {
             [Checksum::of(&file, length).unwrap(), Checksum::on_disk(&file, length).unwrap()],
             [sum; 2]
         );
+        assert_eq!([1, 3].map(|threads| Checksum::afresh(&file, threads, &|| false).unwrap()), [sum; 2]);
         file.write_all_at(&[9], random.u64(..length)).unwrap();
         assert_ne!(Checksum::on_disk(&file, length).unwrap(), sum, "seed {seed}");
     }

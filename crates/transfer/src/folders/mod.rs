@@ -22,7 +22,7 @@ mod offered;
 mod options;
 mod origin;
 mod outgoing;
-mod parallel;
+pub(crate) mod parallel;
 mod patience;
 mod pins;
 mod pull;
