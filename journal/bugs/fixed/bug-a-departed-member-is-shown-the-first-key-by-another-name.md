@@ -33,4 +33,4 @@ By a name that was never called, a member that has restarted since it left looks
 
 ## Since then
 
-This fix and its tests have been replaced: [such a name is now refused for a minute](bug-a-new-server-passes-for-a-former-members-restart.md).
+This fix and its tests have been replaced: [such a name is now refused](bug-a-new-server-passes-for-a-former-members-restart.md).

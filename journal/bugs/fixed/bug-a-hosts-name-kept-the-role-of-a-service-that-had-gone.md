@@ -25,4 +25,4 @@ Whoever sees a hello can forge its reject. If that beats the welcome of a former
 
 ## Since then
 
-This fix and its tests have been replaced: [such a name is now refused for a minute](bug-a-new-server-passes-for-a-former-members-restart.md).
+This fix and its tests have been replaced: [such a name is now refused](bug-a-new-server-passes-for-a-former-members-restart.md), which [reopens a part of this bug](../open/bug-a-service-that-lists-nobody-blocks-its-hosts-names.md).

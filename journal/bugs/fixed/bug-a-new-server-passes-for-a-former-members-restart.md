@@ -17,13 +17,13 @@ A caller gets the same answers from a member that has restarted and from a new s
 |---|---|
 | Always keep the role, or never | [Each is wrong more often](bug-a-departed-member-is-shown-the-first-key-by-another-name.md) |
 | Guess better | The two cases look the same, so every rule is wrong for one |
-| Refuse for as long as the service keeps its last members | A service that is scaled to zero would [block its hosts' names for good](bug-a-hosts-name-kept-the-role-of-a-service-that-had-gone.md) |
+| Refuse for a minute from the unlisting | Built first. A service whose source lists nobody goes on calling its last members in its role, and after the minute an independent review saw one called with the first key by another name. That breaks P183, which bcfcbf23 kept there |
 | Let `Endpoint::call_as` take names | A generic item breaks programs that leave its type to inference, and a service of one name does the same job |
-| **Refuse for a minute** | Chosen |
+| **Refuse for as long as the address has the role** | Chosen |
 
 ## Fix
 
-For a minute after a member was unlisted, a call by a name that has no role and leads to the member's address ends "not executed" (`roles/claims.rs`). A hedged call goes to its other peer.
+From when a member is unlisted until a minute after its service has let it go, a call by a name that has no role and leads to the member's address ends "not executed" (`roles/claims.rs`). A hedged call goes to its other peer.
 The presumed roles, the members' other names and the fallback after a REJECT are gone.
 
 ## Test
@@ -32,5 +32,5 @@ The presumed roles, the members' other names and the fallback after a REJECT are
 
 ## Cost
 
-Such calls fail for that minute, unless the program gives the name a role by a service that lists it.
-After the minute the name is shown the first key, like any name without a role. That includes a member that still runs while its source has listed nobody for longer.
+Such calls fail meanwhile, unless the program gives the name a role by a service that lists it.
+Afterwards the name is shown the first key, like any name without a role. A service that lists nobody never lets go, and so [blocks its hosts' names](../open/bug-a-service-that-lists-nobody-blocks-its-hosts-names.md).

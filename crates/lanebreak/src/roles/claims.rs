@@ -5,7 +5,7 @@
 //! for a call through another service.
 //!
 //! A member may have names that its service does not know. Once the source stops listing the member, such a name may lead to the
-//! member or to a new server at its address, and no answer tells which. So for a minute, calls by that name are refused.
+//! member or to a new server at its address, and no answer tells which. So while the claim stands, calls by that name are refused.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -60,8 +60,8 @@ struct Claim {
     by: Claimant,
     /// Set once its member has left.
     lapses_at: Option<Instant>,
-    /// Since when the source has not listed its member. A source that lists nobody sets this, though the claim does not lapse.
-    unlisted_at: Option<Instant>,
+    /// Whether the source lists its member. A source that lists nobody clears this, though the claim does not lapse.
+    is_listed: bool,
 }
 
 /// Each method that changes the claims returns whether there was anything to change.
@@ -90,7 +90,7 @@ impl Claims {
             let claims = self.by_peer.entry(peer.clone()).or_default();
             if !claims.iter().any(|claim| claim.by == by && claim.lapses_at.is_none()) {
                 claims.retain(|claim| claim.by != by);
-                claims.push(Claim { by, lapses_at: None, unlisted_at: None });
+                claims.push(Claim { by, lapses_at: None, is_listed: true });
                 has_changed = true;
             }
         }
@@ -104,7 +104,7 @@ impl Claims {
         for claim in others.flat_map(|(_, claims)| claims).filter(|it| it.by == by && it.lapses_at.is_none())
         {
             (claim.lapses_at, has_changed) = (Some(now + LINGER), true);
-            claim.unlisted_at.get_or_insert(now);
+            claim.is_listed = false;
         }
         self.remove(|claim| claim.lapses_at.is_some_and(|at| now >= at)) || has_changed
     }
@@ -114,19 +114,19 @@ impl Claims {
     }
 
     /// Learns that a service's source lists nobody, so that its last known members' addresses may pass to anybody.
-    pub fn unlist(&mut self, by: Claimant, now: Instant) {
+    pub fn unlist(&mut self, by: Claimant) {
         self.by_peer
             .values_mut()
             .flatten()
             .filter(|claim| claim.by == by)
-            .for_each(|claim| _ = claim.unlisted_at.get_or_insert(now));
+            .for_each(|claim| claim.is_listed = false);
     }
 
     /// Learns that it lists these again.
     pub fn relist(&mut self, by: Claimant, peers: &[Addressee]) {
         for peer in peers {
             let claims = self.by_peer.get_mut(peer).into_iter().flatten();
-            claims.filter(|claim| claim.by == by).for_each(|claim| claim.unlisted_at = None);
+            claims.filter(|claim| claim.by == by).for_each(|claim| claim.is_listed = true);
         }
     }
 
@@ -145,12 +145,12 @@ impl Claims {
     }
 
     /// The role that the application has given to `address` itself. A plain name may also be another name of a service's member.
-    pub fn role_of_found(&self, address: SocketAddr, way: Way, now: Instant) -> Option<RoleId> {
+    pub fn role_of_found(&self, address: SocketAddr, way: Way) -> Option<RoleId> {
         let roles =
-            self.by_peer.get(&address.into())?.iter().filter_map(|claim| match (way, claim.unlisted_at) {
+            self.by_peer.get(&address.into())?.iter().filter_map(|claim| match (way, claim.is_listed) {
                 (Way::Service, _) if claim.by.is_service => None,
-                (_, None) => Some(claim.by.role),
-                (_, Some(since)) => (now < since + LINGER).then_some(AMBIGUOUS_ROLE),
+                (_, true) => Some(claim.by.role),
+                (_, false) => Some(AMBIGUOUS_ROLE),
             });
         roles.max_by_key(|&role| role != AMBIGUOUS_ROLE)
     }

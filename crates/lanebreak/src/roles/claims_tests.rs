@@ -1,3 +1,5 @@
+use lanebreak_test_support::expect_failure;
+
 use super::*;
 
 #[test]
@@ -14,16 +16,39 @@ fn a_member_that_has_left_keeps_its_role_for_a_minute_and_outranks_no_other_clai
     assert!(claims.by_peer.is_empty());
 }
 
-#[test]
-fn a_name_that_leads_to_an_unlisted_member_has_no_role_for_a_minute_or_until_that_is_listed_again() {
-    let (address, now) = ("10.0.0.1:7400".parse::<SocketAddr>().unwrap(), Instant::now());
-    let mut claims = Claims::default();
-    let kv = claims.new_claimant("kv", true);
+/// Those of a service whose source has listed nobody for ten minutes, and which so keeps its one member.
+fn of_an_emptied_service() -> (Claims, Claimant, SocketAddr, Instant) {
+    let (mut claims, address) = (Claims::default(), "10.0.0.1:7400".parse::<SocketAddr>().unwrap());
+    let (kv, now) = (claims.new_claimant("kv", true), Instant::now() + 10 * LINGER);
     claims.claim(kv, &[address.into()]);
-    claims.unlist(kv, now);
-    claims.unlist(kv, now + LINGER / 2);
-    assert_eq!(claims.role_of_found(address, Way::Name, now + LINGER / 2), Some(AMBIGUOUS_ROLE));
-    assert_eq!(claims.role_of_found(address, Way::Name, now + LINGER), None);
+    claims.unlist(kv);
+    claims.retire(kv, &FxHashSet::from_iter([address.into()]), now);
+    (claims, kv, address, now)
+}
+
+#[test]
+fn a_name_that_leads_to_an_unlisted_member_is_refused_until_that_is_listed_again() {
+    let (mut claims, kv, address, _) = of_an_emptied_service();
+    assert_eq!(claims.role_of_found(address, Way::Name), Some(AMBIGUOUS_ROLE));
     claims.relist(kv, &[address.into()]);
-    assert_eq!(claims.role_of_found(address, Way::Name, now), Some(kv.role));
+    assert_eq!(claims.role_of_found(address, Way::Name), Some(kv.role));
+}
+
+#[test]
+fn a_name_that_leads_to_a_replaced_member_is_refused_for_a_minute() {
+    let (mut claims, kv, address, now) = of_an_emptied_service();
+    for (time, role) in
+        [(now, Some(AMBIGUOUS_ROLE)), (now + LINGER / 2, Some(AMBIGUOUS_ROLE)), (now + LINGER, None)]
+    {
+        claims.retire(kv, &FxHashSet::default(), time);
+        assert_eq!(claims.role_of_found(address, Way::Name), role);
+    }
+}
+
+#[test]
+fn a_service_that_was_scaled_to_zero_frees_its_hosts_names() {
+    let (claims, _, address, _) = of_an_emptied_service();
+    expect_failure("bug-a-service-that-lists-nobody-blocks-its-hosts-names", "refused", || {
+        assert!(claims.role_of_found(address, Way::Name).is_none(), "the name is still refused");
+    });
 }

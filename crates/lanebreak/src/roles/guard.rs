@@ -50,7 +50,7 @@ impl RoleGuard {
 
     /// Only calls by name heed this and [`Self::relist`], so the partitions need not know.
     pub(crate) fn unlist(&self) {
-        self.change(|claims| (claims.unlist(self.claimant, Instant::now()), false).1);
+        self.change(|claims| (claims.unlist(self.claimant), false).1);
     }
 
     pub(crate) fn relist(&self, peers: &[Addressee]) {
@@ -76,8 +76,7 @@ impl Lanes {
 
     /// The role of a call whose name or service has none, and has led to `address`.
     pub fn role_of_found(&self, address: SocketAddr, way: Way) -> RoleId {
-        let claimed =
-            || self.keyring.read_claims(|claims| claims.role_of_found(address, way, Instant::now()));
+        let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, way));
         self.keyring.has_claims().then(claimed).flatten().unwrap_or(RoleId::FIRST_KEY)
     }
 

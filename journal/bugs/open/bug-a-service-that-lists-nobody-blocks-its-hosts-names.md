@@ -1,0 +1,23 @@
+# A service that lists nobody blocks its hosts' other names
+
+Found as: the cost of [refusing names whose role is unknown](../fixed/bug-a-new-server-passes-for-a-former-members-restart.md)
+
+Kind: Restarts, failover and the rest
+
+Users see: While the source of a service with a role lists nobody, a call by another name of one of its last members' addresses ends "not executed", even once a new server has that address. Give that name a role, or drop the service.
+
+## Cause
+
+A source that lists nobody may only be broken, so the service keeps its last members and calls them in its role (P164). The first key must not be shown to such a member (P183), and the caller does not know whether the server there still is one.
+
+## Options
+
+bcfcbf23 guessed, by the server's age and by a REJECT that anybody on the path can forge. A limit of one minute showed the first key to members that still ran.
+
+The service could let go of a member that its source does not list and that has not answered in its role for a minute. It would have to probe while nobody calls it, and P164 would need that exception. This was not built.
+
+## Test
+
+`a_service_that_was_scaled_to_zero_frees_its_hosts_names`, in `crates/lanebreak/src/roles/claims_tests.rs`, is an expected failure.
+
+    cargo nextest run -p lanebreak --lib scaled_to_zero
