@@ -52,12 +52,16 @@ type Request struct {
 	Role string
 
 	isLent   bool
-	onReturn func()
+	onReturn []func()
 }
 
 // Lend has the response sent with no copy. The handler calls it before it returns. Leave the response alone until onReturn runs, or
 // for good if that is nil. It runs once, on a goroutine of its own, however the call ends: there a buffer can go back to its pool.
-func (r *Request) Lend(onReturn func()) { r.isLent, r.onReturn = true, onReturn }
+func (r *Request) Lend(onReturn func()) {
+	if r.isLent = true; onReturn != nil {
+		r.onReturn = append(r.onReturn, onReturn)
+	}
+}
 
 var noAnswer = &Status{Message: "the handler gave no answer"}
 
@@ -109,8 +113,9 @@ func (e *Endpoint) serve(job *C.lb_job) {
 		ctx.end()
 		onReturn := request.onReturn
 		e.answer(raw, response, failure, func() {
-			if release(); onReturn != nil {
-				go onReturn()
+			release()
+			for _, each := range onReturn {
+				go each()
 			}
 		})
 	}()

@@ -70,6 +70,25 @@ func TestALentResponseIsReturnedHoweverItsCallEnds(t *testing.T) {
 	}
 }
 
+func TestEachCallOfLendHasItsResponseReturned(t *testing.T) {
+	returned := make(chan struct{})
+	server, peer := open(t, func(_ context.Context, request *Request) ([]byte, error) {
+		for range 2 {
+			request.Lend(func() { returned <- struct{}{} })
+		}
+		request.Lend(nil)
+		return make([]byte, 100_000), nil
+	})
+	server.Call(t.Context(), peer, "work", nil)
+	for n := range 2 {
+		select {
+		case <-returned:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("only %d of two functions ran", n)
+		}
+	}
+}
+
 // The memory has room for three copies, and all handlers return at once.
 func TestResponsesFromASliceThatHasNotChangedShareOneCopy(t *testing.T) {
 	const count = 16
