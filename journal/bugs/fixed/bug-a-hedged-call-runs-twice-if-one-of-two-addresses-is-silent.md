@@ -33,7 +33,7 @@ A spare bit of `succession` now says that the clock has wrapped. Older callers i
 
 **A second wrong guess:** that nothing else could make a backup seem new. In seed 55000000052 the backup began 200 us before the call, and its WELCOME lay in a queue for longer than that.
 Bounding the start from below, by when the HELLO left, would save that call, but would run one twice if a HELLO were delayed across a restart. Asking again until the bounds agree fails on clocks that drift.
-So the safe bound stays, and the case is an expected failure. The simulator's hosts now say that they were up before the trace's zero, as the lab's are. Its judge and seeds are unchanged.
+So the safe bound stays, and the case is an expected failure.
 
 **A third:** that such a leg could simply end. A backup that restarts during a call then no longer saved it from a peer that was alive but stuck, which a test of services showed.
 The leg now waits, and leaves once the other leg's server has answered after the new one began. So the fix removes no lines.
