@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
-use lanebreak::{Failure, Key, Keys, Refusal};
+use lanebreak::{Failure, Handler, Key, Keys, Refusal};
 use lanebreak_transfer::EndpointExt;
 use rustix::process::Signal;
 
@@ -98,6 +98,8 @@ fn promtool_accepts_the_metrics_of_a_server_and_of_a_caller() {
     let metrics = client.metrics();
     client.push(&peer, "file", vec![0; 3_000_000]).wait().unwrap();
     client.pull(&peer, "absent").wait().unwrap_err();
+    client.handle("drop", Handler::inline(|_| Ok("".into())));
+    client.call(client.address(), "drop", vec![0; 1_000_000]).wait().unwrap();
 
     let (mut connection, mut response) =
         (TcpStream::connect(url.trim_end_matches("/metrics")).unwrap(), String::new());
@@ -109,6 +111,7 @@ fn promtool_accepts_the_metrics_of_a_server_and_of_a_caller() {
         r#"lanebreak_method_handler_duration_seconds_bucket{method="lanebreak.transfer",result="ok",le="+Inf"}"#,
     );
     let pages = [served.into(), metrics.to_string()];
+    assert_says(&pages[1], r#"lanebreak_handler_duration_seconds_bucket{size="1MiB",result="ok",le="+Inf"}"#);
     let guide = fs::read_to_string(repository().join("docs/deploying.md")).unwrap();
     for name in guide.split('`').filter(|word| word.starts_with("lanebreak_")) {
         assert_says(&pages.concat(), &format!("# TYPE {name} "));
