@@ -22,19 +22,22 @@ fn bind_without(option: Option<(c_int, c_int)>, address: &'static str) -> Endpoi
 
 /// The same with any `errno`. With 0, `setsockopt` succeeds and does nothing.
 fn bind_where(option: Option<(c_int, c_int)>, errno: c_int, address: &'static str) -> Endpoint {
+    let confined = std::thread::spawn(move || {
+        confine_this_thread(libc::SYS_setsockopt, option, errno);
+        builder().bind(address).unwrap()
+    });
+    confined.join().unwrap()
+}
+
+fn confine_this_thread(syscall: libc::c_long, option: Option<(c_int, c_int)>, errno: c_int) {
     let is = |argument, value| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64).unwrap()
     };
     let rule = option.map(|(level, name)| SeccompRule::new(vec![is(1, level), is(2, name)]).unwrap());
-    let (rules, refuse) =
-        ([(libc::SYS_setsockopt, Vec::from_iter(rule))], SeccompAction::Errno(errno as u32));
+    let (rules, refuse) = ([(syscall, Vec::from_iter(rule))], SeccompAction::Errno(errno as u32));
     let architecture = std::env::consts::ARCH.try_into().unwrap();
     let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refuse, architecture).unwrap();
-    let confined = std::thread::spawn(move || {
-        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
-        builder().bind(address).unwrap()
-    });
-    confined.join().unwrap()
+    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
 }
 
 fn echo_short_and_long(client: &Endpoint, server: &Endpoint) {
@@ -77,6 +80,24 @@ fn a_server_on_any_address_takes_ipv4_calls_though_only_ipv4s_option_tells_their
         let server = bind_where(Some((libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO)), 0, "0.0.0.0:0");
         let (client, port) = (builder().bind("127.0.0.1:0").unwrap(), server.address().port());
         assert_eq!(client.call(format!("127.0.0.1:{port}").as_str(), "echo", "hi").wait().unwrap(), "hi");
+    });
+}
+
+#[test]
+fn packets_grow_though_the_kernel_does_not_tell_a_routes_mtu() {
+    lanebreak_test_support::in_own_process(|| {
+        const BYTES: usize = 1_000_000;
+        confine_this_thread(libc::SYS_getsockopt, Some((IPPROTO_IP, libc::IP_MTU)), libc::ENOPROTOOPT);
+        let [client, server] = [(); 2].map(|()| builder().bind("127.0.0.1:0").unwrap());
+        let packets_of_a_call = |_| {
+            let earlier = server.stats().counters.packets_received;
+            client.call(server.address(), "echo", vec![0; BYTES]).wait().unwrap();
+            server.stats().counters.packets_received - earlier
+        };
+        let fewest = (0..10).map(packets_of_a_call).min().unwrap() as usize;
+        lanebreak_test_support::expect_failure("bug-long-calls-are-slow-in-gvisor", "packets", || {
+            assert!(fewest < BYTES / 3_000, "{fewest} packets");
+        });
     });
 }
 
