@@ -69,7 +69,8 @@ pub fn bind(address: SocketAddr, keys: &Keys, shards: usize) -> io::Result<Vec<B
     // The first shard's file has the sessions too.
     let watermarks = files[..1].iter().chain(&files).cloned().collect();
     let (clock, directory) = (Clock::start(), Directory::new(seed()?));
-    let acceptor = Acceptor::new(Config::default(), keys.clone(), seed()?, watermarks);
+    let acceptor =
+        Acceptor::new(Config { partitions: shards, ..Config::default() }, keys.clone(), seed()?, watermarks);
     let bound = |(index, (calling, serving)): (usize, (Socket, Socket))| {
         serving.stamp_arrivals()?;
         let config = Config { partition: index as u8, ..Config::default() };

@@ -89,6 +89,11 @@ impl<B: AsRef<[u8]>> Answer<B> {
         }
     }
 
+    /// How many bytes it takes in a block.
+    pub(super) fn bytes(&self) -> usize {
+        size_of::<u8>() + size_of::<U16>() + self.body_bytes()
+    }
+
     pub(super) fn put(&self, block: &mut Vec<u8>) {
         let mut put = |kind, body: &[u8]| {
             block.put_u8(kind);
@@ -149,6 +154,11 @@ impl Assembly {
         self.arrived.insert(place.start as u64..place.end as u64);
         let is_whole = self.arrived.covers(&(0..self.block_bytes as u64));
         Ok(is_whole.then(|| std::mem::take(self).bytes.freeze()))
+    }
+
+    /// Whether no piece has come.
+    pub fn is_empty(&self) -> bool {
+        self.block_bytes == 0
     }
 
     /// From the first byte that is lacking to the last.

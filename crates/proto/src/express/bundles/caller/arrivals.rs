@@ -6,7 +6,7 @@ use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
 use crate::express::bundles::block::{Answer, take_answer};
 use crate::express::caller::budget::Earning;
-use crate::failure::{Doubt, Failure, Fault, Status};
+use crate::failure::{Failure, Fault, Status, Verdict};
 use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::bundle::{Echo, Frame, Mask, Says};
@@ -76,14 +76,16 @@ impl<T> Caller<T> {
             }
             Says::Status { lacks, working, answered, .. } => {
                 self.sample(now, asked_at, echo);
+                let gone = working & answered;
                 let earning = self.with_flight(now, key, |flight, sender| {
-                    flight.on_status(asked_at, (lacks, answered), sender)
+                    flight.on_status(asked_at, (lacks, answered - gone), sender)
                 });
                 earning.into_iter().for_each(|earning| self.budget.earn(earning));
                 self.set_timer(now, key);
-                if lacks == Gap::NONE {
-                    self.fail(key, mask - working - answered, &Failure::Unknown(Doubt::TimedOut));
-                }
+                let forgotten = if lacks == Gap::NONE { mask - working - answered } else { Mask::NONE };
+                let (bundle, steps, counters) = (&mut self.bundles[key], &mut self.steps, &mut self.counters);
+                bundle.fail(gone, &Failure::of_verdict(Verdict::ResponseRefused, address), steps, counters);
+                self.fail(key, forgotten, &Failure::of_verdict(Verdict::Forgotten, address));
                 Ok(())
             }
             _ => Ok(()),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::acceptor::Session;
+use super::room::Room;
 use super::served::{Asked, Served, Way};
 use super::work::{Accepted, BundleId, Work};
 use crate::MAX_TIMEOUT;
@@ -25,6 +26,9 @@ use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
 /// A channel keeps no more bundles. Further ones are ignored, and come again.
 const MAX_BUNDLES: usize = 16_384;
 
+/// What a refused caller is told to wait.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
 pub struct Inbound {
     pub channel: Channel,
     pub session: Arc<Session>,
@@ -33,6 +37,8 @@ pub struct Inbound {
     seen: DuplicateTable,
     /// In the order of their numbers.
     bundles: VecDeque<Served>,
+    /// What they hold between them.
+    bundles_hold: usize,
     /// No call from this one on has been accepted, unless it is idempotent (rule S8).
     watermark: Seq,
     stored: Seq,
@@ -43,6 +49,7 @@ pub struct Inbound {
 /// The time, and all outside a channel that its frames may change.
 pub struct Context<'a> {
     pub now: Time,
+    pub room: Room,
     pub outbox: &'a mut Outbox,
     pub pool: &'a mut Pool,
     pub work: &'a mut Work,
@@ -50,8 +57,14 @@ pub struct Context<'a> {
 
 impl Inbound {
     pub fn new(channel: Channel, session: Arc<Session>, slot: Option<(Arc<Watermarks>, Slot)>) -> Self {
-        let (seen, bundles, watermark, stored) = Default::default();
-        Self { channel, session, due: Time::NEVER, seen, bundles, watermark, stored, slot }
+        let (seen, bundles, bundles_hold, watermark, stored) = Default::default();
+        Self { channel, session, due: Time::NEVER, seen, bundles, bundles_hold, watermark, stored, slot }
+    }
+
+    /// All the bytes that grow with what its caller sends.
+    #[inline]
+    pub fn holds(&self) -> usize {
+        self.bundles_hold + self.bundles.capacity() * size_of::<Served>() + self.seen.bytes()
     }
 
     /// Takes a frame that has `waited` in the socket.
@@ -76,7 +89,11 @@ impl Inbound {
             }
             Says::Ack { end } => {
                 let [from, to] = [first, end].map(|seq| self.find(seq).unwrap_or_else(|at| at));
-                self.bundles.drain(from..to).for_each(|served| stop(&self.channel, &served, cx.work));
+                self.bundles_hold -= self
+                    .bundles
+                    .drain(from..to)
+                    .map(|served| free(&self.channel, &served, cx.work))
+                    .sum::<usize>();
                 self.seen.record(first..end)?;
             }
             _ => return Err(Dropped::Malformed),
@@ -97,7 +114,7 @@ impl Inbound {
         if floor > self.seen.floor() {
             self.seen.raise_floor(floor);
             while let Some(served) = self.bundles.pop_front_if(|served| served.first < floor) {
-                stop(&self.channel, &served, cx.work);
+                self.bundles_hold -= free(&self.channel, &served, cx.work);
             }
         }
         let (fresh, deadline) =
@@ -109,7 +126,14 @@ impl Inbound {
             }
             return Ok(());
         }
-        let at = self.find_or_add(first, deadline, asked)?;
+        let at = self.find_or_add(first, deadline, asked, cx.room)?;
+        if self.bundles[at].arriving.is_empty() {
+            if !cx.room.may_accept(self.holds()) {
+                return self.refuse(at, fresh, Verdict::Overloaded { retry_after: RETRY_AFTER }, cx);
+            }
+            self.bundles[at].holds += piece.block_bytes;
+            self.bundles_hold += piece.block_bytes;
+        }
         let Some(block) = self.bundles[at].arriving.add(piece, data, cx.pool)? else { return Ok(()) };
         if !has_requests(&block, mask) {
             return Err(Dropped::Malformed);
@@ -137,13 +161,8 @@ impl Inbound {
     fn cancel(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) -> Result<(), Dropped> {
         let fresh = self.unrecorded(first, mask);
         if !fresh.is_empty() {
-            let at = self.find_or_add(first, cx.now + MAX_TIMEOUT, asked)?;
-            self.record(first, fresh)?;
-            let verdicts = Vec::from_iter(
-                fresh.indexes().map(|index| (index, Answer::<&[u8]>::Verdict(Verdict::Cancelled))),
-            );
-            self.bundles[at].running |= fresh;
-            self.bundles[at].answer(&verdicts, &mut way(&self.channel, cx));
+            let at = self.find_or_add(first, cx.now + MAX_TIMEOUT, asked, cx.room)?;
+            self.refuse(at, fresh, Verdict::Cancelled, cx)?;
         }
         // Only the application knows whether a handler has started.
         if let Ok(at) = self.find(first) {
@@ -156,6 +175,28 @@ impl Inbound {
         }
         self.tell(first, mask - fresh, asked, cx);
         Ok(())
+    }
+
+    /// Records `calls` of the bundle `at` that place, so that they never run, and says why.
+    fn refuse(&mut self, at: usize, calls: Mask, why: Verdict, cx: &mut Context<'_>) -> Result<(), Dropped> {
+        if !cx.room.may_keep(self.holds()) {
+            return Err(Dropped::NoRoom);
+        }
+        self.record(self.bundles[at].first, calls)?;
+        self.bundles[at].running |= calls;
+        self.answer_at(
+            at,
+            &Vec::from_iter(calls.indexes().map(|index| (index, Answer::<&[u8]>::Verdict(why)))),
+            cx,
+        );
+        Ok(())
+    }
+
+    fn answer_at<B: AsRef<[u8]>>(&mut self, at: usize, answers: &[(usize, Answer<B>)], cx: &mut Context<'_>) {
+        let (may_keep, served) = (cx.room.may_keep(self.holds()), &mut self.bundles[at]);
+        self.bundles_hold -= served.holds;
+        served.answer(answers, may_keep, &mut way(&self.channel, cx));
+        self.bundles_hold += served.holds;
     }
 
     fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
@@ -177,7 +218,7 @@ impl Inbound {
     ) {
         if let Ok(at) = self.find(first) {
             self.bundles[at].queued = queued;
-            self.bundles[at].answer(answers, &mut way(&self.channel, cx));
+            self.answer_at(at, answers, cx);
         }
     }
 
@@ -191,7 +232,13 @@ impl Inbound {
 
     /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Returns the next deadline.
     pub fn sweep(&mut self, now: Time, work: &mut Work) -> Option<Time> {
-        self.bundles.retain(|served| now < served.deadline || (stop(&self.channel, served, work), false).1);
+        self.bundles.retain(|served| {
+            let has_expired = now >= served.deadline;
+            if has_expired {
+                self.bundles_hold -= free(&self.channel, served, work);
+            }
+            !has_expired
+        });
         self.seen.close_old_gaps(now);
         if self.bundles.is_empty() {
             self.bundles.shrink_to_fit();
@@ -201,7 +248,7 @@ impl Inbound {
 
     /// For a channel whose session is forgotten.
     pub fn close(self, work: &mut Work) {
-        self.bundles.iter().for_each(|served| stop(&self.channel, served, work));
+        self.bundles.iter().for_each(|served| _ = free(&self.channel, served, work));
         if let Some((file, slot)) = self.slot {
             file.forget(slot);
         }
@@ -236,7 +283,13 @@ impl Inbound {
     }
 
     #[inline]
-    fn find_or_add(&mut self, first: Seq, deadline: Time, asked: Asked) -> Result<usize, Dropped> {
+    fn find_or_add(
+        &mut self,
+        first: Seq,
+        deadline: Time,
+        asked: Asked,
+        room: Room,
+    ) -> Result<usize, Dropped> {
         match self.find(first) {
             Ok(at) => {
                 let served = &mut self.bundles[at];
@@ -244,7 +297,9 @@ impl Inbound {
                 (served.asked, served.deadline) = (asked, served.deadline.min(deadline));
                 Ok(at)
             }
-            Err(_) if self.bundles.len() == MAX_BUNDLES => Err(Dropped::NoRoom),
+            Err(_) if self.bundles.len() == MAX_BUNDLES || !room.may_keep(self.holds()) => {
+                Err(Dropped::NoRoom)
+            }
             Err(at) => {
                 self.bundles.insert(at, Served::new(first, deadline, asked));
                 Ok(at)
@@ -257,7 +312,8 @@ fn way<'a>(channel: &'a Channel, cx: &'a mut Context<'_>) -> Way<'a> {
     Way { now: cx.now, channel, outbox: cx.outbox }
 }
 
-/// Stops the calls of a bundle that is being freed.
-fn stop(channel: &Channel, served: &Served, work: &mut Work) {
+/// Stops the calls of a bundle that is being freed, and returns what it held.
+fn free(channel: &Channel, served: &Served, work: &mut Work) -> usize {
     work.stop(BundleId { channel: channel.id, first: served.first }, served.running - served.stopping);
+    served.holds
 }

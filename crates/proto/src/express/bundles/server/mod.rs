@@ -4,6 +4,7 @@
 
 mod acceptor;
 mod inbound;
+mod room;
 mod served;
 mod work;
 
@@ -17,6 +18,7 @@ use zerocopy::IntoBytes;
 
 pub use self::acceptor::Acceptor;
 use self::inbound::{Context, Inbound};
+use self::room::Room;
 pub use self::work::{Accepted, BundleId, Work};
 pub use super::block::Answer;
 use super::outbox::{Channels, Outbox};
@@ -48,6 +50,9 @@ pub struct Server {
     index: usize,
     /// Boxed, so that little is moved when the table grows.
     channels: FxHashMap<SessionId, Box<Inbound>>,
+    /// What they may hold between them, and what they do.
+    may_hold: usize,
+    holds: usize,
     /// When each session that this shard welcomed is next reviewed.
     sessions: FxHashMap<SessionId, Time>,
     timers: Timers<Timer>,
@@ -64,7 +69,21 @@ impl Server {
     pub fn new(acceptor: Arc<Acceptor>, index: usize) -> Self {
         let scratch = vec![0; acceptor.config().max_mtu()].into();
         let (channels, sessions, timers, outbox, pool, work, counters) = Default::default();
-        Self { acceptor, index, channels, sessions, timers, outbox, pool, work, counters, scratch }
+        let may_hold = acceptor.config().held_bytes(acceptor.config().partitions);
+        Self {
+            acceptor,
+            index,
+            channels,
+            may_hold,
+            holds: 0,
+            sessions,
+            timers,
+            outbox,
+            pool,
+            work,
+            counters,
+            scratch,
+        }
     }
 
     /// Takes a UDP payload with these source and destination `addresses`, which has `waited` in the socket.
@@ -105,7 +124,20 @@ impl Server {
         addresses: (SocketAddr, SocketAddr),
         bytes: &[u8],
     ) -> Result<(), Dropped> {
-        let Self { acceptor, index, channels, timers, outbox, pool, work, counters, scratch, .. } = self;
+        let Self {
+            acceptor,
+            index,
+            channels,
+            may_hold,
+            holds,
+            timers,
+            outbox,
+            pool,
+            work,
+            counters,
+            scratch,
+            ..
+        } = self;
         let packet = Sealed::<SessionHeader>::parse(bytes)?;
         let name = SessionId(packet.header.session.get());
         let challenge = |reply, challenge: &[u8]| _ = outbox.send_handshake(reply, &[challenge]);
@@ -132,7 +164,8 @@ impl Server {
         if !inbound.session.touch(now) {
             return reset(addresses, packet.header, bytes.len(), outbox);
         }
-        let mut cx = Context { now, outbox, pool, work };
+        let others_hold = *holds - inbound.holds();
+        let mut cx = Context { now, room: Room(may_hold.saturating_sub(others_hold)), outbox, pool, work };
         while let Some((frame, data)) = Frame::read(&mut body)? {
             match frame.says {
                 Says::Inherit { channel, check } => {
@@ -149,6 +182,7 @@ impl Server {
             if let Err(dropped) = inbound.handle_frame(frame, (data, waited), &mut cx) {
                 dropped.count(counters);
             }
+            *holds = others_hold + inbound.holds();
         }
         Ok(())
     }
@@ -163,9 +197,12 @@ impl Server {
         answers: &[(usize, Answer<B>)],
     ) {
         if let Some(inbound) = self.channels.get_mut(&bundle.channel) {
+            let others_hold = self.holds - inbound.holds();
+            let room = Room(self.may_hold.saturating_sub(others_hold));
             let mut cx =
-                Context { now, outbox: &mut self.outbox, pool: &mut self.pool, work: &mut self.work };
+                Context { now, room, outbox: &mut self.outbox, pool: &mut self.pool, work: &mut self.work };
             inbound.answer((bundle.first, queued), answers, &mut cx);
+            self.holds = others_hold + inbound.holds();
         }
     }
 
@@ -201,10 +238,12 @@ impl Server {
 
     fn sweep(&mut self, now: Time, name: SessionId) {
         let Entry::Occupied(mut inbound) = self.channels.entry(name) else { return };
+        self.holds -= inbound.get().holds();
         let Some(expires_at) = inbound.get().session.expires_at() else {
             return inbound.remove().close(&mut self.work);
         };
         let at = inbound.get_mut().sweep(now, &mut self.work).unwrap_or(expires_at);
+        self.holds += inbound.get().holds();
         self.timers.set(Timer::Sweep(name), &mut inbound.get_mut().due, at.max(now + MIN_SWEEP_GAP));
     }
 
@@ -228,9 +267,14 @@ impl Server {
         &self.counters
     }
 
+    /// The bytes that it holds for its callers, which rule O7 bounds.
+    pub fn holds(&self) -> usize {
+        self.holds
+    }
+
     /// Whether nothing at all is remembered, as after a minute of silence.
     pub fn is_empty(&self) -> bool {
-        self.channels.is_empty() && self.sessions.is_empty()
+        self.channels.is_empty() && self.sessions.is_empty() && self.holds == 0
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES, MAX_PREFIX_BYTES};
+use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES};
 use crate::express::bundles::outbox::Outbox;
 use crate::express::channel::Channel;
 use crate::express::head::CHEAP_BYTES;
@@ -35,12 +35,15 @@ pub struct Served {
     pub stopping: Mask,
     /// How long its requests waited for their handlers.
     pub queued: Duration,
+    /// The bytes of its requests, and of the answers that it keeps.
+    pub holds: usize,
     blocks: SmallVec<[Block; 1]>,
 }
 
 struct Block {
     calls: Mask,
     priority: Priority,
+    /// Empty if there was no room to keep it.
     bytes: Bytes,
     /// The pass in which it was last sent. One copy serves all that ask in a pass.
     sent_at: Time,
@@ -55,33 +58,56 @@ pub struct Way<'a> {
 
 impl Served {
     pub fn new(first: Seq, deadline: Time, asked: Asked) -> Self {
-        let (arriving, running, stopping, queued, blocks) = Default::default();
-        Self { first, deadline, asked, arriving, running, stopping, queued, blocks }
+        let (arriving, running, stopping, queued, holds, blocks) = Default::default();
+        Self { first, deadline, asked, arriving, running, stopping, queued, holds, blocks }
     }
 
     /// Saves and sends the `answers` of running calls, which are in the order of their indexes. Each priority has blocks of its own.
-    pub fn answer<B: AsRef<[u8]>>(&mut self, answers: &[(usize, Answer<B>)], way: &mut Way<'_>) {
+    /// Unless it `may_keep` them, they are sent only this once.
+    pub fn answer<B: AsRef<[u8]>>(
+        &mut self,
+        answers: &[(usize, Answer<B>)],
+        may_keep: bool,
+        way: &mut Way<'_>,
+    ) {
         let (theirs, too_large) = (way.channel.theirs, Answer::Verdict(Verdict::ResponseTooLarge));
         let fitting = answers.iter().map(|(index, answer)| {
             (*index, if answer.body_bytes() > theirs.short_bytes.get().into() { &too_large } else { answer })
         });
-        let size = |answer: &Answer<B>| answer.body_bytes() + MAX_PREFIX_BYTES;
+        let is_verdict = |answer: &Answer<B>| matches!(answer, Answer::Verdict(_));
+
         while let Some((_, next)) = fitting.clone().find(|&(index, _)| self.running.has(index)) {
             let (priority, mut calls) = (theirs.priority(next.body_bytes()), Mask::NONE);
-            let mut bytes =
-                Vec::with_capacity(fitting.clone().map(|(_, it)| size(it)).sum::<usize>().min(FULL_BYTES));
+            let mut length = 0;
             for (index, answer) in fitting.clone() {
                 let joins = self.running.has(index)
+                    && is_verdict(answer) == is_verdict(next)
                     && index >= calls.end()
                     && theirs.priority(answer.body_bytes()) == priority;
-                if joins && (bytes.is_empty() || bytes.len() + size(answer) <= FULL_BYTES) {
-                    answer.put(&mut bytes);
+                if joins && (length == 0 || length + answer.bytes() <= FULL_BYTES) {
+                    length += answer.bytes();
                     calls |= Mask::of(index);
                 }
             }
+            let (mut bytes, mut unwritten) = (Vec::with_capacity(length), calls);
+            for (index, answer) in fitting.clone() {
+                if unwritten.indexes().next() == Some(index) {
+                    answer.put(&mut bytes);
+                    unwritten -= Mask::of(index);
+                }
+            }
             self.running -= calls;
+
             let mut block = Block { calls, priority, bytes: bytes.into(), sent_at: Time::NEVER };
             block.send((self.first, self.echo(way.now)), Gap::ALL, way);
+            // A block of verdicts is kept whatever the room, since only it can say that its calls did not run.
+
+            if may_keep || is_verdict(next) {
+                self.holds += length;
+            } else {
+                block.bytes = Bytes::new();
+            }
+            self.holds += size_of::<Block>();
             self.blocks.push(block);
         }
     }
@@ -89,21 +115,23 @@ impl Served {
     /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been
     /// early, so no more than a small block is sent again.
     pub fn tell(&mut self, mut mask: Mask, unrecorded: Mask, way: &mut Way<'_>) {
-        let (mut answered, mut priority) = (Mask::NONE, Priority::TOP);
+        let (mut working, mut answered, mut priority) = (self.running & mask, Mask::NONE, Priority::TOP);
         let about = (self.first, self.echo(way.now));
         for block in self.blocks_of(mask) {
-            if block.bytes.len() <= CHEAP_BYTES {
+            if (1..=CHEAP_BYTES).contains(&block.bytes.len()) {
                 block.send(about, Gap::ALL, way);
                 mask -= block.calls;
             } else {
                 // The status must not overtake the block, or the caller would take that for lost.
                 (answered, priority) = (answered | block.calls & mask, priority.min(block.priority));
+                if block.bytes.is_empty() {
+                    working |= block.calls & mask;
+                }
             }
         }
         if !mask.is_empty() {
             let lacks = if unrecorded.is_empty() { Gap::NONE } else { self.arriving.gap() };
-            let says =
-                Says::Status { echo: self.echo(way.now), lacks, working: self.running & mask, answered };
+            let says = Says::Status { echo: self.echo(way.now), lacks, working, answered };
             way.outbox.say(way.channel.id, priority, Frame { first: self.first, mask, says });
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::world::{MS, ONE_WAY, Order, SECOND, SMALL, World};
-use crate::Outcome;
+use crate::{Config, Outcome};
 
 fn packets(world: &World) -> [u64; 2] {
     [world.callers_count(|it| it.packets_sent), world.callers_count(|it| it.packets_received)]
@@ -233,4 +233,43 @@ fn shards_that_begin_together_come_to_share_a_session() {
     }
     let counters = world.servers[0].counters();
     assert_eq!(counters.sessions_opened - counters.sessions_forgotten, 1);
+}
+
+#[test]
+fn a_channel_that_holds_its_share_of_memory_has_further_calls_refused() {
+    let mut world = World::with(2, 1, Config { memory_bytes: 0, ..Config::default() });
+    world.warm();
+    for _ in 0..40 {
+        world.step(0, SECOND, &[Order { request_bytes: 8_000, takes: 500 * MS, ..SMALL }; 100]);
+        world.run(MS);
+        assert!(
+            world.servers[0].holds() < 17 << 20,
+            "that is over a quarter of the least that a shard may hold"
+        );
+    }
+    let other = world.records.len();
+    world.step(1, SECOND, &[SMALL]);
+    world.run(SECOND);
+    let count = |outcome| world.outcomes(2).into_iter().filter(|&it| it == outcome).count();
+    assert!(count(None) > 1_000 && count(None) + count(Some(Outcome::NotExecuted)) == 4_001);
+    assert_eq!(world.outcomes(other), [None]);
+    world.check();
+}
+
+#[test]
+fn a_lost_answer_that_could_not_be_kept_is_known_to_have_run() {
+    let mut world = World::with(1, 1, Config { memory_bytes: 0, ..Config::default() });
+    world.warm();
+    world.step(0, SECOND, &[Order { response_bytes: 8_000, takes: 10 * MS, ..SMALL }; 4_000]);
+    world.run(9 * MS);
+    world.network = Box::new(|_| Vec::new());
+    world.run(2 * MS);
+    assert!(world.servers[0].holds() < 17 << 20);
+    world.network = Box::new(|_| vec![ONE_WAY]);
+    world.run(SECOND);
+    let count = |outcome| world.outcomes(1).into_iter().filter(|&it| it == outcome).count();
+    assert!(
+        count(None) > 1_000 && count(None) < 4_000 && count(None) + count(Some(Outcome::Executed)) == 4_000
+    );
+    world.check();
 }

@@ -60,6 +60,7 @@ pub struct World {
     handlers: BTreeMap<(Time, usize), (usize, BundleId, usize)>,
     /// The server's clock began then.
     server_born: Time,
+    server_config: Config,
     keys: Keys,
     count: u64,
 }
@@ -67,6 +68,10 @@ pub struct World {
 impl World {
     /// Each number of shards is a power of two.
     pub fn new(callers: u8, servers: usize) -> Self {
+        Self::with(callers, servers, Config::default())
+    }
+
+    pub fn with(callers: u8, servers: usize, server_config: Config) -> Self {
         let (keys, directory) = (Keys::from(Key::generate()), Directory::new([0; 32]));
         let caller = |partition| {
             Caller::new(
@@ -88,6 +93,7 @@ impl World {
             stopped: Vec::new(),
             handlers: BTreeMap::new(),
             server_born: Time(0),
+            server_config,
             keys,
             count: 0,
         };
@@ -101,7 +107,7 @@ impl World {
         let watermarks = self.files.iter().map(|file| Some(Watermarks::new(file.clone()))).collect();
         self.count += 1;
         let seed = crate::crypto::expand(&[0; 32], &[&self.count.to_be_bytes()]);
-        let acceptor = Acceptor::new(Config::default(), self.keys.clone(), seed, watermarks);
+        let acceptor = Acceptor::new(self.server_config.clone(), self.keys.clone(), seed, watermarks);
         self.servers = (0..shards).map(|index| Server::new(acceptor.clone(), index)).collect();
         self.server_born = self.now;
         self.handlers.clear();

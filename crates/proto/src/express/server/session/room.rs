@@ -8,10 +8,6 @@ use bytes::Bytes;
 use super::{Context, Session};
 use crate::express::server::served::Tally;
 
-/// The bounds on what a partition may hold in heads and saved answers. Between them it gets its share of half the endpoint's
-/// memory.
-const MIN_HELD_BYTES: usize = 64 << 20;
-const MAX_HELD_BYTES: usize = 1 << 30;
 /// A session may hold up to `1 / PARTS_OF_FREE` of what is free. A lone one so gets a quarter of the whole.
 const PARTS_OF_FREE: usize = 3;
 /// Its new calls are refused sooner, which leaves room for their verdicts and for the answers of those that run.
@@ -38,7 +34,7 @@ impl Session {
     /// Counts a short answer for which its session has no room against the endpoint's reserve, if that has. The reserve and this
     /// partition may together hold what a lone session could if the endpoint had no other partition.
     pub(super) fn keep_in_reserve<T>(answer: &Bytes, cx: &Context<'_, T>) -> Option<Bytes> {
-        let lone_share = limit(cx, 1) / (PARTS_OF_FREE + 1);
+        let lone_share = cx.shared.config.held_bytes(1) / (PARTS_OF_FREE + 1);
         cx.shared.loans.take(answer, lone_share.saturating_sub(cx.common.tally.committed()))
     }
 
@@ -57,10 +53,5 @@ impl Session {
 }
 
 fn free_bytes<T>(cx: &Context<'_, T>) -> usize {
-    limit(cx, cx.shared.config.partitions).saturating_sub(cx.common.tally.committed())
-}
-
-/// What each of so many partitions may hold.
-fn limit<T>(cx: &Context<'_, T>, partitions: usize) -> usize {
-    (cx.shared.config.memory_bytes / 2 / partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES)
+    cx.shared.config.held_bytes(cx.shared.config.partitions).saturating_sub(cx.common.tally.committed())
 }
