@@ -30,6 +30,9 @@ use crate::units::SessionId;
 /// A session has so many channels: one for each calling shard.
 const CHANNELS: u8 = 1 << Route::BITS;
 
+/// A server keeps no more bundles of one channel. A caller opens half as many, since some that have ended are kept too.
+const MAX_BUNDLES: usize = 16_384;
+
 /// The name and the secret of a session's channel for the calling shard `index`.
 ///
 /// The server chose the top bits of the session's route, which pick its shard. Each further channel goes to the next shard.

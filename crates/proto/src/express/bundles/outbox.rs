@@ -41,6 +41,11 @@ pub trait Channels {
 }
 
 impl Outbox {
+    /// Whether a bundle may begin to leave. The other half of the room is for what the peers ask of those that have.
+    pub fn has_room(&self) -> bool {
+        self.frames.len() < MAX_WAITING / 2
+    }
+
     /// Queues a frame that has no data.
     pub fn say(&mut self, channel: SessionId, priority: Priority, frame: Frame) {
         self.push(Waiting { priority, channel, frame, block: Bytes::new(), end: 0 });

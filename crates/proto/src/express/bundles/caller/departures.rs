@@ -25,16 +25,24 @@ impl<T> Caller<T> {
         let link = self.peers.all[key].link.as_deref();
         let (is_known, is_trusted) =
             (link.is_some_and(|link| !link.is_doubted), link.is_some_and(|link| link.is_trusted(as_of)));
+        let (mut needs_welcome, mut needs_room) = (false, false);
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
-            let waits = now >= bundle.leave_by() || !(is_trusted || is_known && bundle.class.is_idempotent);
+            let may_leave = is_trusted || is_known && bundle.class.is_idempotent;
+            let is_full = self.peers.all[bundle.peer].link.as_deref().is_some_and(Link::is_full);
+            let is_ready = may_leave && !is_full && now < bundle.leave_by();
+            let waits = !is_ready || !self.outbox.has_room();
+            needs_welcome |= !may_leave;
+            needs_room |= is_ready && waits;
             if !waits {
                 self.send(now, key);
             }
             self.set_timer(now, key);
             waits
         });
-        let needs_welcome = !is_trusted && !unsent.is_empty();
+        if needs_room {
+            self.ready.push(key);
+        }
         let peer = &mut self.peers.all[key];
         peer.unsent = unsent;
         self.timers.advance(Timer::Peer(key), &mut peer.due, now + FORGET_AFTER);

@@ -12,8 +12,8 @@ use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
 
 use crate::config::Config;
-use crate::express::bundles::channel_of;
 use crate::express::bundles::outbox::Outbox;
+use crate::express::bundles::{MAX_BUNDLES, channel_of};
 use crate::express::channel::{Addressing, Channel};
 use crate::express::tokens::Tokens;
 use crate::path::Path;
@@ -81,6 +81,11 @@ impl Link {
     /// Whether another shard has since made a session with the same peer. Shards that begin together each make one.
     pub fn is_superseded(&self) -> bool {
         !self.stays && self.session.is_superseded.load(Relaxed)
+    }
+
+    /// Whether a further bundle must wait for one to end.
+    pub fn is_full(&self) -> bool {
+        self.open.len() >= MAX_BUNDLES / 2
     }
 
     /// Gives a bundle of so many `calls` its numbers, and returns the first.

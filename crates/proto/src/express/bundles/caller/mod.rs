@@ -199,13 +199,15 @@ impl<T> Caller<T> {
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
         }
-        while let Some(peer) = self.ready.pop() {
+        while self.outbox.has_room()
+            && let Some(peer) = self.ready.pop()
+        {
             self.send_unsent(now, peer, now);
         }
         ended.append(&mut self.steps.ended);
         let (packets, has_more) = self.outbox.seal(&mut self.peers, sends);
         self.counters.packets_sent += packets as u64;
-        has_more
+        has_more || !self.ready.is_empty()
     }
 
     /// When something will next be due.
@@ -253,6 +255,9 @@ impl<T> Caller<T> {
             let peer = &mut self.peers.all[bundle.peer];
             peer.bundles -= 1;
             if let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &mut peer.link) {
+                if link.is_full() {
+                    self.ready.push(bundle.peer);
+                }
                 link.close((flight.first, bundle.calls()), may_still_run, &mut self.outbox);
             }
         }

@@ -13,6 +13,7 @@ use super::served::{Asked, Served, Way};
 use super::work::{Accepted, BundleId, Work};
 use crate::MAX_TIMEOUT;
 use crate::express::Pool;
+use crate::express::bundles::MAX_BUNDLES;
 use crate::express::bundles::block::{Answer, has_requests};
 use crate::express::bundles::outbox::Outbox;
 use crate::express::channel::Channel;
@@ -22,9 +23,6 @@ use crate::failure::Verdict;
 use crate::units::{Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
-
-/// A channel keeps no more bundles. Further ones are ignored, and come again.
-const MAX_BUNDLES: usize = 16_384;
 
 /// What a refused caller is told to wait.
 const RETRY_AFTER: Duration = Duration::from_millis(100);

@@ -83,3 +83,19 @@ fn a_restart_costs_no_call_that_begins_a_second_later() {
         assert_eq!(world.outcomes(late), [None], "{order:?}");
     }
 }
+
+#[test]
+fn more_bundles_move_than_the_outbox_holds() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    world.network = Box::new(|_| Vec::new());
+    for _ in 0..20_000 {
+        world.step(0, 2 * SECOND, &[Order { is_idempotent: true, ..SMALL }]);
+        world.run(MS / 20);
+    }
+    world.restart(1);
+    world.network = Box::new(|_| vec![ONE_WAY]);
+    world.run(500 * MS);
+    assert!(world.outcomes(0).iter().all(Option::is_none));
+    world.check();
+}
