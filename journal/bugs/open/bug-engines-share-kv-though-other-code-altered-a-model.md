@@ -6,7 +6,7 @@ Kind: Wrong answers
 
 Users see: If your own code changes an engine's weights through `.data`, NumPy or a GPU kernel, or replaces a layer, the engine goes on sharing KV with unchanged engines, and tokens can be wrong. Under vLLM that lasts until its prefix cache is reset. The same happens if engines with different weights get the same `weights_tag`.
 
-What to do: Change weights through the engine's own update calls or the model's `load_weights`, which Lanebreak sees. Under vLLM, it is enough to reset the prefix cache after each change. If wrong pages have been stored, restart every cache server or change the tag: a `clear` misses a server that is out of the list.
+What to do: Change weights through the engine's own update calls or the model's `load_weights`, which Lanebreak sees. Under vLLM, it is enough to reset the prefix cache after each change. If wrong pages have been stored, clear the cache, and restart any server that was silent or out of the list at that time. Or change the tag.
 
 Proof: Such a write tells nobody. Hashing the weights again would not be enough, since a weight can be changed, used and changed back between two hashes.
 

@@ -18,11 +18,17 @@ Between two processes in Debian's `runsc`, on loopback, with a development build
 
 ## Cause
 
-That gVisor has no UDP offloads, so the time goes with the number of packets. It also refuses `IP_MTU`, and a session that does not know its route's MTU stays at 1,500 bytes.
+That gVisor has no UDP offloads, so each packet takes a `sendmsg`. A small C program measured 62 µs for one there, against 2 µs outside, which allows 24 MB/s at 1,500 bytes. TCP moves megabytes in one system call.
+That gVisor also refuses `IP_MTU`, and a session that does not know its route's MTU stays at 1,500 bytes.
 
 ## Options
 
-Nothing was built. The interface's MTU could stand in for the route's. That would not help on a network of 1,500 bytes.
+| Option | Result |
+|---|---|
+| Send a batch by one `sendmmsg` where there is no offload | Built and removed (the commit "Try sendmmsg where a socket has no segmentation offload"). The C program fell to 12 µs a packet in batches of 32. But in three runs 32 MB still took 0.7 to 1.3 s, and 100 MB always failed. One run lost 2,107 chunks. With an `mtu` of 9000, 100 MB took 0.8 s, about as before. Why the gain was so small was not found |
+| Let the interface's MTU stand in for the route's | Not built. It would not help on a network of 1,500 bytes |
+
+Even 12 µs a packet allows only 126 MB/s at 1,500 bytes, where TCP moves about 1 GB/s. So no option here keeps P22 for every load.
 
 ## Test
 

@@ -8,7 +8,7 @@ Users see: If a snapshot of a running process or virtual machine is restored twi
 
 What to do: Take the snapshot before the program binds its endpoint, and have a restored kernel reseed its random generator before that bind. Pausing a machine and resuming it once, as in a live migration, is safe.
 
-Proof: A snapshot can be taken between any check and the encryption or the handler that follows it, and both copies then go on from the same memory. Another cipher could limit what repeated nonces reveal, but nothing can keep both copies from running the call.
+Proof: Only the second run of a call is a limit. A snapshot can be taken between any check and the handler that follows it, and both copies then go on from the same memory. **The repeated nonces are an open bug, not a limit.** A new wire version could cure them, by a nonce that each packet draws from outside the snapshot, or by a cipher that tolerates repeats.
 
 Other tools: A TLS or QUIC connection that is open in a snapshot repeats its nonces too. Their later connections are safe if the library reseeds after a restore, whereas Lanebreak's later sessions are not.
 
@@ -27,7 +27,7 @@ Nothing was built.
 | A cipher that tolerates repeated nonces, such as AES-GCM-SIV | The leak and the forgery. An observer would learn only that two packets are equal | It is a new wire version, and takes two passes over every byte, which was not measured. Calls would still run twice |
 | Draw each packet's nonce from outside the snapshot, as by RDRAND, once its plaintext is fixed | The same, since a snapshot between the draw and the seal gives two equal packets | It is a new wire version, with 16 more bytes in each packet. Calls would still run twice |
 
-So the proof holds only for the second run of a call, as an independent review confirmed. The repeated nonces are no limit: either of the last two designs would cure them.
+So the proof holds only for the second run of a call, as an independent review confirmed. The repeated nonces are no limit: either of the last two designs should cure them. That is reasoned, and neither was built.
 
 ## Test
 
