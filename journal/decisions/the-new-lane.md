@@ -3,7 +3,7 @@
 **The problem.** The old express lane keeps a record, a timer and a number for each call, and a short call enters about 90 files and 11 locks. Two rounds of tuning reached parity with TCP at best.
 So the lane is being written again, beside the old one, around the *bundle*. [Wire version 4](wire-version-4.md) has its packets. This entry has the seams of the code.
 
-**No endpoint uses it yet.** It is behind the cargo feature `bundles`, and `lanebreak mesh --transport bundles` is its only user.
+**No endpoint uses it yet.** It is behind the cargo feature `bundles`, and `lanebreak mesh --transport bundles` is its only user. [Its first figures](../runs/first-figures-of-the-new-lane.md) are apart.
 
 | | |
 |---|---|
@@ -58,19 +58,20 @@ Each of these must be there before an endpoint may use the lane.
 | Part | What is missing |
 |---|---|
 | Long messages | Any request or response over 8 KiB is refused. Heads, hand-offs to the bulk lane and pages |
-| Congestion | No gate and no window. A flood of steps is sent as it comes |
-| A server's memory | No bound on kept answers and running calls, but for 16,384 bundles a channel (O7). No shedding. Unconfirmed sessions do not displace each other |
-| Endings | No drain, CLOSED or RELAY, no fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3) |
+| Congestion | No gate and no window. A flood of steps is sent as it comes, up to 8,192 open bundles a channel |
+| A server's memory | Handlers that outlive their bundle are not counted (O7). No shedding. Unconfirmed sessions do not displace each other. A member can make one packet cost 1.7 ms, by bundles that belong amid 16,000 others |
+| Endings | No drain, CLOSED or RELAY, no fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3). Dead peers' hellos share one budget with a returning peer's |
 | Networks | One path, and packets of one size. A caller answers no challenge (V1, V3), and tests no terms (T) |
 | Keys | Only the first key calls. No roles, policy, rotation or revocation |
 | Hedging | No `twin`, and the welcome's tenure is zero |
+| Sessions | Shards that begin together each send a hello, and those that always have a bundle open keep their own sessions |
 | Idle peers | An idle channel keeps its keys and windows, against P116. A kept response keeps its whole block alive |
 | The driver | Only Tokio, with its timers of 1 ms. No watchdog or takeover, blocking handlers, polling, `fork`, metrics or spans. Shards are fixed at the start. A step of the wall clock is not told from a wait in the socket |
 | Checks | The simulator, the endpoint tests, the audit, the fuzzers and the planted bugs do not reach it |
 
 ## What a review found
 
-`crates/proto/tests/model/` checks bundles, channels and twins against Once. An independent review then attacked the state machines, and found no double run, wrong byte or false outcome. It found these:
+`crates/proto/tests/model/` checks bundles, channels and twins against Once. [An independent review](../runs/the-review-of-wire-version-4.md) then attacked the state machines, and found no double run, wrong byte or false outcome. It found these:
 
 | Find | Cause | Cure |
 |---|---|---|
@@ -80,4 +81,5 @@ Each of these must be there before an endpoint may use the lane.
 | Eight shards that began together kept eight sessions | Nothing made them meet | A shard with no open bundle moves to the directory's latest. They still send eight hellos |
 | One packet of FETCHes drew 11,520 packets | Each was answered | A block leaves once in a pass |
 | A server with a smaller `short_bytes` dropped whole bundles | It checked each request's size | The check went. A block's own limit is enough |
-| 0.7 MB of a member's packets held 614 MB | A piece at a block's end takes the whole block | **Open.** It needs the bound on a server's memory |
+| 0.7 MB of a member's packets held 614 MB | A piece at a block's end takes the whole block | A channel holds at most a third of what is free (O7). Calls past a quarter are *overloaded* |
+| A restart under 20,000 steps a second failed 420 that had time left | All left again at once, and more than either end could queue were dropped | A bundle stays unsent while its channel or the outbox is full |
