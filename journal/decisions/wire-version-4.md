@@ -140,6 +140,7 @@ TLS exports a key for a pair of processes, and the HELLO names that by its `key_
 A restarted server has lost those keys, so a REJECT of such a key starts TLS again at once. A connection's first byte says which of the three it is, and its TCP handshake stands in for address validation.
 
 A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
+Curing those too takes a change of the wire: a cipher that tolerates repeats, or a nonce from the processor in each packet. **Measure both before the version is raised.**
 
 ## What a review changed
 
