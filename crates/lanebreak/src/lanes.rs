@@ -14,7 +14,7 @@ use crate::crew::Crew;
 use crate::express::{self, Command, ExpressLane, Lanes, Port};
 use crate::health::Health;
 use crate::roles::Keyring;
-use crate::serve::{Accounting, Routes};
+use crate::serve::{Accounting, HandlerPool, Routes};
 use crate::settings::Settings;
 use crate::slow_steps::SlowSteps;
 use crate::workers::Workers;
@@ -38,6 +38,9 @@ impl Lanes {
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
+        let handler_pool =
+            HandlerPool::new(settings.cores, workers.clone(), settings.on_thread_start.clone())
+                .map_err(BindError::Threads)?;
         let accounting = Arc::new(Accounting::new(&settings.config, settings.handler_queue));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock)
             .map_err(BindError::Threads)?;
@@ -59,6 +62,8 @@ impl Lanes {
             bulk,
             inert,
             workers,
+            handler_pool,
+            service_times: Default::default(),
             one_way_handlers: 0.into(),
             receipts: Default::default(),
             accounting,

@@ -92,6 +92,14 @@ impl<T> FairQueue<T> {
         Some(item)
     }
 
+    /// Another item for a turn that `peer` has just had, if it has a backlog. Its last item waits for its next turn.
+    pub fn pop_again(&self, peer: SocketAddr) -> Option<T> {
+        let mut lines = self.lines();
+        let item = lines.by_peer.get_mut(&peer).filter(|line| line.len() > 1)?.pop_front()?;
+        self.length.fetch_sub(1, SeqCst);
+        Some(item)
+    }
+
     fn lines(&self) -> MutexGuard<'_, Lines<T>> {
         self.lines.lock().unwrap_or_else(PoisonError::into_inner)
     }

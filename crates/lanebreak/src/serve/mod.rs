@@ -4,12 +4,14 @@ mod accounting;
 mod dispatch;
 mod fair_queue;
 mod handler;
+mod handler_pool;
 mod job;
 mod load;
 mod receipt;
 mod relief;
 mod request;
 mod responses;
+mod service_times;
 #[cfg(feature = "tokio")]
 mod spawner;
 mod stand_in;
@@ -24,12 +26,14 @@ pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
 #[cfg(feature = "tokio")]
 pub(crate) use self::handler::Kind;
+pub(crate) use self::handler_pool::HandlerPool;
 pub use self::job::Job;
 pub(crate) use self::receipt::Receipts;
 pub use self::relief::{Relief, Waiting};
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
 pub(crate) use self::responses::Responses;
+pub(crate) use self::service_times::ServiceTimes;
 #[cfg(feature = "tokio")]
 pub(crate) use self::spawner::{Spawner, Waiter};
 #[cfg(feature = "tower")]

@@ -16,6 +16,11 @@ use super::Cancellation;
 const MAX_MARGIN: Duration = Duration::from_millis(50);
 const MARGIN_PARTS: u32 = 8;
 
+/// What a request that has this much `time` keeps for its answer's way back.
+pub(super) fn margin(time: Duration) -> Duration {
+    MAX_MARGIN.min(time / MARGIN_PARTS)
+}
+
 #[derive(Default)]
 pub(crate) struct WorkerWaits {
     by_time: BTreeMap<(Time, RequestId), Arc<Cancellation>>,
@@ -24,7 +29,7 @@ pub(crate) struct WorkerWaits {
 
 impl WorkerWaits {
     pub fn add(&mut self, now: Time, id: RequestId, deadline: Time, cancellation: Arc<Cancellation>) {
-        let at = deadline - MAX_MARGIN.min((deadline - now) / MARGIN_PARTS);
+        let at = deadline - margin(deadline - now);
         self.times.insert(id, at);
         self.by_time.insert((at, id), cancellation);
     }

@@ -355,6 +355,24 @@ fn a_request_that_runs_out_of_time_waiting_for_a_worker_is_not_executed() {
     assert_eq!((error.outcome(), started.load(SeqCst)), (Outcome::NotExecuted, before), "{error}");
 }
 
+#[test]
+fn a_request_that_has_waited_until_its_handler_cannot_finish_is_not_executed() {
+    let (queue, jobs) = crossbeam_channel::unbounded();
+    let server = bind(builder().handle("slow", Handler::queued(move |job| queue.send(job).unwrap())));
+    let client = bind(builder());
+    let [first, second] = [(); 2].map(|()| (client.call(server.address(), "slow", ""), jobs.recv().unwrap()));
+    let began = Instant::now();
+    thread::sleep(Duration::from_millis(600));
+    let (_, responder) = first.1.start().unwrap();
+    thread::sleep(Duration::from_millis(600));
+    responder.respond(Ok(Bytes::new()));
+    // About half a second is left, and the handler has taken longer.
+    thread::sleep(Duration::from_millis(1_350).saturating_sub(began.elapsed()));
+    assert!(second.1.start().is_none());
+    first.0.wait().unwrap();
+    assert_eq!(second.0.wait().unwrap_err().outcome(), Outcome::NotExecuted);
+}
+
 /// The request arrives in time, and is taken up after its caller's deadline, but before one that is counted from its arrival.
 #[test]
 fn a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_start_late() {
