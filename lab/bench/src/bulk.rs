@@ -1,4 +1,4 @@
-//! How fast one host pulls shards and pages from another, beside TLS and plain TCP.
+//! How fast one host pulls shards and pages from another, beside TLS and plain TCP, and how fast it pushes pages.
 //!
 //! A *pass* fills a gigabyte with pieces of the [store](crate::store), so neither end finds them in a cache. The clock
 //! then stops, and every byte is checked. Each pass puts other pieces in each place.
@@ -11,14 +11,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use lanebreak::Endpoint;
+use lanebreak::{Bytes, Endpoint};
 use lanebreak_peers::pipe::{self, Pipe};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 use crate::Remote;
 use crate::cores::{self, Seat};
-use crate::store::{GET, STORE, request};
+use crate::store::{GET, PUT, STORE, checksum, request};
 use crate::subject::{Style, Subject};
 
 /// A name, each call's length, and how many are open at a time.
@@ -33,12 +33,19 @@ const LOADS: [(&str, usize, usize); 9] = [
     ("16 KB alone", 16 << 10, 1),
     ("8 KB alone", 8 << 10, 1),
 ];
+/// The same for pushes. The far end answers with a checksum of each.
+const PUSHES: [(&str, usize, usize); 4] = [
+    ("256 KB, 64 at a time", 256 << 10, 64),
+    ("64 KB, 256 at a time", 64 << 10, 256),
+    ("16 KB, 256 at a time", 16 << 10, 256),
+    ("64 KB alone", 64 << 10, 1),
+];
 /// A pass of small calls ends sooner: after so many for each that is open at a time.
 const MOST_ROUNDS: usize = 2_048;
 /// As many as an endpoint has bulk threads at most.
 const MOST_CONNECTIONS: usize = 8;
 
-/// A range of the store, and the buffer for it.
+/// A range of the store, and the buffer for it. That of a push gets its checksum.
 type Piece = (Range<usize>, Vec<u8>);
 /// The pieces of a pass that nobody has asked for yet.
 type Wanted = Arc<Mutex<Vec<Piece>>>;
@@ -46,9 +53,7 @@ type Wanted = Arc<Mutex<Vec<Piece>>>;
 pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     LazyLock::force(&STORE);
     for (name, bytes, depth) in LOADS {
-        let count = (STORE.len() / bytes).min(MOST_ROUNDS * depth);
-        let pieces = Vec::from_iter((0..count).map(|at| (at * bytes..(at + 1) * bytes, vec![0; bytes])));
-        let mut load = Load { remote, span, depth, pieces };
+        let mut load = Load::new(remote, span, Direction::Pull, bytes, depth);
         // TCP goes first, since it has no deadline to miss while the far end makes its store.
         let (tcp, tls, ours) = (load.by_tcp(false)?, load.by_tcp(true)?, load.by_calls()?);
         print(format!(
@@ -61,12 +66,27 @@ pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> an
             ours.cpu_a_gb[1],
         ));
     }
+    for (name, bytes, depth) in PUSHES {
+        let Figures { gbps, cpu_a_gb: [there, here] } =
+            Load::new(remote, span, Direction::Push, bytes, depth).by_calls()?;
+        let micros = bytes as f64 * 8e-3 / gbps;
+        print(format!(
+            "bulk push,  {name:<22} {gbps:6.1} Gbit/s {micros:7.1} us a call  CPU-s/GB {there:.2} there, {here:.2} here"
+        ));
+    }
     Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Pull,
+    Push,
 }
 
 struct Load<'a> {
     remote: &'a Remote,
     span: Duration,
+    direction: Direction,
     depth: usize,
     pieces: Vec<Piece>,
 }
@@ -77,16 +97,25 @@ struct Figures {
     cpu_a_gb: [f64; 2],
 }
 
-impl Load<'_> {
+impl<'a> Load<'a> {
+    fn new(remote: &'a Remote, span: Duration, direction: Direction, bytes: usize, depth: usize) -> Self {
+        let count = (STORE.len() / bytes).min(MOST_ROUNDS * depth);
+        let buffer_bytes = if direction == Direction::Pull { bytes } else { 0 };
+        let pieces =
+            Vec::from_iter((0..count).map(|at| (at * bytes..(at + 1) * bytes, vec![0; buffer_bytes])));
+        Self { remote, span, direction, depth, pieces }
+    }
+
     /// Both endpoints have the default settings.
     fn by_calls(&mut self) -> anyhow::Result<Figures> {
         let server = self.remote.show(Subject::Endpoint { style: Style::Sleeping, threads: 0 })?;
-        let (runtime, depth) = (Runtime::new()?, self.depth);
+        let (runtime, direction, depth) = (Runtime::new()?, self.direction, self.depth);
         let _inside = runtime.enter();
         let endpoint = Endpoint::builder().keys(self.remote.keys.clone()).bind(self.remote.local())?;
         self.measure(|wanted| {
-            let tasks =
-                JoinSet::from_iter((0..depth).map(|_| call(endpoint.clone(), server, wanted.clone())));
+            let tasks = JoinSet::from_iter(
+                (0..depth).map(|_| call(endpoint.clone(), server, direction, wanted.clone())),
+            );
             runtime.block_on(tasks.join_all())
         })
     }
@@ -128,10 +157,11 @@ impl Load<'_> {
             let (wanted, before, began) = (Arc::new(take(&mut self.pieces).into()), cpu()?, Instant::now());
             let (got, time, after) = (pass(&wanted), began.elapsed(), cpu()?);
             got.into_iter().try_for_each(|pieces| pieces.map(|pieces| self.pieces.extend(pieces)))?;
-            ensure!(
-                self.pieces.iter().all(|(range, got)| STORE[range.clone()] == **got),
-                "a piece arrived wrong"
-            );
+            let is_right = |(range, got): &Piece| match self.direction {
+                Direction::Pull => STORE[range.clone()] == **got,
+                Direction::Push => checksum(&STORE[range.clone()]) == **got,
+            };
+            ensure!(self.pieces.iter().all(is_right), "a piece arrived wrong");
             let gb = self.pieces.iter().map(|(range, _)| range.len()).sum::<usize>() as f64 / 1e9;
             spent += if passes.is_empty() { Duration::ZERO } else { time };
             let cpu_a_gb = [0, 1].map(|end| (after[end] - before[end]).as_secs_f64() / gb);
@@ -147,10 +177,22 @@ fn next(wanted: &Wanted) -> Option<Piece> {
     wanted.lock().expect("nothing panics under this lock").pop()
 }
 
-async fn call(endpoint: Endpoint, server: SocketAddr, wanted: Wanted) -> anyhow::Result<Vec<Piece>> {
+async fn call(
+    endpoint: Endpoint,
+    server: SocketAddr,
+    direction: Direction,
+    wanted: Wanted,
+) -> anyhow::Result<Vec<Piece>> {
     let mut got = Vec::new();
     while let Some((range, buffer)) = next(&wanted) {
-        let (buffer, _) = endpoint.call_into(server, GET, request(range.clone()).to_vec(), buffer).await?;
+        let buffer = match direction {
+            Direction::Pull => {
+                endpoint.call_into(server, GET, request(range.clone()).to_vec(), buffer).await?.0
+            }
+            Direction::Push => {
+                endpoint.call(server, PUT, Bytes::from_static(&STORE[range.clone()])).await?.to_vec()
+            }
+        };
         got.push((range, buffer));
     }
     Ok(got)

@@ -10,6 +10,8 @@ use lanebreak::{Bytes, Handler, Method};
 use lanebreak_peers::pipe;
 
 pub const GET: Method = Method::named("get");
+/// Takes any bytes, and answers with their [`checksum`].
+pub const PUT: Method = Method::named("put");
 /// A range of the store, as it is asked for.
 pub type Request = [u8; 8];
 
@@ -31,6 +33,16 @@ fn answer(request: &[u8]) -> &'static [u8] {
 
 pub fn handler() -> Handler {
     Handler::inline(|request| Ok(Bytes::from_static(answer(request.body()))))
+}
+
+/// Reads every byte, at about the speed of a copy.
+pub fn checksum(bytes: &[u8]) -> [u8; 8] {
+    let words = bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+    words.zip(0..).fold(0_u64, |sum, (word, place)| sum.wrapping_add(word ^ place)).to_le_bytes()
+}
+
+pub fn put_handler() -> Handler {
+    Handler::inline(|request| Ok(Bytes::copy_from_slice(&checksum(request.body()))))
 }
 
 /// Serves the next so many `connections`, each on a thread of its own until its caller closes it. Returns the port.

@@ -157,7 +157,14 @@ pub fn start_endpoint(
         }
         None => Handler::inline(|request| Ok(request.into_body())),
     };
-    Ok((builder.handle(ECHO, echo).handle(store::GET, store::handler()).bind(address)?, runtime))
+    Ok((
+        builder
+            .handle(ECHO, echo)
+            .handle(store::GET, store::handler())
+            .handle(store::PUT, store::put_handler())
+            .bind(address)?,
+        runtime,
+    ))
 }
 
 impl Drop for Running {
