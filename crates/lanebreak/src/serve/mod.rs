@@ -7,6 +7,7 @@ mod handler;
 mod handler_pool;
 mod job;
 mod load;
+mod quickness;
 mod receipt;
 mod relief;
 mod request;
