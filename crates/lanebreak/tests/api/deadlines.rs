@@ -356,7 +356,7 @@ fn a_request_that_runs_out_of_time_waiting_for_a_worker_is_not_executed() {
 }
 
 #[test]
-fn a_request_that_has_waited_until_its_handler_cannot_finish_is_not_executed() {
+fn a_request_that_has_waited_until_its_handler_cannot_finish_gives_way_to_a_younger_one() {
     let (queue, jobs) = crossbeam_channel::unbounded();
     let server = bind(builder().handle("slow", Handler::queued(move |job| queue.send(job).unwrap())));
     let client = bind(builder());
@@ -366,6 +366,7 @@ fn a_request_that_has_waited_until_its_handler_cannot_finish_is_not_executed() {
     let (_, responder) = first.1.start().unwrap();
     thread::sleep(Duration::from_millis(600));
     responder.respond(Ok(Bytes::new()));
+    let _younger = (client.call(server.address(), "slow", ""), jobs.recv().unwrap());
     // About half a second is left, and the handler has taken longer.
     thread::sleep(Duration::from_millis(1_350).saturating_sub(began.elapsed()));
     assert!(second.1.start().is_none());
