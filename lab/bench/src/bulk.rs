@@ -52,11 +52,10 @@ type Wanted = Arc<Mutex<Vec<Piece>>>;
 
 pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     LazyLock::force(&STORE);
-    for (name, bytes, depth) in LOADS.into_iter().take(3) {
+    for (name, bytes, depth) in LOADS {
         let mut load = Load::new(remote, span, Direction::Pull, bytes, depth);
         // TCP goes first, since it has no deadline to miss while the far end makes its store.
-        let (tcp, tls, ours) =
-            (load.by_tcp(false)?, Figures { gbps: 1.0, cpu_a_gb: [0.0; 2] }, load.by_calls()?);
+        let (tcp, tls, ours) = (load.by_tcp(false)?, load.by_tcp(true)?, load.by_calls()?);
         print(format!(
             "bulk rate,  {name:<22} {:6.1} Gbit/s {:7.1} us a call  {:4.2}x TLS  {:4.2}x TCP  CPU-s/GB {:.2} there, {:.2} here",
             ours.gbps,

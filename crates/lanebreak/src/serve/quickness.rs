@@ -18,9 +18,7 @@ pub(crate) struct Quickness([AtomicU16; MAX_BYTES.ilog2() as usize + 1]);
 
 impl Quickness {
     pub fn is_quick(&self, bytes: usize) -> bool {
-        static QUICK: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRY_QUICK").is_some());
-        *QUICK && self.runs(bytes).is_some_and(|runs| runs.load(Relaxed) == u16::MAX)
+        self.runs(bytes).is_some_and(|runs| runs.load(Relaxed) == u16::MAX)
     }
 
     pub fn record(&self, bytes: usize, took: Duration) {
