@@ -38,4 +38,13 @@ Q96 was "a pull takes the new version". It is now "a pull delivers one whole ver
 - If a file is replaced by a rename, the pull finishes the old version before it turns to the new. Earlier it turned as soon as it met that file.
 - A pull that is not pinned fails when a file is pruned. Earlier it waited ten seconds and succeeded.
 
-Throughput was not measured. The wait, the rule for pruning in a restart, the test for emptied subfolders and the folders' times of change have gone.
+Seconds for `lanebreak cp -r` in tmpfs on loopback, the best and the worst of seven runs. These are release builds, run in turn on four cores of a busy machine. The new one also sends modes and checks checkpoints.
+
+| Folder | Pull, bcfcbf23 | Pull, now | Push, bcfcbf23 | Push, now |
+|---|---|---|---|---|
+| Four files of 250 MB | 1.05 to 1.86 | 1.04 to 1.87 | 1.09 to 1.63 | 1.12 to 1.53 |
+| 5,000 files of 4 KiB, too many to pin | 2.95 to 3.84 | 3.04 to 4.05 | 3.01 to 3.75 | 2.99 to 3.96 |
+
+The noise is larger than any difference.
+
+The wait, the rule for pruning in a restart, the test for emptied subfolders and the folders' times of change have gone.

@@ -40,6 +40,17 @@ The second reading first went through the page cache. A FUSE client keeps its pa
 
 - A push that replaces a file reads that file twice, or once if it is long and on ext4 or XFS. A small push over a huge file lasts as long as that reading.
 - A link, a `chmod` or a `touch` fails the push if it comes before the first reading has ended, or if the server may not read the file. On bcfcbf23 a link or a `chmod` did not.
-- One thread for each long file that is being read.
+- One thread for each long file that is being read. The commit waits for a second reading, so on a local file system that uses a thread for each core.
+
+Seconds for `lanebreak cp FILE 127.0.0.1:7400/NAME` of 1 GB, in tmpfs. These are release builds, run in turn on four cores of a busy machine, so a difference of 0.3 s between two runs means nothing.
+
+| Over an existing file | Six runs | Median |
+|---|---|---|
+| bcfcbf23 | 1.43, 1.57, 1.32, 1.34, 1.37, 1.71 | 1.40 |
+| The second reading on one thread | 1.91, 1.80, 1.56, 1.72, 1.81, 2.16 | 1.81 |
+| On four threads, as now | 1.65, 1.58, 1.44, 1.68, 1.97, 2.23 | 1.67 |
+
+In four earlier runs bcfcbf23 took 1.43 to 1.92, and the present design 1.39 to 2.35. A push to a new name took 1.36 to 1.58 and 1.34 to 1.76, and a pull 1.26 to 2.07 and 1.26 to 1.56.
+No disk and no network file system was timed. On the latter both readings cross the network.
 
 A write that moves no time, and comes before that sync or the first reading of its page, [is still missed](../bugs/open/bug-a-mapped-write-as-a-push-begins-is-replaced.md).

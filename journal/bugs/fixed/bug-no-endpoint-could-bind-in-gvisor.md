@@ -28,6 +28,7 @@ The review suspected `folders/hub.rs` for the last. That was wrong: it ignores s
     cargo test -p lanebreak-transfer --test folders sandbox
 
 These imitate gVisor by seccomp. Calls of 100 B to 200 KB, and pushes and pulls of files and folders, also passed in Debian's `runsc`. No newer gVisor was tried.
+It grants no leases, so a new file waits five seconds to settle, and a file in `/dev/shm` is refused.
 
 ## Cost
 
