@@ -78,7 +78,8 @@ class Trial:
                 time.sleep(1)
                 event()
             tcp, ours = results
-        assert not tcp, f"CONTROL: TCP fails {what}, so the condition says nothing of Lanebreak: {tcp}"
+        # TCP only explains a failure. Behind a policer it can miss the time by itself, where Lanebreak does not.
+        assert not (ours and tcp), f"Lanebreak fails {what}: {ours}. So does the control, TCP: {tcp}"
         assert not ours, f"Lanebreak fails {what} where TCP works: {ours}"
 
     def everything(self) -> None:
