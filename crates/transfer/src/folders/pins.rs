@@ -54,6 +54,8 @@ pub struct OpenFiles {
     top: Unshared,
     by_entry: Vec<Option<Unshared>>,
     watch: Watch,
+    /// No write that bears on the version can escape the watch.
+    is_watched_whole: bool,
     ground: Ground,
     /// This version's part of [`PINNED`].
     count: usize,
@@ -148,7 +150,7 @@ impl OpenFiles {
         let reserve = |pinned| Some(pinned + count).filter(|&total| total <= limit);
         let ground = (count <= limit).then(|| ground_of(tree, entries))??;
         PINNED.get().fetch_update(Relaxed, Relaxed, reserve).ok()?;
-        let mut files = Self { top, by_entry: Vec::new(), watch, ground, count };
+        let mut files = Self { top, by_entry: Vec::new(), watch, is_watched_whole: false, ground, count };
         if !leaves_many_to_spare(&tree.root, count) {
             return None;
         }
@@ -159,6 +161,7 @@ impl OpenFiles {
                 .ok()?;
             files.by_entry.push(bytes.map(|_| Unshared::new(file)));
         }
+        files.is_watched_whole = tree.depends_only_on(entries).unwrap_or(false);
         // The watch knows nothing of the time before it.
         (tree.seems_written_to(survey) == Some(false)).then_some(files)
     }
@@ -175,6 +178,7 @@ impl OpenFiles {
             file.as_ref().and_then(|file| file.metadata().ok()?.modified().ok()) == *written_at
         };
         is_lost
+            && self.is_watched_whole
             && ground_of(tree, &survey.manifest.entries).is_some_and(|now| now.has_stood_since(&self.ground))
             && self.by_entry.iter().zip(&survey.written_at).all(has_its_time)
             && !self.watch.has_seen_a_write()

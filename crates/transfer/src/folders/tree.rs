@@ -1,6 +1,6 @@
 //! A folder that is here: how its files are opened and listed, and where its links may lead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
@@ -206,6 +206,31 @@ impl Tree {
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
         Ok(Walk { entries, written_at, modes, at_rest_at, ground: ground.transpose()? })
+    }
+
+    /// Whether a watch on these `entries` sees every write that could change a walk. It does not if a walk also passes through
+    /// something else: a folder that a push is still making, or one on the way of a link.
+    pub fn depends_only_on(&self, entries: &[Entry]) -> io::Result<bool> {
+        let listed = HashSet::<&Path>::from_iter(entries.iter().map(|entry| Path::new(&entry.path)));
+        let folders = entries.iter().filter(|entry| entry.bytes.is_none()).map(|entry| &*entry.path);
+        for folder in folders.chain([""]) {
+            let opened = self.root.open_dir(self.way_to(folder)?)?;
+            for item in opened.entries()? {
+                let (kind, name) = item.and_then(|item| Ok((item.file_type()?, item.file_name())))?;
+                if name.as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes())
+                    || self.is_excluded(folder, &name)
+                {
+                    continue;
+                }
+                let is_listed = |name: &Path| listed.contains(&*Path::new(folder).join(name));
+                if !is_listed(name.as_ref())
+                    || kind.is_symlink() && !is_listed(&opened.read_link_contents(&name)?)
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Drafts are never copied, but a walk must see them.

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use lanebreak_test_support::in_own_process;
+use lanebreak_test_support::{in_own_network, in_own_process};
 use lanebreak_transfer::FolderOptions;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -94,6 +94,62 @@ fn a_version_that_is_written_to_and_renamed_at_once_is_not_delivered() {
         assert!(matches!(result, Err(TransferError::NotFound { .. })), "write {nth}: {result:?}");
         assert!(!client.path("copy").exists());
     }
+}
+
+#[test]
+fn a_version_that_is_written_to_behind_a_link_and_then_renamed_is_not_delivered() {
+    for (link, target) in [("../next/shard-0", "next/shard-0"), ("logs/state", "model/logs/state")] {
+        let (client, server) = (Host::client(), sender());
+        assert!(sh(
+            server.root.path(),
+            &format!("mkdir model/logs && echo old > {target} && ln -s {link} model/linked")
+        ));
+        let options = FolderOptions::default().exclude(["logs"]).unwrap();
+        let pull = client.endpoint.pull_folder_with(
+            server.endpoint.address(),
+            "model",
+            client.path("copy"),
+            options,
+        );
+        eventually("the first files arrive", || pull.progress().done_bytes >= 8 * MIB as u64);
+        assert!(sh(server.root.path(), &format!("echo new > new && mv new {target} && mv model final")));
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::NotFound { .. })), "{link}: {result:?}");
+    }
+}
+
+#[test]
+fn a_version_that_gains_a_pushed_subfolder_and_is_then_renamed_is_not_delivered() {
+    let (client, server) = (Host::client(), sender());
+    // As a push leaves it until its commit.
+    let mark = format!("model/optimizer/.lanebreak-draft-{:032}", 0);
+    assert!(sh(server.root.path(), &format!("mkdir model/optimizer && touch {mark}")));
+    let pull = client.pull(&server, "model", "copy");
+    eventually("the first files arrive", || pull.progress().done_bytes >= 8 * MIB as u64);
+    assert!(sh(
+        server.root.path(),
+        &format!("echo new > model/optimizer/state && rm {mark} && mv model final")
+    ));
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::NotFound { .. })), "{result:?}");
+}
+
+#[test]
+fn a_pull_that_is_resumed_after_an_outage_gets_its_pinned_version_though_the_folder_has_gone() {
+    in_own_network(|| {
+        let (client, server) = (Host::client(), sender());
+        let (whole, mut pull) = (contents(&server.path("model")), client.pull(&server, "model", "copy"));
+        has_begun(&pull);
+        assert!(sh(server.root.path(), "ip link set lo down && rm -r model"));
+        assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+        assert!(sh(server.root.path(), "ip link set lo up"));
+        pull.resume();
+        match finish(pull) {
+            Ok(_) => assert!(client.has("copy", &whole)),
+            // On a slow machine the pins may have expired first.
+            Err(error) => assert_eq!(open_files_in(&server.path("model")), 0, "{error}"),
+        }
+    });
 }
 
 #[test]
