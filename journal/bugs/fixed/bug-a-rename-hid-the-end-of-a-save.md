@@ -33,7 +33,10 @@ no volume has gone, the watch has seen no write, and each pinned file has its ol
 
 An answer that a folder is shrinking now says which folder, and the puller takes that name again only if it leads to another.
 
-A link's target outside the folder is watched as a file. If that is replaced by a rename, and the folder is then removed, the pull delivers the version from before the rename.
+That first fix watched the version's entries, and a further review found two writes that escaped it. A link's target outside the folder was replaced by a rename. And a push committed into a subfolder that it was still making, which is no entry.
+Watching those places too would have mended only the two cases. Instead `Tree::depends_only_on` lists each folder once the watch is on, and `Outlived` needs every name and every link's target to be an entry. So a model hub's snapshot, whose links lead through `..`, fails if it is removed during its pull.
+
+A pull that resumed after an outage also failed though its version was pinned, since only its last look named that version. Its first look after an outage now does.
 
 ## Test
 
@@ -41,6 +44,8 @@ In `crates/transfer/tests/folders/pins.rs`:
 
 - `a_version_that_is_written_to_and_renamed_at_once_is_not_delivered`
 - `a_pull_delivers_its_whole_version_though_what_has_its_name_then_cannot_be_listed`
+- `a_version_that_is_written_to_behind_a_link_and_then_renamed_is_not_delivered`, `a_version_that_gains_a_pushed_subfolder_and_is_then_renamed_is_not_delivered`
+- `a_pull_that_is_resumed_after_an_outage_gets_its_pinned_version_though_the_folder_has_gone`
 - `an_unpinned_pull_does_not_take_what_a_removal_leaves_of_the_folder_that_replaced_its_own`
 
 ## Cost
