@@ -2,11 +2,13 @@
 //!
 //! Handlers that share a core all finish late, where in turn most would finish in time. So each handler runs one request for
 //! each core. While more wait, a census asks the kernel which of its threads are asleep, and raises the limit for those. For
-//! example, with two cores, a handler that hashes gets two threads, and one that waits for a database gets 2, 6, 14 and so on.
+//! example, with two cores, a handler that hashes for 50 ms gets two threads, and one that waits for a database gets 2, 6, 14 and so on.
+//! A handler that is much quicker than [`SHARING_DELAY`] gets more threads too, since sharing costs it little.
 //!
 //! What must stay true: while a handler's requests wait, a census of its threads is on its way. So none waits for good behind
 //! others that sleep, spin or compute without end. These threads run only handlers, so no other job waits behind one.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::io;
 use std::net::SocketAddr;
@@ -30,6 +32,11 @@ const MIN_PAUSE: Duration = Duration::from_micros(50);
 const MAX_PAUSE: Duration = Duration::from_millis(5);
 /// A census is believed for this long, so that a steady load of handlers that sleep seldom waits for one.
 const CENSUS_LASTS: Duration = Duration::from_millis(100);
+/// A handler may also have a thread for each request that it finishes in this time. By Little's law, sharing the cores then
+/// delays a request by about as much. Quick handlers need those threads: one alone loses half of its core to the thread that reads.
+const SHARING_DELAY: Duration = Duration::from_millis(20);
+/// That rate is averaged over so many such times. Threads that share a core end together, and would otherwise earn ever more threads.
+const AVERAGED_OVER: u32 = 10;
 
 /// Tells handlers apart. Each has a queue of its own, so that a quick handler never waits behind a slow one.
 pub(super) type HandlerId = usize;
@@ -62,6 +69,8 @@ struct Queue {
     /// How many more than one for each core the last census allowed, and until when.
     extra: Option<(usize, Instant)>,
     has_census_taker: bool,
+    /// When the latest handlers ended, among those that left other requests waiting.
+    finished_at: VecDeque<Instant>,
 }
 
 #[derive(Clone)]
@@ -117,7 +126,7 @@ impl HandlerPool {
             let Some(running) = running else { return };
             let extra = extra_threads(&running, pool.cores);
             let admitted = pool.with_queue(handler, |queue| {
-                queue.extra = Some((extra, Instant::now() + CENSUS_LASTS));
+                queue.extra = Some((extra + queue.lately_finished(), Instant::now() + CENSUS_LASTS));
                 Vec::from_iter(std::iter::from_fn(|| queue.admit(pool.cores)))
             });
             pause = if admitted.is_empty() { MAX_PAUSE.min(2 * pause) } else { MIN_PAUSE };
@@ -143,6 +152,9 @@ impl Pool {
                     return Some(task);
                 }
                 queue.admitted -= 1;
+                if has_run && !queue.waiting.is_empty() {
+                    queue.finished_at.push_back(Instant::now());
+                }
                 // A thread beyond the first for each core goes back to the pool, where another handler may be waiting for it.
                 let next = if self.threads.has_waiting_jobs() && queue.admitted >= self.cores {
                     None
@@ -177,6 +189,13 @@ impl Pool {
 }
 
 impl Queue {
+    /// How many handlers have lately ended in each [`SHARING_DELAY`]. It forgets the earlier ones.
+    fn lately_finished(&mut self) -> usize {
+        self.finished_at
+            .drain(..self.finished_at.partition_point(|at| at.elapsed() > AVERAGED_OVER * SHARING_DELAY));
+        self.finished_at.len() / AVERAGED_OVER as usize
+    }
+
     /// The next request, if there is room for it.
     fn admit(&mut self, cores: usize) -> Option<Task> {
         let is_allowed = |(extra, until)| self.admitted < cores + extra && Instant::now() < until;

@@ -39,14 +39,14 @@ fn spin_until(is_done: impl Fn() -> bool) {
 fn handlers_that_only_compute_take_turns() {
     let (running, crowded) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
     let counted = crowded.clone();
-    run_all(&pool(1), 200, move || {
+    run_all(&pool(1), 40, move || {
         counted.fetch_add(usize::from(running.fetch_add(1, SeqCst) >= 3), SeqCst);
         let began = Instant::now();
-        spin_until(|| began.elapsed() > Duration::from_millis(2));
+        spin_until(|| began.elapsed() > 2 * SHARING_DELAY);
         running.fetch_sub(1, SeqCst);
     })();
     // A thread may be found asleep in a page fault, or be kept from its core for long.
-    assert!(crowded.load(SeqCst) < 50, "{crowded:?} of 200 began beside three others");
+    assert!(crowded.load(SeqCst) < 10, "{crowded:?} of 40 began beside three others");
 }
 
 #[test]
