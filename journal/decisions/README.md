@@ -4,11 +4,14 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## Since bcfcbf23
 
+- [A hot server shares no file, and deals its sessions](a-hot-server-shares-no-file.md)
+- [Computing handlers take turns, and a late call gives way](computing-handlers-take-turns.md)
+- [Quick handlers of long requests, and two changes to chunks](quick-handlers-of-long-requests.md)
 - [A pull pins its version](a-pull-pins-its-version.md)
 - [A reset of vLLM's prefix cache counts as new weights](a-reset-counts-as-new-weights.md)
 - [Checkpoints that contradict themselves, exact versions, and exclusions](checkpoints-that-contradict-themselves.md)
 - [Git's rule tells whether a push's target has changed](gits-rule-for-a-changed-file.md)
-- [Cache keys that name their contents need no owner](immutable-cache-keys-need-no-owner.md)
+- [Cache keys that name their contents need no witnesses](immutable-cache-keys-need-no-owner.md)
 - [The new express lane: its seams, and what is built](the-new-lane.md)
 - [Which buffers are copied](which-buffers-are-copied.md)
 - [Wire version 4: bundles, channels and stated waits](wire-version-4.md)

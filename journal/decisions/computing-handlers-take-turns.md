@@ -5,7 +5,7 @@
 **Chosen.** Each handler has a thread for each core. While requests wait, a census reads its threads' states from `/proc`, and allows two more threads for each that sleeps and one for each that has computed for 100 ms.
 Peers take turns behind a backlog. Apart from that, a call that has waited 1.25 s is refused if its handler cannot finish and a younger call waits.
 
-**It costs quick handlers.** Near its capacity, a server with handlers of 200 us now fails calls where it failed none. See the second table.
+A quick handler also gets a thread for each request that it finishes in 20 ms. Without that it failed calls at a load that fits, as the second table shows. **With it, handlers of 200 us still have about 5% less capacity than before.**
 
 ## Each change alone
 
@@ -32,6 +32,22 @@ The good calls take about 1.85 s. Only a gate at the caller would shorten that w
 
 The likely cause, which no profile has confirmed: callers probe every call that waits, and one handler thread must share its core evenly with the thread that answers them. Hundreds of threads took most of the core from it.
 
+## More threads for quick handlers
+
+The tables above are without that rule. With it, against cc965793, in turn, on the idle VM:
+
+| Handlers of 200 us | Before | Now |
+|---|---|---|
+| 4,200 offered: good a second | 4,144; 4,159; 4,121 | 4,030; 3,918; 3,896 |
+| Their P99, ms | 371; 401; 348 | 600; 701; 590 |
+| 3,600 offered: P99, ms | 11; 13; 9 | 28; 19; 16 |
+
+No call failed on either side, nor with handlers of 2 ms at 440 a second. At 4,200 the queue grows, so a longer run would fail some.
+In three runs on a host that took about two cores' time from the VM, with no control, 4,200 did not fit, and 1,800 to 9,000 calls failed. Handlers of 20 ms still finished 40 to 45 a second at twice and four times their capacity, with none *unknown*.
+Those of 200 us finished 2,200 to 3,500, but 6,000 to 76,000 ended *unknown*, and the light caller lost up to two thirds of its calls. So for quick handlers overload is not cured, and waits for the caller's gate.
+
+The rival was to take the pool out again, which would have brought back the collapse of slow handlers. `handlers_that_only_compute_take_turns` now has handlers of 40 ms, and not 2 ms, since those no longer take turns.
+
 ## Leads from a busy machine
 
 These are single runs, on one core.
@@ -49,7 +65,7 @@ These are single runs, on one core.
 | First come, first served | A light caller lost 96 of 170 calls at twice the capacity. With turns it lost none |
 | A refused request ends its peer's turn | Some callers got no call through, since their turns all went on dead requests. A refusal now keeps the turn |
 | Refuse after two thirds of a call's time, by the estimate alone (ff9f50be) | **It broke P22.** An independent review found a step that fitted, whose tail was refused with every thread idle. Hence the 1.25 s and the younger call |
-| A further thread for each request that a handler finishes in 20 ms | One run on a busy machine, with handlers of 200 us: 4,359 good a second for 4,109 at 4,600 offered, and 3,847 for 2,499 at 8,400. But 19,461 calls then ended *unknown*, for none. Undecided |
+| A further thread for each request that a handler finishes in 20 ms | One run on a busy machine, with handlers of 200 us: 4,359 good a second for 4,109 at 4,600 offered, and 3,847 for 2,499 at 8,400. But 19,461 calls then ended *unknown*, for none. Taken: see above |
 | Serve the newest first, or refuse on arrival | Not built. The first starves the oldest calls of a burst that fits, and the second must predict the wait after a pause |
 
 **Left.** Calls with a timeout under 1.25 s get no help from the refusal. Handlers that wait for one lock look asleep, and still get 512 threads. Each endpoint has one more idle thread.
