@@ -4,6 +4,7 @@
 
 - [First figures of the new lane](first-figures-of-the-new-lane.md), and [the review of its wire](the-review-of-wire-version-4.md)
 - [Three reviews of the cures](three-reviews-of-the-cures.md), with the tests that became weaker
+- [The main job and the meshes on the cured code](the-main-job-on-the-cured-code.md)
 - [An independent check of the limits' proofs](an-independent-check-of-the-limits.md)
 - [Faults that were seen but have no test](faults-that-have-no-test.md)
 
