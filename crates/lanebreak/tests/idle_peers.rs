@@ -34,6 +34,7 @@ impl Node {
             fail_fast: false,
             movable: false,
             doubts_backup: false,
+            idempotent: false,
             urgent: false,
             inner: false,
             into: None,

@@ -11,15 +11,26 @@ use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use lanebreak_proto::bundles::{Call, Caller, StepId};
-use lanebreak_proto::{Counters, Failure, Read};
+use lanebreak_proto::bundles::Caller;
+use lanebreak_proto::{CallHandle, Counters, Failure, NewCall, Read};
 use tokio::sync::oneshot;
 
-use super::lock;
 use super::socket::Reader;
+use super::{Call, lock};
 use crate::clock::Clock;
 
-pub(super) type Token = oneshot::Sender<Vec<Result<Bytes, Failure>>>;
+type Results = Vec<Result<Bytes, Failure>>;
+/// A call's step, and its place there.
+pub(super) type Token = (Arc<Gathering>, usize);
+
+/// A step's results, which are sent on when its last call lets go of it.
+pub(super) struct Gathering(Mutex<Results>, Option<oneshot::Sender<Results>>);
+
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        _ = self.1.take().map(|step| step.send(std::mem::take(&mut lock(&self.0))));
+    }
+}
 
 pub(super) struct Calling {
     clock: Clock,
@@ -29,11 +40,14 @@ pub(super) struct Calling {
 }
 
 /// Cancels a step whose future is dropped.
-struct Open<'a>(&'a Calling, StepId);
+struct Open<'a>(&'a Calling, Vec<CallHandle>);
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        lock(&self.0.caller).cancel(self.0.clock.now(), self.1, None);
+        if self.1.is_empty() {
+            return;
+        }
+        self.1.iter().for_each(|&call| lock(&self.0.caller).cancel(self.0.clock.now(), call));
         self.0.ask_for_pass();
     }
 }
@@ -43,19 +57,28 @@ impl Calling {
         Self { clock, caller: caller.into(), wants_pass: false.into(), task: AtomicWaker::new() }
     }
 
-    pub fn step<B: AsRef<[u8]>, C: IntoIterator<Item = Call<B>>>(
+    pub fn step<C: IntoIterator<Item = Call>>(
         &self,
         calls: C,
         timeout: Duration,
-    ) -> impl Future<Output = Vec<Result<Bytes, Failure>>> + use<'_, B, C> {
+    ) -> impl Future<Output = Vec<Result<Bytes, Failure>>> + use<'_, C> {
         // The iterator is the user's code, which must not run under the lock.
         let (calls, (token, results)) = (Vec::from_iter(calls), oneshot::channel());
         let issued = self.clock.now();
-        let open = Open(self, lock(&self.caller).step(issued, timeout, calls, token));
+        let step = Arc::new(Gathering(vec![Ok(Bytes::new()); calls.len()].into(), Some(token)));
+        let mut open = Open(self, Vec::with_capacity(calls.len()));
+        let calls = calls.into_iter().enumerate().map(|(place, Call { peer, method, body })| {
+            (
+                NewCall { timeout, ..NewCall::new(peer, method, body.into(), issued) }.into(),
+                (step.clone(), place),
+            )
+        });
+        lock(&self.caller).step(issued, calls, |_, call| open.1.push(call));
         self.ask_for_pass();
         async move {
             let results = results.await.expect("every step ends");
-            std::mem::forget(open);
+            open.1.clear();
+            drop(open);
             results
         }
     }
@@ -89,13 +112,15 @@ impl Calling {
             let (now, has_more, due) = {
                 let (mut caller, now) = (lock(&self.caller), self.clock.now());
                 if !matches!(read, Read::Skipped) {
-                    reader.for_each(|_, _, packet| caller.handle_packet(now, packet));
+                    reader.for_each(|waited, (_, to), packet| {
+                        caller.handle_packet((now, now - waited), to, packet)
+                    });
                 }
                 (now, caller.finish_pass(now, read, &mut ended, &mut reader.sends), caller.poll_timeout())
             };
             reader.send();
             reader.wake_by(now, due);
-            ended.drain(..).for_each(|(token, results)| _ = token.send(results));
+            ended.drain(..).for_each(|((step, place), result, _)| lock(&step.0)[place] = result);
             if has_more {
                 self.ask_for_pass();
             }

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use lanebreak_proto::bundles::Request;
 use lanebreak_proto::bundles::{Acceptor, Caller, Directory, Server};
-pub use lanebreak_proto::bundles::{Call, Request};
-use lanebreak_proto::{Config, Counters, Failure, Keys, Route, Status};
+use lanebreak_proto::{Config, Counters, Failure, Keys, Method, Route, Status};
 use lanebreak_udp::{Options, Socket, Sorting};
 use tokio::task::JoinSet;
 
@@ -31,6 +31,16 @@ use crate::clock::Clock;
 pub type Handler = Arc<dyn Fn(Request) -> Responding + Send + Sync>;
 /// A handler at work.
 pub type Responding = Pin<Box<dyn Future<Output = Result<Bytes, Status>> + Send>>;
+
+/// A call to start.
+pub struct Call {
+    /// The server's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The request.
+    pub body: Bytes,
+}
 
 /// A shard that has its sockets, and has yet to be given a runtime.
 pub struct Bound {
@@ -109,11 +119,11 @@ impl Bound {
 
 impl Shard {
     /// Makes the calls at once. The future gives their results in the same order, and dropping it cancels them.
-    pub fn step<B: AsRef<[u8]>, C: IntoIterator<Item = Call<B>>>(
+    pub fn step<C: IntoIterator<Item = Call>>(
         &self,
         calls: C,
         timeout: Duration,
-    ) -> impl Future<Output = Vec<Result<Bytes, Failure>>> + use<'_, B, C> {
+    ) -> impl Future<Output = Vec<Result<Bytes, Failure>>> + use<'_, C> {
         self.calling.step(calls, timeout)
     }
 

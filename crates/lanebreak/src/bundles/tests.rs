@@ -1,7 +1,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanebreak_proto::{Fault, Key, Method};
+use lanebreak_proto::{Fault, Key};
 use tokio::sync::mpsc;
 
 use super::*;
@@ -17,8 +17,8 @@ fn start(keys: &Keys, shards: usize, handler: &Handler) -> (SocketAddr, Vec<Shar
     (bound[0].address(), bound.into_iter().map(|shard| shard.start(handler.clone()).unwrap()).collect())
 }
 
-fn call(peer: SocketAddr, method: Method, body: Vec<u8>) -> Call<Vec<u8>> {
-    Call { peer, method, body, one_way: false, is_idempotent: false }
+fn call(peer: SocketAddr, method: Method, body: Vec<u8>) -> Call {
+    Call { peer, method, body: body.into() }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

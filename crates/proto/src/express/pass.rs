@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::{Answer, Event, Express, RequestId};
+use super::{Answer, Event, PerCall, RequestId};
 use crate::MAX_BATCH_BYTES;
 use crate::handoff::ToBulk;
 use crate::units::Time;
@@ -66,7 +66,7 @@ impl Sends {
         &mut self,
         mut write: impl FnMut(&mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit>,
     ) -> bool {
-        let mut start = 0;
+        let mut start = self.transmits.last().map_or(0, |(last, start)| start + last.bytes);
         while self.transmits.len() < SENDS_PER_PASS
             && let Some(room) = self.bytes[start..].first_chunk_mut()
         {
@@ -83,7 +83,7 @@ impl Sends {
     }
 }
 
-impl<T> Express<T> {
+impl<T> PerCall<T> {
     /// Fires the timers that are due, empties the queues into `sink`, and seals a pass's worth of packets into
     /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
     pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {

@@ -209,6 +209,7 @@ impl Network {
             fail_fast: false,
             movable: false,
             doubts_backup: false,
+            idempotent: false,
             urgent: false,
             inner: false,
             into: None,

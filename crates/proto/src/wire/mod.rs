@@ -3,7 +3,6 @@
 //! Everything is parsed once, here, into types that the rest of the crate can trust.
 
 pub(crate) mod bulk;
-#[cfg(any(test, feature = "bundles"))]
 pub(crate) mod bundle;
 pub(crate) mod challenge;
 pub(crate) mod frame;

@@ -55,7 +55,7 @@ impl Bundles {
     }
 
     pub async fn connect(&mut self, peer: SocketAddr) -> anyhow::Result<()> {
-        let results = self.shards[0].step([call(peer, GREET, [])], GREET_WITHIN).await;
+        let results = self.shards[0].step([call(peer, GREET, Bytes::new())], GREET_WITHIN).await;
         results
             .into_iter()
             .try_for_each(|result| result.map(drop))
@@ -78,6 +78,6 @@ impl Bundles {
     }
 }
 
-fn call<B>(peer: SocketAddr, method: Method, body: B) -> Call<B> {
-    Call { peer, method, body, one_way: false, is_idempotent: false }
+fn call(peer: SocketAddr, method: Method, body: Bytes) -> Call {
+    Call { peer, method, body }
 }

@@ -8,6 +8,7 @@ use zerocopy::network_endian::{U16, U64};
 
 use crate::express::Pool;
 use crate::failure::Verdict;
+use crate::payload::Payload;
 use crate::ranges::Ranges;
 use crate::units::Method;
 use crate::wire::bundle::{Mask, Piece};
@@ -42,13 +43,13 @@ pub struct Request {
 }
 
 /// Appends a request. `method` is `None` if the request before it has the same.
-pub fn put_request(block: &mut BytesMut, method: Option<Method>, one_way: bool, body: &[u8]) {
+pub fn put_request(block: &mut BytesMut, method: Option<Method>, one_way: bool, body: &Payload) {
     block.put_u8(if method.is_some() { HAS_METHOD } else { 0 } | if one_way { ONE_WAY } else { 0 });
     block.put_u16(body.len() as u16);
     if let Some(Method(method)) = method {
         block.put_u64(method);
     }
-    block.put_slice(body);
+    body.pieces().iter().for_each(|piece| block.put_slice(piece));
 }
 
 /// Each request's method, whether it is one-way, and its body. A malformed one gives an error, and is the last.

@@ -1,17 +1,18 @@
 //! The new express lane, whose unit is the *bundle*: the calls that leave together for one peer.
 //!
-//! **It is not yet whole, and no endpoint uses it.** `journal/decisions/the-new-lane.md` lists what it lacks.
+//! **It is not yet the default.** `journal/decisions/the-new-lane.md` lists what it lacks.
 //!
 //! An endpoint is divided into *shards*, each a [`Caller`] or a [`Server`] behind a lock of its own. The calling shards share a
 //! [`Directory`] of sessions and the serving shards an [`Acceptor`], which only handshakes and a channel's first packet touch.
 //! One pass of a shard is:
 //!
 //! 1. hand in steps, answers and packets;
-//! 2. `finish_pass`, which fires timers and seals what is to be sent;
+//! 2. `settle`, which fires timers, and `seal`;
 //! 3. take what has ended or has been accepted, release the lock, and only then send, wake and run handlers.
 
 mod block;
 mod caller;
+mod lane;
 mod outbox;
 mod server;
 
@@ -19,7 +20,9 @@ mod server;
 mod tests;
 
 pub use self::block::Request;
-pub use self::caller::{Call, Caller, Directory, Ended, StepId};
+pub use self::caller::{Call, Caller, Directory, Ended};
+pub use self::lane::Hub;
+pub(super) use self::lane::Lane;
 pub use self::server::{Accepted, Acceptor, Answer, BundleId, Server, Work};
 pub use crate::wire::bundle::Mask;
 

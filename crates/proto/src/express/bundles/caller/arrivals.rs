@@ -18,7 +18,7 @@ use super::Caller;
 impl<T> Caller<T> {
     pub(super) fn handle_frames(
         &mut self,
-        now: Time,
+        (now, arrived_at): (Time, Time),
         packet: &[u8],
         scratch: &mut [u8],
     ) -> Result<(), Dropped> {
@@ -30,7 +30,7 @@ impl<T> Caller<T> {
         link.heard_at = now;
         self.counters.packets_lost += u64::from(link.channel.take_losses().lost);
         while let Some((frame, data)) = Frame::read(&mut body)? {
-            self.handle_frame(now, peer, frame, data)?;
+            self.handle_frame((now, arrived_at), peer, frame, data)?;
         }
         Ok(())
     }
@@ -38,7 +38,7 @@ impl<T> Caller<T> {
     #[inline]
     fn handle_frame(
         &mut self,
-        now: Time,
+        (now, arrived_at): (Time, Time),
         peer: PeerKey,
         Frame { first, mask, says }: Frame,
         data: &[u8],
@@ -60,11 +60,16 @@ impl<T> Caller<T> {
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
+        // The time until a later try counts as the server's only if that has said that it was working.
+        let since = if flight.is_working() { flight.left_at } else { asked_at };
+        bundle.timing.served = (asked_at - since) + echo.held;
         match says {
             Says::Answers(_, piece) => {
                 let Some(block) = flight.on_piece(now, (mask, piece), data, &mut self.pool)? else {
                     return Ok(());
                 };
+                bundle.timing.answered_at = Some(arrived_at);
+                bundle.timing.was_repaired |= matches!(flight.earning(asked_at), Some(Earning::Repair));
                 match flight.earning(asked_at) {
                     Some(Earning::Repair) => self.rto.on_loss(link.channel.id),
                     Some(_) => link.response_time = now - flight.left_at,
@@ -83,8 +88,8 @@ impl<T> Caller<T> {
                 earning.into_iter().for_each(|earning| self.budget.earn(earning));
                 self.set_timer(now, key);
                 let forgotten = if lacks == Gap::NONE { mask - working - answered } else { Mask::NONE };
-                let (bundle, steps, counters) = (&mut self.bundles[key], &mut self.steps, &mut self.counters);
-                bundle.fail(gone, &Failure::of_verdict(Verdict::ResponseRefused, address), steps, counters);
+                let (bundle, calls, counters) = (&mut self.bundles[key], &mut self.calls, &mut self.counters);
+                bundle.fail(gone, &Failure::of_verdict(Verdict::ResponseRefused, address), calls, counters);
                 self.fail(key, forgotten, &Failure::of_verdict(Verdict::Forgotten, address));
                 Ok(())
             }
@@ -111,7 +116,7 @@ impl<T> Caller<T> {
                 Answer::Error(status) => Err(Failure::Executed(Fault::Handler(Status::from_bytes(status)))),
                 Answer::Verdict(verdict) => Err(Failure::of_verdict(verdict, peer)),
             };
-            bundle.end_call(index, result, &mut self.steps, &mut self.counters);
+            bundle.end_call(index, result, &mut self.calls, &mut self.counters);
             Ok(())
         });
         self.free_if_ended(key, false);

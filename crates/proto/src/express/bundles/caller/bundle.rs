@@ -2,16 +2,16 @@
 //!
 //! What must stay true: each call ends once, when it leaves `open`. A call that may have run never ends "not executed".
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
+use super::calls::Calls;
 use super::flight::Flight;
-use super::steps::{Place, Steps};
 use crate::counters::Counters;
 use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
+use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
 use crate::units::{Method, Priority, Seq, SessionId, Time};
 use crate::wire::bundle::Mask;
@@ -26,22 +26,6 @@ const FIRST_CAPACITY: usize = 4_096;
 slotmap::new_key_type! {
     pub struct BundleKey;
     pub struct PeerKey;
-}
-
-/// A call to start.
-#[derive(Clone, Copy, Debug)]
-pub struct Call<B> {
-    /// The server's address.
-    pub peer: SocketAddr,
-    /// The handler to run.
-    pub method: Method,
-    /// The request. It is copied at once.
-    pub body: B,
-    /// Tells the server that the caller waits only for the handler to start.
-    pub one_way: bool,
-    /// It may run twice. So it needs no handshake on a known session, and is sent again after a restart. A one-way
-    /// call is never taken to be so.
-    pub is_idempotent: bool,
 }
 
 /// What calls must have in common to share a bundle.
@@ -66,7 +50,9 @@ pub struct Bundle {
     /// It has left before, for a server that may have run it. Only an idempotent bundle leaves again.
     pub may_have_run: bool,
     pub stage: Stage,
-    places: SmallVec<[Place; 4]>,
+    /// What its calls have in common of that.
+    pub timing: Timing,
+    places: SmallVec<[CallHandle; 4]>,
 }
 
 pub enum Stage {
@@ -86,7 +72,7 @@ pub enum Stage {
 
 impl Bundle {
     pub fn new(peer: PeerKey, class: Class) -> Self {
-        let (open, cancelled, may_have_run, places) = Default::default();
+        let (open, cancelled, may_have_run, timing, places) = Default::default();
         let stage = Stage::Forming(BytesMut::with_capacity(FIRST_CAPACITY), None);
         Self {
             peer,
@@ -97,6 +83,7 @@ impl Bundle {
             cancelled,
             may_have_run,
             stage,
+            timing,
             places,
         }
     }
@@ -111,19 +98,17 @@ impl Bundle {
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
     }
 
-    /// Adds a call that it [takes](Self::takes), or its first. Returns whether that is its first of the step.
+    /// Adds a call that it [takes](Self::takes), or its first.
     #[inline]
-    pub fn add(&mut self, place: Place, class: &Class, call: &Call<impl AsRef<[u8]>>) -> bool {
+    pub fn add(&mut self, handle: CallHandle, class: &Class, call: &NewCall) {
         let Stage::Forming(block, last_method) = &mut self.stage else { unreachable!("it takes the call") };
         let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
-        put_request(block, method, call.one_way, call.body.as_ref());
+        put_request(block, method, call.one_way, &call.body);
         self.class.deadline = self.class.deadline.min(class.deadline);
         self.class.timeout = self.class.timeout.min(class.timeout);
         self.last_deadline = self.last_deadline.max(class.deadline);
         self.open |= Mask::of(self.places.len());
-        let is_first = self.places.last().is_none_or(|last| last.step != place.step);
-        self.places.push(place);
-        is_first
+        self.places.push(handle);
     }
 
     /// How many numbers it takes.
@@ -131,8 +116,8 @@ impl Bundle {
         self.places.len()
     }
 
-    /// Its open calls that are at these places.
-    pub fn calls_at(&self, is_wanted: impl Fn(Place) -> bool) -> Mask {
+    /// Its open calls that are wanted.
+    pub fn calls_at(&self, is_wanted: impl Fn(CallHandle) -> bool) -> Mask {
         self.open.indexes().filter(|&index| is_wanted(self.places[index])).collect()
     }
 
@@ -155,18 +140,18 @@ impl Bundle {
         &mut self,
         index: usize,
         result: Result<Bytes, Failure>,
-        steps: &mut Steps<T>,
+        calls: &mut Calls<T>,
         counters: &mut Counters,
     ) {
         if self.open.has(index) {
             self.open -= Mask::of(index);
             let is_in_doubt = self.may_have_run && matches!(result, Err(Failure::NotExecuted(_)));
             let result = if is_in_doubt { Err(Failure::Unknown(Doubt::SessionLost)) } else { result };
-            steps.end_call(self.places[index], result, counters);
+            calls.end(self.places[index], result, self.timing, counters);
         }
     }
 
-    pub fn fail<T>(&mut self, calls: Mask, failure: &Failure, steps: &mut Steps<T>, counters: &mut Counters) {
-        calls.indexes().for_each(|index| self.end_call(index, Err(failure.clone()), steps, counters));
+    pub fn fail<T>(&mut self, which: Mask, failure: &Failure, calls: &mut Calls<T>, counters: &mut Counters) {
+        which.indexes().for_each(|index| self.end_call(index, Err(failure.clone()), calls, counters));
     }
 }

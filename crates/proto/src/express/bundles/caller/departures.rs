@@ -7,6 +7,7 @@ use super::flight::Flight;
 use super::link::Link;
 use super::peers::{Peer, Welcomed};
 use crate::express::caller::budget::Earning;
+use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::Dropped;
 use crate::wire::handshake::{Reject, Reset};
@@ -15,7 +16,12 @@ use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Timer, sender};
 
 impl<T> Caller<T> {
     /// Sends the peer's bundles that its session can be trusted with `as_of` then, and asks for a welcome for the rest (rule S5).
-    pub(super) fn send_unsent(&mut self, now: Time, key: PeerKey, as_of: Time) {
+    pub(super) fn send_unsent(
+        &mut self,
+        now: Time,
+        (key, as_of): (PeerKey, Time),
+        may_leave: &impl Fn(&T) -> bool,
+    ) {
         let Some(peer) = self.peers.all.get_mut(key).filter(|peer| !peer.unsent.is_empty()) else { return };
 
         let mut unsent = std::mem::take(&mut peer.unsent);
@@ -28,13 +34,18 @@ impl<T> Caller<T> {
         let (mut needs_welcome, mut needs_room) = (false, false);
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
-            let may_leave = is_trusted || is_known && bundle.class.is_idempotent;
+            let has_session = is_trusted || is_known && bundle.class.is_idempotent;
             let is_full = self.peers.all[bundle.peer].link.as_deref().is_some_and(Link::is_full);
-            let is_ready = may_leave && !is_full && now < bundle.leave_by();
+            let is_ready = has_session && !is_full && now < bundle.leave_by();
             let waits = !is_ready || !self.outbox.has_room();
-            needs_welcome |= !may_leave;
+            needs_welcome |= !has_session;
             needs_room |= is_ready && waits;
             if !waits {
+                let withdrawn = bundle.calls_at(|call| !may_leave(&self.calls.open[call].token));
+                self.fail(key, withdrawn, &Failure::NotExecuted(Refusal::Expired));
+                if !self.bundles.contains_key(key) {
+                    return false;
+                }
                 self.send(now, key);
             }
             self.set_timer(now, key);
@@ -55,6 +66,7 @@ impl<T> Caller<T> {
         let bundle = &mut self.bundles[key];
         let link = self.peers.all[bundle.peer].link.as_mut().expect("it is known");
         let (first, block) = (link.number(key, bundle.calls()), bundle.take_block());
+        bundle.timing.left_at.get_or_insert(now);
         bundle.stage =
             Stage::Sent(Flight::start(first, block, &mut sender(now, bundle, link, &mut self.outbox)));
     }
@@ -76,7 +88,7 @@ impl<T> Caller<T> {
             link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
         }
         // Behind a long queue every welcome is old when it arrives. It still speaks for the calls that have waited for it.
-        self.send_unsent(now, peer, sent_at);
+        self.welcomed.push((peer, sent_at));
         Ok(())
     }
 

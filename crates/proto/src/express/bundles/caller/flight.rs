@@ -92,6 +92,10 @@ impl Flight {
         self.progress == Progress::Working && self.unanswered == 0
     }
 
+    pub fn is_working(&self) -> bool {
+        self.progress == Progress::Working
+    }
+
     pub fn is_silent(&self) -> bool {
         self.unanswered >= 2
     }

@@ -1,12 +1,13 @@
 //! A calling shard. It gathers calls into bundles, and brings each packet and timer to its bundle.
 //!
-//! Steps only form bundles, and `finish_pass` sends them. So all steps that are made between two passes share their sends.
+//! Steps only form bundles, and `settle` sends them. So all steps that are made between two passes share their sends.
 //!
 //! What must stay true: after a pass, each bundle has a timer set for its deadline or sooner. A bundle leaves in a second channel
 //! only if it is idempotent, or a watermark has shown that it did not run in the first (rule O1).
 
 mod arrivals;
 mod bundle;
+mod calls;
 mod departures;
 mod directory;
 mod flight;
@@ -14,22 +15,22 @@ mod handshake;
 mod link;
 mod peers;
 mod server_clock;
-mod steps;
+
 mod timeouts;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
 
-pub use self::bundle::Call;
 use self::bundle::{Bundle, BundleKey, Class, PeerKey, Stage};
+use self::calls::Calls;
+pub use self::calls::{Call, Ended};
 pub use self::directory::Directory;
 use self::flight::{Flight, Sender};
 use self::link::Link;
 use self::peers::Peers;
-use self::steps::Steps;
-pub use self::steps::{Ended, StepId};
 use super::outbox::Outbox;
 use crate::MAX_TIMEOUT;
 use crate::config::Config;
@@ -37,7 +38,7 @@ use crate::counters::Counters;
 use crate::crypto::{Keys, expand};
 use crate::express::caller::budget::Budget;
 use crate::express::caller::rto::Rto;
-use crate::express::{Pool, Read, Sends};
+use crate::express::{CallHandle, Pool, Read, Sends, Timing};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::Timers;
 use crate::units::Time;
@@ -59,13 +60,15 @@ enum Timer {
     Peer(PeerKey),
 }
 
-/// One calling shard of an endpoint. `T` is whatever the application ties to a step.
+/// One calling shard of an endpoint. `T` is whatever the application ties to a call.
 pub struct Caller<T> {
-    steps: Steps<T>,
+    calls: Calls<T>,
     bundles: SlotMap<BundleKey, Bundle>,
     peers: Peers,
     /// The peers whose unsent bundles this pass is to look at.
     ready: Vec<PeerKey>,
+    /// The same for those that a welcome has just proven, as of when its hello left.
+    welcomed: Vec<(PeerKey, Time)>,
     timers: Timers<Timer>,
     rto: Rto,
     budget: Budget,
@@ -86,13 +89,15 @@ impl<T> Caller<T> {
     pub fn new(config: Config, keys: Keys, seed: [u8; 32], directory: Arc<Directory>) -> Self {
         let rto = Rto::new(config.tuning.fixed_rto, u64::from_be_bytes(expand(&seed, &[b"jitter"])));
         let (ours, scratch) = (config.parameters_for(([0; 4], 0).into()), vec![0; config.max_mtu()].into());
-        let (steps, ready, timers, budget, hello_budget, outbox, pool, counters) = Default::default();
+        let (calls, ready, welcomed, timers, budget, hello_budget, outbox, pool, counters) =
+            Default::default();
         let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
         Self {
-            steps,
+            calls,
             bundles,
             peers,
             ready,
+            welcomed,
             timers,
             rto,
             budget,
@@ -105,75 +110,78 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Makes a step of calls that were `issued` then. It ends within `timeout`, and gives its `token` back. Nothing of it leaves
-    /// before the next pass.
-    pub fn step<B: AsRef<[u8]>>(
+    /// Starts the calls of one step. `started` is shown each token beside its call's handle, and the token comes back when the call
+    /// ends. Nothing leaves before the next pass.
+    pub fn step(
         &mut self,
-        issued: Time,
-        timeout: Duration,
-        calls: impl IntoIterator<Item = Call<B>>,
-        token: T,
-    ) -> StepId {
-        let (calls, timeout) = (calls.into_iter(), timeout.min(MAX_TIMEOUT));
-        let step = self.steps.begin(token, calls.size_hint().0);
-        for call in calls {
-            let (place, bytes) = (self.steps.add_call(step), call.body.as_ref().len());
-            if bytes > self.ours.short_bytes.get().into() {
-                self.steps.end_call(place, Err(Failure::NotExecuted(Refusal::TooLarge)), &mut self.counters);
-                continue;
-            }
-            let key = self.peers.find_or_add(call.peer);
-            let peer = &mut self.peers.all[key];
-            let priority = self.ours.priority(bytes);
-            let class = Class {
-                priority,
-                is_idempotent: call.is_idempotent && !call.one_way,
-                deadline: issued + timeout,
-                timeout,
-            };
-            let mut latest = peer.unsent.iter().rev().take(FORMING_BUNDLES).copied();
-            let joined = latest.find(|&it| self.bundles.get(it).is_some_and(|it| it.takes(&class, bytes)));
-            let bundle = joined.unwrap_or_else(|| {
-                let bundle = self.bundles.insert(Bundle::new(key, class));
-                peer.bundles += 1;
-                peer.unsent.push(bundle);
-                self.ready.push(key);
-                bundle
-            });
-            if self.bundles[bundle].add(place, &class, &call) {
-                self.steps.add_bundle(step, bundle);
-            }
-        }
-        self.steps.release(step);
-        step
-    }
-
-    /// Asks that a step's calls stop, or only the one at `place`. Each still ends, with whatever turns out to be true.
-    pub fn cancel(&mut self, now: Time, step: StepId, place: Option<usize>) {
-        for key in self.steps.bundles(step).to_vec() {
-            let Some(bundle) = self.bundles.get_mut(key) else { continue };
-            let calls =
-                bundle.calls_at(|it| it.step == step && place.is_none_or(|place| it.call as usize == place));
-            let calls = calls - bundle.cancelled;
-            bundle.cancelled |= calls;
-            match bundle.stage {
-                Stage::Forming(..) | Stage::Returned(_) => self.fail(key, calls, &CANCELLED),
-                Stage::Sent(_) if !calls.is_empty() => {
-                    self.with_flight(now, key, |flight, sender| flight.cancel(calls, sender));
-                    self.set_timer(now, key);
-                }
-                _ => {}
-            }
+        _now: Time,
+        calls: impl IntoIterator<Item = (Call, T)>,
+        mut started: impl FnMut(&T, CallHandle),
+    ) {
+        for (call, token) in calls {
+            let handle = self.calls.begin(token, call.request.inner);
+            started(&self.calls.open[handle].token, handle);
+            self.join_bundle(handle, call);
         }
     }
 
-    /// Takes a UDP payload.
-    pub fn handle_packet(&mut self, now: Time, packet: &[u8]) {
+    /// Puts a call in a bundle that is forming, or in a new one.
+    #[inline]
+    fn join_bundle(&mut self, handle: CallHandle, Call { request, .. }: Call) {
+        let (bytes, timeout) = (request.body.len(), request.timeout.min(MAX_TIMEOUT));
+        if bytes > self.ours.short_bytes.get().into() {
+            let failure = Failure::NotExecuted(Refusal::TooLarge);
+            return self.calls.end(handle, Err(failure), Timing::default(), &mut self.counters);
+        }
+        let key = self.peers.find_or_add(request.peer);
+        let peer = &mut self.peers.all[key];
+        let class = Class {
+            priority: self.ours.priority(bytes),
+            is_idempotent: request.idempotent && !request.one_way,
+            deadline: request.issued + timeout,
+            timeout,
+        };
+        let mut latest = peer.unsent.iter().rev().take(FORMING_BUNDLES).copied();
+        let joined = latest.find(|&it| self.bundles.get(it).is_some_and(|it| it.takes(&class, bytes)));
+        let bundle = joined.unwrap_or_else(|| {
+            let bundle = self.bundles.insert(Bundle::new(key, class));
+            peer.bundles += 1;
+            peer.unsent.push(bundle);
+            self.ready.push(key);
+            bundle
+        });
+        self.bundles[bundle].add(handle, &class, &request);
+        self.calls.open[handle].bundle = Some(bundle);
+    }
+
+    /// Asks that a call stop. It still ends, with whatever turns out to be true.
+    pub fn cancel(&mut self, now: Time, call: CallHandle) {
+        let Some(key) = self.calls.open.get(call).and_then(|call| call.bundle) else { return };
+        let bundle = &mut self.bundles[key];
+        let calls = bundle.calls_at(|it| it == call) - bundle.cancelled;
+        bundle.cancelled |= calls;
+        match bundle.stage {
+            Stage::Forming(..) | Stage::Returned(_) => self.fail(key, calls, &CANCELLED),
+            Stage::Sent(_) if !calls.is_empty() => {
+                self.with_flight(now, key, |flight, sender| flight.cancel(calls, sender));
+                self.set_timer(now, key);
+            }
+            _ => {}
+        }
+    }
+
+    /// The token of a call that has not ended.
+    pub fn token(&self, call: CallHandle) -> Option<&T> {
+        Some(&self.calls.open.get(call)?.token)
+    }
+
+    /// Takes a UDP payload that reached the host at `arrived_at`, for its address `_to`.
+    pub fn handle_packet(&mut self, (now, arrived_at): (Time, Time), _to: SocketAddr, packet: &[u8]) {
         self.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_SERVER) => {
                 let mut scratch = std::mem::take(&mut self.scratch);
-                let handled = self.handle_frames(now, packet, &mut scratch);
+                let handled = self.handle_frames((now, arrived_at), packet, &mut scratch);
                 self.scratch = scratch;
                 handled
             }
@@ -187,8 +195,7 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Fires the timers that are due, sends the bundles that may leave, and seals a pass's worth of packets into `sends`, which is
-    /// empty. Moves the steps that have ended to `ended`. Returns whether more may be waiting to be sealed.
+    /// [Settles](Self::settle), with every call free to leave, and then [seals](Self::seal).
     pub fn finish_pass(
         &mut self,
         now: Time,
@@ -196,15 +203,36 @@ impl<T> Caller<T> {
         ended: &mut Vec<Ended<T>>,
         sends: &mut Sends,
     ) -> bool {
+        self.settle(now, read, &|_| true, ended);
+        self.seal(sends)
+    }
+
+    /// Fires the timers that are due, numbers the bundles that may leave, and moves the calls that have ended to `ended`.
+    ///
+    /// `may_leave` is asked about each call just before it leaves. If it refuses, the call ends "not executed".
+    pub fn settle(
+        &mut self,
+        now: Time,
+        read: Read,
+        may_leave: &impl Fn(&T) -> bool,
+        ended: &mut Vec<Ended<T>>,
+    ) {
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
+        }
+        while let Some((peer, as_of)) = self.welcomed.pop() {
+            self.send_unsent(now, (peer, as_of), may_leave);
         }
         while self.outbox.has_room()
             && let Some(peer) = self.ready.pop()
         {
-            self.send_unsent(now, peer, now);
+            self.send_unsent(now, (peer, now), may_leave);
         }
-        ended.append(&mut self.steps.ended);
+        ended.append(&mut self.calls.ended);
+    }
+
+    /// Adds up to a pass's worth of packets to `sends`. Returns whether another pass may have more.
+    pub fn seal(&mut self, sends: &mut Sends) -> bool {
         let (packets, has_more) = self.outbox.seal(&mut self.peers, sends);
         self.counters.packets_sent += packets as u64;
         has_more || !self.ready.is_empty()
@@ -220,14 +248,19 @@ impl<T> Caller<T> {
         &self.counters
     }
 
-    /// How many steps have not ended.
-    pub fn open_steps(&self) -> usize {
-        self.steps.len()
+    /// How many calls have not ended.
+    pub fn open_calls(&self) -> usize {
+        self.calls.open.len()
+    }
+
+    /// How many channels it has.
+    pub fn channels(&self) -> usize {
+        self.peers.channels()
     }
 
     /// Whether nothing at all is remembered, as after half a minute of silence.
     pub fn is_empty(&self) -> bool {
-        self.steps.len() == 0 && self.bundles.is_empty() && self.peers.all.is_empty()
+        self.calls.open.is_empty() && self.bundles.is_empty() && self.peers.all.is_empty()
     }
 
     fn with_flight<R>(
@@ -243,7 +276,7 @@ impl<T> Caller<T> {
     }
 
     fn fail(&mut self, key: BundleKey, calls: Mask, failure: &Failure) {
-        self.bundles[key].fail(calls, failure, &mut self.steps, &mut self.counters);
+        self.bundles[key].fail(calls, failure, &mut self.calls, &mut self.counters);
         self.free_if_ended(key, true);
     }
 

@@ -79,6 +79,10 @@ impl Peers {
         self.by_channel.get(&name).copied().ok_or(Dropped::Stray)
     }
 
+    pub fn channels(&self) -> usize {
+        self.by_channel.len()
+    }
+
     /// The peer whose hello a welcome or a reject answers.
     pub fn of_handshake(&self, packet: &[u8]) -> Result<PeerKey, Dropped> {
         let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;

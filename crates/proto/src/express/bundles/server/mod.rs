@@ -206,9 +206,14 @@ impl Server {
         }
     }
 
-    /// Fires the timers that are due, adds to `work`, and seals a pass's worth of packets into `sends`, which is empty. Returns
-    /// whether more may be waiting to be sealed.
+    /// [Settles](Self::settle), and then [seals](Self::seal).
     pub fn finish_pass(&mut self, now: Time, read: Read, work: &mut Work, sends: &mut Sends) -> bool {
+        self.settle(now, read, work);
+        self.seal(sends)
+    }
+
+    /// Fires the timers that are due, and adds to `work`.
+    pub fn settle(&mut self, now: Time, read: Read, work: &mut Work) {
         if !matches!(read, Read::Skipped) {
             self.handle_timeout(now);
         }
@@ -221,6 +226,10 @@ impl Server {
             }
         }
         work.stopped.append(&mut self.work.stopped);
+    }
+
+    /// Adds up to a pass's worth of packets to `sends`. Returns whether more may be waiting to be sealed.
+    pub fn seal(&mut self, sends: &mut Sends) -> bool {
         let (packets, has_more) = self.outbox.seal(&mut self.channels, sends);
         self.counters.packets_sent += packets as u64;
         has_more
@@ -265,6 +274,11 @@ impl Server {
     /// Totals so far.
     pub fn counters(&self) -> &Counters {
         &self.counters
+    }
+
+    /// How many channels it has.
+    pub fn channels(&self) -> usize {
+        self.channels.len()
     }
 
     /// The bytes that it holds for its callers, which rule O7 bounds.

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use crate::crypto::KeyId;
-use crate::express::CallerId;
 use crate::express::bundles::block::{Request, requests};
+use crate::express::{CallerId, RequestId};
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::bundle::Mask;
 
@@ -15,6 +15,18 @@ use crate::wire::bundle::Mask;
 pub struct BundleId {
     pub(super) channel: SessionId,
     pub(super) first: Seq,
+}
+
+impl BundleId {
+    /// The name of its call at this place.
+    pub fn request(self, index: usize) -> RequestId {
+        RequestId { session: self.channel, seq: self.first, index: index as u8 }
+    }
+
+    /// The bundle that has this call.
+    pub fn of(request: RequestId) -> Self {
+        Self { channel: request.session, first: request.seq }
+    }
 }
 
 /// Calls of one bundle, which are handed over once. The application owes each one [answer](super::Server::answer).

@@ -91,9 +91,9 @@ fn a_cancelled_call_is_stopped_alone() {
     let mut world = World::new(1, 1);
     world.warm();
     let step = world.step(0, SECOND, &[Order { takes: 10 * MS, ..SMALL }; 3]);
-    world.callers[0].cancel(world.now, step, Some(0));
+    world.cancel(0, &step, Some(0));
     world.run(MS);
-    world.callers[0].cancel(world.now, step, Some(2));
+    world.cancel(0, &step, Some(2));
     world.run(10 * MS);
     assert_eq!(world.outcomes(1), [Some(Outcome::NotExecuted), None, Some(Outcome::Executed)]);
     assert_eq!(world.stopped, [3]);
@@ -108,7 +108,7 @@ fn a_cancellation_that_overtakes_its_request_keeps_it_from_running() {
     world.network = Box::new(move |_| vec![delays.next().unwrap_or(ONE_WAY)]);
     let step = world.step(0, SECOND, &[SMALL]);
     world.run(ONE_WAY);
-    world.callers[0].cancel(world.now, step, None);
+    world.cancel(0, &step, None);
     world.run(10 * MS);
     assert_eq!(world.outcomes(1), [Some(Outcome::NotExecuted)]);
     world.check();
@@ -190,7 +190,7 @@ fn a_handler_is_stopped_at_its_deadline_though_a_cancel_overtook_its_bundle() {
         let step = world.step(0, 100 * MS, &[SMALL, Order { takes: 5 * SECOND, ..SMALL }]);
         world.run(ONE_WAY / 2);
         world.network = Box::new(|_| vec![ONE_WAY]);
-        world.callers[0].cancel(world.now, step, Some(0));
+        world.cancel(0, &step, Some(0));
         world.run(MS);
         world.network = Box::new(|_| Vec::new());
         world.run(130 * MS);

@@ -11,10 +11,11 @@ use zerocopy::IntoBytes;
 
 use super::member::Member;
 use super::world::{CALLER, MS, ONE_WAY, SECOND, SERVER};
-use crate::express::bundles::{Acceptor, Answer, Call, Caller, Directory, Server, StepId, Work};
+use crate::express::bundles::{Acceptor, Answer, Call, Caller, Directory, Server, Work};
 use crate::route::Destination;
 use crate::wire::handshake::Reset;
 use crate::wire::{Sealed, SessionHeader, kind};
+use crate::{CallHandle, NewCall};
 use crate::{Config, Key, Keys, Method, Read, Sends, Time};
 
 pub const ATTACKER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 3)), 7_000);
@@ -66,14 +67,17 @@ impl Arena {
         }
     }
 
-    pub fn step(&mut self, rng: &mut Rng, peer: SocketAddr) -> StepId {
+    pub fn step(&mut self, rng: &mut Rng, peer: SocketAddr) -> Vec<CallHandle> {
         let (first, is_idempotent) = (self.records.len(), rng.bool());
         let calls = Vec::from_iter((first..first + rng.usize(1..5)).map(|index| {
             let (words, deadline) = ([1, 20, 20, 900][rng.usize(..4)], self.now + SECOND);
             self.records.push(Record { peer, words, deadline, runs: 0, has_succeeded: None });
-            Call { peer, method: ECHO, body: request(index, words), one_way: false, is_idempotent }
+            let plain = NewCall::new(peer, ECHO, request(index, words).into(), self.now);
+            (Call::from(NewCall { timeout: SECOND, idempotent: is_idempotent, ..plain }), index)
         }));
-        self.caller.step(self.now, SECOND, calls, first)
+        let mut handles = Vec::new();
+        self.caller.step(self.now, calls, |_, handle| handles.push(handle));
+        handles
     }
 
     pub fn inject(&mut self, to: SocketAddr, bytes: Option<Vec<u8>>) {
@@ -94,7 +98,7 @@ impl Arena {
         let (now, read) = (self.now, Read::Emptied(self.now));
         for Packet { from, to, bytes } in std::mem::take(&mut self.packets) {
             match to {
-                CALLER => self.caller.handle_packet(now, &bytes),
+                CALLER => self.caller.handle_packet((now, now), CALLER, &bytes),
                 SERVER => self.server.handle_packet(now, Duration::ZERO, (from, to), &bytes),
                 _ => {
                     let welcome = self.member.handle_packet(now, &bytes);
@@ -108,7 +112,7 @@ impl Arena {
             | self.send(SERVER, &mut sends)
             | self.serve(&mut work)
         {}
-        for (index, result) in ended.into_iter().flat_map(|(first, results)| (first..).zip(results)) {
+        for (index, result, _) in ended {
             let record = &mut self.records[index];
             let has_succeeded = result.is_ok_and(|response| response == request(index, record.words));
             assert!(record.has_succeeded.replace(has_succeeded).is_none(), "call {index} ended twice");
@@ -242,9 +246,12 @@ fn a_member_harms_only_its_own_calls() {
                 1..14 => (SERVER, member.attack_server(now)),
                 14..24 => (CALLER, member.attack_caller(now)),
                 action => {
-                    match (action, latest) {
+                    match (action, latest.clone()) {
                         (24..27, _) => _ = arena.step(&mut rng, SERVER),
-                        (27, Some(step)) => arena.caller.cancel(now, step, rng.bool().then_some(0)),
+                        (27, Some::<Vec<_>>(step)) => {
+                            let count = if rng.bool() { 1 } else { step.len() };
+                            step[..count].iter().for_each(|&call| arena.caller.cancel(now, call));
+                        }
                         (27..32, _) => latest = Some(arena.step(&mut rng, ATTACKER)),
                         _ => arena.run(pause(&mut rng)),
                     }

@@ -179,7 +179,12 @@ impl Member {
                 let (calls, mut block) = (self.pick([1, 2, 3, 32, 33]), BytesMut::new());
                 for _ in 0..calls {
                     let response_bytes = self.pick([0, 100, 600, 8_192, 40_000, 40_001]);
-                    put_request(&mut block, Some(Method(response_bytes)), self.rng.bool(), &[7; 5]);
+                    put_request(
+                        &mut block,
+                        Some(Method(response_bytes)),
+                        self.rng.bool(),
+                        &vec![7; 5].into(),
+                    );
                 }
                 if self.rng.bool() {
                     mask = mask & (0..Mask::CALLS.min(calls)).collect();

@@ -63,8 +63,8 @@ fn every_result_is_true_whatever_happens() {
                     steps.push((shard, world.step(shard, timeout, &orders)));
                 }
                 50..60 if !steps.is_empty() => {
-                    let (shard, step) = steps[rng.usize(steps.len().saturating_sub(4)..steps.len())];
-                    world.callers[shard].cancel(world.now, step, rng.bool().then(|| rng.usize(..4)));
+                    let (shard, step) = &steps[rng.usize(steps.len().saturating_sub(4)..steps.len())];
+                    world.cancel(*shard, step, rng.bool().then(|| rng.usize(..4)));
                 }
                 60..63 => {
                     world

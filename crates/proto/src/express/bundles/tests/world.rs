@@ -7,9 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::express::bundles::{Acceptor, Answer, BundleId, Call, Caller, Directory, Server, StepId, Work};
+use crate::express::bundles::{Acceptor, Answer, BundleId, Call, Caller, Directory, Server, Work};
 use crate::route::Destination;
-use crate::{Config, Counters, Failure, Key, Keys, Method, Outcome, Read, Sends, Time, Verdict, Watermarks};
+use crate::{
+    CallHandle, Config, Counters, Failure, Key, Keys, Method, NewCall, Outcome, Read, Sends, Time, Verdict,
+    Watermarks,
+};
 
 pub const CALLER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1)), 7_000);
 pub const SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2)), 7_000);
@@ -46,7 +49,7 @@ pub struct World {
     pub now: Time,
     pub network: Network,
     pub records: Vec<Record>,
-    /// With each step goes its first call's place in `records`.
+    /// With each call goes its place in `records`.
     pub callers: Vec<Caller<usize>>,
     pub directory: Arc<Directory>,
     pub servers: Vec<Server>,
@@ -114,7 +117,7 @@ impl World {
     }
 
     /// Makes a step. Its calls get the next places in `records`.
-    pub fn step(&mut self, shard: usize, timeout: Duration, orders: &[Order]) -> StepId {
+    pub fn step(&mut self, shard: usize, timeout: Duration, orders: &[Order]) -> Vec<CallHandle> {
         let (first, deadline) = (self.records.len(), self.now + timeout);
         self.records.extend(orders.iter().map(|&order| Record {
             order,
@@ -122,14 +125,21 @@ impl World {
             starts: Vec::new(),
             ended: None,
         }));
-        let calls = (first..).zip(orders).map(|(call, order)| Call {
-            peer: SERVER,
-            method: Method(call as u64),
-            body: pattern(call, order.request_bytes),
-            one_way: false,
-            is_idempotent: order.is_idempotent,
+        let (now, mut handles) = (self.now, Vec::new());
+        let calls = (first..).zip(orders).map(|(call, order)| {
+            let plain =
+                NewCall::new(SERVER, Method(call as u64), pattern(call, order.request_bytes).into(), now);
+            (Call::from(NewCall { timeout, idempotent: order.is_idempotent, ..plain }), call)
         });
-        self.callers[shard].step(self.now, timeout, calls, first)
+        self.callers[shard].step(now, calls, |_, handle| handles.push(handle));
+        handles
+    }
+
+    /// Cancels a step's call at `place`, or else all of them.
+    pub fn cancel(&mut self, shard: usize, step: &[CallHandle], place: Option<usize>) {
+        for (_, &call) in step.iter().enumerate().filter(|&(at, _)| place.is_none_or(|place| place == at)) {
+            self.callers[shard].cancel(self.now, call);
+        }
     }
 
     /// Makes one small call on each shard, so that each has a channel.
@@ -164,7 +174,7 @@ impl World {
             let (packet, callers, servers) = (entry.remove(), self.callers.len(), self.servers.len());
             match Destination::of(&packet) {
                 to @ Destination::Caller(_) => {
-                    self.callers[to.partition(callers)].handle_packet(now, &packet)
+                    self.callers[to.partition(callers)].handle_packet((now, now), CALLER, &packet)
                 }
                 to @ Destination::Server(_) => {
                     let server = &mut self.servers[to.partition(servers) - servers];
@@ -179,10 +189,8 @@ impl World {
                 | self.send(&mut sends)
             {}
         }
-        for (first, results) in ended {
-            for (record, result) in self.records[first..].iter_mut().zip(results) {
-                assert!(record.ended.replace((now, result)).is_none(), "it ended twice");
-            }
+        for (call, result, _) in ended {
+            assert!(self.records[call].ended.replace((now, result)).is_none(), "it ended twice");
         }
         for shard in 0..self.servers.len() {
             let (read, mut work) = (Read::Emptied(server_now), Work::default());

@@ -1,0 +1,209 @@
+//! A calling shard and a serving one, behind the interface of [`Express`](crate::Express), which documents each method.
+
+mod calling;
+mod serving;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::calling::Hooks;
+use super::{Acceptor, Answer as Reply, Caller, Directory, Ended, Server, Work};
+use crate::MAX_BATCH_BYTES;
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::crypto::{Keys, expand};
+use crate::express::{Event, Read, RequestId, Sends, Sink, Watermarks};
+use crate::handoff::{ToBulk, ToExpress};
+use crate::route::Destination;
+use crate::units::Time;
+use crate::wire::Transmit;
+
+/// What the shards of one endpoint share.
+#[derive(Clone)]
+pub struct Hub {
+    directory: Arc<Directory>,
+    acceptor: Arc<Acceptor>,
+}
+
+impl Hub {
+    /// `seed` must be random, secret and never used again. `watermarks` has a place for each serving shard, and then any that a
+    /// predecessor has left.
+    pub fn new(config: &Config, keys: &Keys, seed: [u8; 32], watermarks: &[Option<Arc<Watermarks>>]) -> Self {
+        // The first shard's file has the sessions too.
+        let watermarks = watermarks.first().into_iter().chain(watermarks).cloned().collect();
+        Self {
+            directory: Directory::new(expand(&seed, &[b"directory"])),
+            acceptor: Acceptor::new(config.clone(), keys.clone(), expand(&seed, &[b"acceptor"]), watermarks),
+        }
+    }
+}
+
+pub struct Lane<T> {
+    caller: Caller<T>,
+    server: Server,
+    hooks: Hooks<T>,
+    /// What it was made from, until it has joined a [`Hub`].
+    origin: Option<(Config, Keys, [u8; 32])>,
+    /// The latest time that it has been told.
+    now: Time,
+    /// The answers that have been given since the last pass.
+    answers: Vec<(RequestId, Reply<bytes::Bytes>)>,
+    /// Kept for their memory.
+    ended: Vec<Ended<T>>,
+    work: Work,
+    /// For a driver that polls, and makes no passes.
+    events: VecDeque<Event<T>>,
+    orders: VecDeque<ToBulk>,
+    transmits: VecDeque<(Transmit, Vec<u8>)>,
+}
+
+impl<T> Lane<T> {
+    pub fn new(config: Config, keys: Keys, seed: [u8; 32]) -> Self {
+        Self::alone((config, keys, seed), &[])
+    }
+
+    fn alone(origin: (Config, Keys, [u8; 32]), watermarks: &[Option<Arc<Watermarks>>]) -> Self {
+        let hub = Hub::new(&origin.0, &origin.1, origin.2, watermarks);
+        Self { origin: Some(origin.clone()), ..Self::within(origin, &hub) }
+    }
+
+    pub fn within((config, keys, seed): (Config, Keys, [u8; 32]), hub: &Hub) -> Self {
+        let (hooks, origin, now, answers, ended, work, events, orders, transmits) = Default::default();
+        let server = Server::new(hub.acceptor.clone(), config.partition.into());
+        let caller = Caller::new(config, keys, seed, hub.directory.clone());
+        Self { caller, server, hooks, origin, now, answers, ended, work, events, orders, transmits }
+    }
+
+    pub fn keep_watermarks(&mut self, watermarks: &Arc<Watermarks>) {
+        if let Some(origin) = self.origin.take() {
+            *self = Self::alone(origin, &[Some(watermarks.clone())]);
+        }
+    }
+
+    pub fn set_keys(&mut self, _keys: Keys) {}
+
+    pub fn close(&mut self, _now: Time) {}
+
+    pub fn handle_arrival(
+        &mut self,
+        now: Time,
+        arrived_at: Time,
+        from: SocketAddr,
+        to: SocketAddr,
+        packet: &[u8],
+    ) {
+        self.now = now.max(arrived_at);
+        match Destination::of(packet) {
+            Destination::Caller(_) => self.caller.handle_packet((self.now, arrived_at), to, packet),
+            Destination::Server(_) => {
+                // A probe must not be told that a call is running when its answer has been given.
+                self.give_answers();
+                self.server.handle_packet(self.now, now - arrived_at, (from, to), packet);
+            }
+        }
+    }
+
+    pub fn handle_stale_packet(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        from: SocketAddr,
+        to: SocketAddr,
+        packet: &[u8],
+    ) {
+        self.handle_arrival(now, now - waited, from, to, packet);
+    }
+
+    pub fn handle_packet(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
+        self.handle_arrival(now, now, from, to, packet);
+    }
+
+    pub fn handle_handoff(&mut self, _now: Time, _handoff: ToExpress) {}
+
+    pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
+        self.settle(now, read, sink);
+        self.seal(sends)
+    }
+
+    /// Does all of a pass but the sealing.
+    fn settle(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>) {
+        self.now = now;
+        self.settle_calls(read, sink);
+        self.settle_requests(read, sink);
+    }
+
+    fn seal(&mut self, sends: &mut Sends) -> bool {
+        self.caller.seal(sends) | self.server.seal(sends)
+    }
+
+    pub fn poll_timeout(&mut self) -> Option<Time> {
+        Some(self.caller.poll_timeout().min(self.server.poll_timeout())).filter(|&at| at != Time::NEVER)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.settle_into_queues(now, Read::Emptied(now));
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event<T>> {
+        self.settle_into_queues(self.now, Read::Skipped);
+        self.events.pop_front()
+    }
+
+    pub fn poll_handoff(&mut self) -> Option<ToBulk> {
+        self.settle_into_queues(self.now, Read::Skipped);
+        self.orders.pop_front()
+    }
+
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+        thread_local!(static SENDS: std::cell::RefCell<Sends> = Default::default());
+        if self.transmits.is_empty() {
+            self.settle_into_queues(now, Read::Skipped);
+            SENDS.with_borrow_mut(|sends| {
+                self.seal(sends);
+                self.transmits.extend(sends.drain().map(|(transmit, bytes)| (transmit, bytes.to_vec())));
+            });
+        }
+        let (transmit, bytes) = self.transmits.pop_front()?;
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        Some(transmit)
+    }
+
+    fn settle_into_queues(&mut self, now: Time, read: Read) {
+        let mut queues = Queues(std::mem::take(&mut self.events), std::mem::take(&mut self.orders));
+        self.settle(now, read, &mut queues);
+        Queues(self.events, self.orders) = queues;
+    }
+
+    pub fn counters(&self) -> Counters {
+        let mut sum = self.caller.counters().clone();
+        sum += self.server.counters();
+        sum
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.caller.channels() + self.server.channels()
+    }
+
+    pub fn unfinished_calls(&self) -> usize {
+        self.caller.open_calls() + self.unfinished_requests()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.caller.is_empty() && self.server.is_empty()
+    }
+}
+
+struct Queues<T>(VecDeque<Event<T>>, VecDeque<ToBulk>);
+
+impl<T> Sink<T> for Queues<T> {
+    fn event(&mut self, event: Event<T>) -> Option<(RequestId, crate::Answer)> {
+        self.0.push_back(event);
+        None
+    }
+
+    fn order(&mut self, order: ToBulk) {
+        self.1.push_back(order);
+    }
+}
