@@ -20,9 +20,9 @@ mod server;
 mod tests;
 
 pub use self::block::Request;
-pub use self::caller::{Call, Caller, Directory, Ended};
+pub use self::caller::{Call, Caller, Directory, Ended, Recipient};
 pub use self::lane::Hub;
-pub(super) use self::lane::Lane;
+pub(super) use self::lane::{Lane, hedges};
 pub use self::server::{Accepted, Acceptor, Answer, BundleId, Server, Work};
 pub use crate::wire::bundle::Mask;
 

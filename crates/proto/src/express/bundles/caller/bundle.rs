@@ -19,7 +19,7 @@ use crate::wire::bundle::Mask;
 /// Deadlines in one bundle differ by at most one part in so many of a call's time. That is 15 ms at the most.
 const SPREAD_PARTS: u32 = 128;
 /// A call does not leave with less than one part in so many of its time left (rule D1). It would most likely end in doubt.
-const TOO_LATE_PARTS: u32 = 32;
+pub const TOO_LATE_PARTS: u32 = 32;
 /// Most blocks fit in this, and so are never moved as they grow.
 const FIRST_CAPACITY: usize = 4_096;
 
@@ -117,7 +117,7 @@ impl Bundle {
     }
 
     /// Its open calls that are wanted.
-    pub fn calls_at(&self, is_wanted: impl Fn(CallHandle) -> bool) -> Mask {
+    pub fn calls_at(&self, mut is_wanted: impl FnMut(CallHandle) -> bool) -> Mask {
         self.open.indexes().filter(|&index| is_wanted(self.places[index])).collect()
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slotmap::SlotMap;
 
-use super::bundle::BundleKey;
+use super::bundle::{BundleKey, TOO_LATE_PARTS};
 use crate::counters::Counters;
 use crate::crypto::RoleId;
 use crate::express::{CallHandle, NewCall, Timing};
@@ -19,6 +19,14 @@ pub struct Call {
     pub role: Option<RoleId>,
     /// When its address was looked up, or [`Time::NEVER`] for one that was given as such (rule S10).
     pub looked_up_at: Time,
+}
+
+impl Call {
+    /// The last moment at which it may leave.
+    pub fn leave_by(&self) -> Time {
+        let timeout = self.request.timeout.min(crate::MAX_TIMEOUT);
+        self.request.issued + (timeout - timeout / TOO_LATE_PARTS)
+    }
 }
 
 impl From<NewCall> for Call {

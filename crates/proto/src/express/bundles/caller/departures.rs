@@ -12,7 +12,7 @@ use crate::units::{Seq, SessionId, Time};
 use crate::wire::Dropped;
 use crate::wire::handshake::{Reject, Reset};
 
-use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Timer, sender};
+use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Recipient, Timer, sender};
 
 impl<T> Caller<T> {
     /// Sends the peer's bundles that its session can be trusted with `as_of` then, and asks for a welcome for the rest (rule S5).
@@ -20,7 +20,7 @@ impl<T> Caller<T> {
         &mut self,
         now: Time,
         (key, as_of): (PeerKey, Time),
-        may_leave: &impl Fn(&T) -> bool,
+        may_leave: &mut impl FnMut(&T, Recipient) -> bool,
     ) {
         let Some(peer) = self.peers.all.get_mut(key).filter(|peer| !peer.unsent.is_empty()) else { return };
 
@@ -41,7 +41,9 @@ impl<T> Caller<T> {
             needs_welcome |= !has_session;
             needs_room |= is_ready && waits;
             if !waits {
-                let withdrawn = bundle.calls_at(|call| !may_leave(&self.calls.open[call].token));
+                let server =
+                    self.peers.all[bundle.peer].link.as_ref().expect("it is known").session.recipient(now);
+                let withdrawn = bundle.calls_at(|call| !may_leave(&self.calls.open[call].token, server));
                 self.fail(key, withdrawn, &Failure::NotExecuted(Refusal::Expired));
                 if !self.bundles.contains_key(key) {
                     return false;

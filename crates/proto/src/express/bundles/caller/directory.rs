@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::Recipient;
 use super::server_clock::ServerClock;
 use crate::crypto::{KeyId, Secret, expand};
+use crate::express::Incarnation;
 use crate::own_addresses::OwnAddresses;
 use crate::units::{SessionId, Time, Token};
 use crate::wire::Parameters;
@@ -32,6 +34,7 @@ pub struct Directory {
 /// What a welcome has said, and what the shards have learned since.
 pub struct Session {
     pub name: SessionId,
+    pub incarnation: Incarnation,
     pub key: KeyId,
     pub secret: Secret,
     pub theirs: Parameters,
@@ -66,6 +69,12 @@ impl Trust {
 }
 
 impl Session {
+    /// A server's clock begins with the server.
+    #[inline]
+    pub fn recipient(&self, now: Time) -> Recipient {
+        Recipient { incarnation: self.incarnation, began_by: now - (self.clock.at(now) - Time(0)) }
+    }
+
     /// Returns whether the channel was unused.
     pub fn take_channel(&self, index: u8) -> bool {
         self.opened.fetch_or(1 << index, Relaxed) & 1 << index == 0

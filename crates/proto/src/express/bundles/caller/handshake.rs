@@ -92,6 +92,7 @@ impl Handshake {
         let session = self.previous.clone().filter(|previous| previous.name == name).unwrap_or_else(|| {
             Arc::new(Session {
                 name,
+                incarnation: crate::express::Incarnation(welcome.incarnation),
                 key: keys.first().id,
                 secret: keys.first().secret(peer.into(), &self.nonce, &welcome.incarnation, name.0),
                 theirs: welcome.parameters,

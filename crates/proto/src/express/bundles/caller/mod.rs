@@ -12,6 +12,7 @@ mod departures;
 mod directory;
 mod flight;
 mod handshake;
+mod inquiries;
 mod link;
 mod peers;
 mod server_clock;
@@ -29,6 +30,7 @@ use self::calls::Calls;
 pub use self::calls::{Call, Ended};
 pub use self::directory::Directory;
 use self::flight::{Flight, Sender};
+pub use self::inquiries::Recipient;
 use self::link::Link;
 use self::peers::Peers;
 use super::outbox::Outbox;
@@ -170,6 +172,9 @@ impl<T> Caller<T> {
         }
     }
 
+    /// Drops a message.
+    pub fn discard(&mut self, _message: crate::Payload) {}
+
     /// The token of a call that has not ended.
     pub fn token(&self, call: CallHandle) -> Option<&T> {
         Some(&self.calls.open.get(call)?.token)
@@ -203,7 +208,7 @@ impl<T> Caller<T> {
         ended: &mut Vec<Ended<T>>,
         sends: &mut Sends,
     ) -> bool {
-        self.settle(now, read, &|_| true, ended);
+        self.settle(now, read, &mut |_, _| true, ended);
         self.seal(sends)
     }
 
@@ -214,7 +219,7 @@ impl<T> Caller<T> {
         &mut self,
         now: Time,
         read: Read,
-        may_leave: &impl Fn(&T) -> bool,
+        may_leave: &mut impl FnMut(&T, Recipient) -> bool,
         ended: &mut Vec<Ended<T>>,
     ) {
         if let Some(at) = read.fires(self.poll_timeout()) {

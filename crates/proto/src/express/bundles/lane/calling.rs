@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use super::Lane;
+use super::hedges::{Owner, second_leg};
 use crate::crypto::RoleId;
 use crate::express::bundles::Call;
 use crate::express::{CallHandle, Event, NewCall, Read, Sink};
@@ -52,12 +53,26 @@ impl<T> Lane<T> {
         &mut self,
         now: Time,
         calls: impl IntoIterator<Item = (NewCall, T)>,
-        started: impl FnMut(&T, CallHandle),
+        mut started: impl FnMut(&T, CallHandle),
     ) {
         self.now = now;
-        let calls =
-            calls.into_iter().map(|(request, token)| (self.hooks.call(request, &token, false), token));
-        self.caller.step(now, calls, started);
+        let calls = calls.into_iter().map(|(request, token)| {
+            let second = second_leg(&request).map(|second| self.hooks.call(second, &token, true));
+            let mut call = self.hooks.call(request, &token, false);
+            let owner = match second {
+                Some(second) => self.hedges.pair(now, (&mut call, second), token),
+                None => Owner::Application(token),
+            };
+            (call, owner)
+        });
+        let mut pairs = Vec::new();
+        self.caller.step(now, calls, |owner, call| match *owner {
+            Owner::Application(ref token) => started(token, call),
+            Owner::Leg(pair, _) => pairs.push((pair, call)),
+        });
+        for (pair, call) in pairs {
+            started(self.hedges.on_started(now, pair, call, &self.caller), call);
+        }
     }
 
     pub fn room_for_calls(&self, _now: Time) -> Option<(usize, Time)> {
@@ -76,17 +91,17 @@ impl<T> Lane<T> {
 
     pub fn cancel(&mut self, now: Time, call: CallHandle) {
         self.now = now;
-        self.caller.cancel(now, call);
+        self.hedges.cancel(now, call, &mut self.caller);
     }
 
     pub fn release(&mut self, _now: Time, _call: CallHandle, _address: Result<SocketAddr, Refusal>) {}
 
     pub fn held_token(&self, call: CallHandle) -> Option<(&T, bool)> {
-        Some((self.caller.token(call)?, false))
+        self.hedges.token(self.caller.token(call)?)
     }
 
-    pub fn hedged_token(&self, _call: CallHandle) -> Option<&T> {
-        None
+    pub fn hedged_token(&self, call: CallHandle) -> Option<&T> {
+        self.hedges.token_of_pair(call)
     }
 
     pub fn other_paths_seem_closed(&self) -> bool {
@@ -106,9 +121,33 @@ impl<T> Lane<T> {
     }
 
     pub(super) fn settle_calls(&mut self, read: Read, sink: &mut impl Sink<T>) {
-        self.caller.settle(self.now, read, &self.hooks.may_leave, &mut self.ended);
-        for (token, result, timing) in self.ended.drain(..) {
-            sink.event(Event::Ended(token, result, timing));
+        let Self { caller, hedges, hooks, ended, now, .. } = self;
+        if let Some(at) = read.fires(hedges.poll_timeout()) {
+            hedges.handle_timeout(at, *now, caller);
+        }
+        // A leg's end may start or stop the other leg.
+        let (mut read, mut has_ended_leg) = (read, true);
+        while std::mem::take(&mut has_ended_leg) {
+            let mut may_leave = |owner: &Owner<T>, server| match *owner {
+                Owner::Application(ref token) => (hooks.may_leave)(token),
+                Owner::Leg(pair, leg) => {
+                    hedges.lets_leave(*now, (pair, leg), server)
+                        && hedges.token(owner).is_some_and(|(token, _)| (hooks.may_leave)(token))
+                }
+            };
+            caller.settle(*now, std::mem::replace(&mut read, Read::Skipped), &mut may_leave, ended);
+            for (owner, result, timing) in ended.drain(..) {
+                let event = match owner {
+                    Owner::Application(token) => Some(Event::Ended(token, result, timing)),
+                    Owner::Leg(pair, leg) => {
+                        has_ended_leg = true;
+                        hedges.on_leg_ended(*now, (pair, leg), (result, timing), caller)
+                    }
+                };
+                if let Some(event) = event {
+                    sink.event(event);
+                }
+            }
         }
     }
 }

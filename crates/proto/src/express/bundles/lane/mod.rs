@@ -1,6 +1,7 @@
 //! A calling shard and a serving one, behind the interface of [`Express`](crate::Express), which documents each method.
 
 mod calling;
+pub mod hedges;
 mod serving;
 
 use std::collections::VecDeque;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::calling::Hooks;
+use self::hedges::{Hedges, Owner};
 use super::{Acceptor, Answer as Reply, Caller, Directory, Ended, Server, Work};
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
@@ -41,7 +43,8 @@ impl Hub {
 }
 
 pub struct Lane<T> {
-    caller: Caller<T>,
+    caller: Caller<Owner<T>>,
+    hedges: Hedges<T>,
     server: Server,
     hooks: Hooks<T>,
     /// What it was made from, until it has joined a [`Hub`].
@@ -51,7 +54,7 @@ pub struct Lane<T> {
     /// The answers that have been given since the last pass.
     answers: Vec<(RequestId, Reply<bytes::Bytes>)>,
     /// Kept for their memory.
-    ended: Vec<Ended<T>>,
+    ended: Vec<Ended<Owner<T>>>,
     work: Work,
     /// For a driver that polls, and makes no passes.
     events: VecDeque<Event<T>>,
@@ -70,10 +73,11 @@ impl<T> Lane<T> {
     }
 
     pub fn within((config, keys, seed): (Config, Keys, [u8; 32]), hub: &Hub) -> Self {
-        let (hooks, origin, now, answers, ended, work, events, orders, transmits) = Default::default();
+        let (hedges, hooks, origin, now, answers, ended, work, events, orders, transmits) =
+            Default::default();
         let server = Server::new(hub.acceptor.clone(), config.partition.into());
         let caller = Caller::new(config, keys, seed, hub.directory.clone());
-        Self { caller, server, hooks, origin, now, answers, ended, work, events, orders, transmits }
+        Self { caller, hedges, server, hooks, origin, now, answers, ended, work, events, orders, transmits }
     }
 
     pub fn keep_watermarks(&mut self, watermarks: &Arc<Watermarks>) {
@@ -84,7 +88,9 @@ impl<T> Lane<T> {
 
     pub fn set_keys(&mut self, _keys: Keys) {}
 
-    pub fn close(&mut self, _now: Time) {}
+    pub fn close(&mut self, _now: Time) {
+        self.hedges.drop_unstarted(&mut self.caller);
+    }
 
     pub fn handle_arrival(
         &mut self,
@@ -139,7 +145,8 @@ impl<T> Lane<T> {
     }
 
     pub fn poll_timeout(&mut self) -> Option<Time> {
-        Some(self.caller.poll_timeout().min(self.server.poll_timeout())).filter(|&at| at != Time::NEVER)
+        Some(self.caller.poll_timeout().min(self.hedges.poll_timeout()).min(self.server.poll_timeout()))
+            .filter(|&at| at != Time::NEVER)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -179,6 +186,7 @@ impl<T> Lane<T> {
     pub fn counters(&self) -> Counters {
         let mut sum = self.caller.counters().clone();
         sum += self.server.counters();
+        sum.hedges_sent = self.hedges.sent;
         sum
     }
 
@@ -191,7 +199,7 @@ impl<T> Lane<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.caller.is_empty() && self.server.is_empty()
+        self.caller.is_empty() && self.hedges.is_empty() && self.server.is_empty()
     }
 }
 
