@@ -1,13 +1,16 @@
 //! Unary calls for other languages. The tests of `go/lbgrpc` run this code too.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::mpsc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use http::HeaderMap;
 use lanebreak::{Bytes, Endpoint, Key, Peer, ToPeer};
+use lanebreak_grpc::Server;
 use lanebreak_grpc::unary::{self, Call};
 use tokio::runtime::Builder;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -107,6 +110,22 @@ async fn a_successor_with_both_addresses_does_not_repeat_a_hedged_call() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_successor_does_not_run_a_late_first_leg_whose_second_has_run() {
     hedge_across_a_restart("127.0.0.2", |port| UdpSocket::bind(("127.0.0.1", port)).unwrap()).await;
+}
+
+/// A server of the format before this one ran a leg whichever server that named, so its successor could not know of the run.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_ignores_the_names_of_legs_runs_none() {
+    let runs = Arc::new(AtomicUsize::new(0));
+    let counter = runs.clone();
+    let careless = Server::new(tower::service_fn(move |_| {
+        counter.fetch_add(1, SeqCst);
+        async { Err::<http::Response<tonic::body::Body>, _>(tonic::Status::aborted("it ran")) }
+    }));
+    let old = builder().handle("lanebreak.grpc.unary.2", careless.handler()).bind("127.0.0.1:0").unwrap();
+    let (client, call) = (builder().bind("127.0.0.1:0").unwrap(), call_within(Duration::from_secs(20)));
+    let answer = unary::hedge(&call, &client, &old.address(), &old.address()).await;
+    assert_eq!(runs.load(SeqCst), 0);
+    assert_eq!(answer.trailers[lanebreak_grpc::OUTCOME_KEY], "not-executed");
 }
 
 #[tokio::test(flavor = "multi_thread")]

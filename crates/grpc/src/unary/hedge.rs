@@ -140,7 +140,7 @@ impl Pair<'_> {
     ) -> Answer {
         let mut first_refusal = None;
         loop {
-            let (leg, asked_at) = (Leg { id: self.id, server: Some(server) }, Instant::now());
+            let (leg, asked_at) = (Leg { id: self.id, server }, Instant::now());
             let answer = self.call.make_as(Some(leg), self.endpoint, peer).await;
             let Some((found, age)) = ServerId::in_refusal(&answer.trailers) else { return answer };
             if asked_at >= *first_refusal.get_or_insert_with(Instant::now) + MAX_TIMEOUT {

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderValue};
 use lanebreak::Outcome;
 use tonic::Status;
 
@@ -48,8 +48,8 @@ impl ServerId {
 #[derive(Clone, Copy)]
 pub struct Leg {
     pub id: HedgeId,
-    /// Without one, any server may run it.
-    pub server: Option<ServerId>,
+    /// No other may run it.
+    pub server: ServerId,
 }
 
 impl Leg {
@@ -58,14 +58,13 @@ impl Leg {
         Self::take_from(headers);
         if let Some(Self { id, server }) = leg {
             headers.insert(KEY, id.0.into());
-            headers
-                .extend(server.map(|ServerId(server)| (HeaderName::from_static(SERVER_KEY), server.into())));
+            headers.insert(SERVER_KEY, server.0.into());
         }
     }
 
     pub fn take_from(headers: &mut HeaderMap) -> Option<Self> {
         let [id, server] = [KEY, SERVER_KEY].map(|key| number(headers.remove(key).as_ref()));
-        Some(Self { id: HedgeId(id?), server: server.map(ServerId) })
+        Some(Self { id: HedgeId(id?), server: ServerId(server?) })
     }
 }
 
@@ -101,7 +100,7 @@ struct Ids {
 impl Legs {
     /// Fails, with this server's name and age, if a leg names another.
     pub fn check(&self, leg: Leg) -> Result<HedgeId, Status> {
-        if leg.server.is_none_or(|server| server == self.server) {
+        if leg.server == self.server {
             return Ok(leg.id);
         }
         let mut refusal = status::not_executed("this server may have restarted since the call began");
