@@ -133,6 +133,12 @@ impl Payload {
     }
 }
 
+impl Default for Payload {
+    fn default() -> Self {
+        Bytes::new().into()
+    }
+}
+
 impl<T: Into<Bytes>> From<T> for Payload {
     fn from(bytes: T) -> Self {
         Self { kind: Kind::One(bytes.into()), is_lent: false }

@@ -26,7 +26,7 @@ struct Calls {
     /// Each task's call, and how long that waited to start.
     by_task: HashMap<Id, (BundleId, usize, Duration)>,
     by_call: HashMap<(BundleId, usize), AbortHandle>,
-    answers: Vec<(usize, Answer<Bytes>)>,
+    answers: Vec<(usize, Answer)>,
     /// The bundles of those answers, each with its wait and with where its answers end.
     answered: Vec<(BundleId, Duration, usize)>,
 }
@@ -68,7 +68,7 @@ impl Serving {
                         now,
                         bundle,
                         queued,
-                        &calls.answers[std::mem::replace(&mut start, end)..end],
+                        &mut calls.answers[std::mem::replace(&mut start, end)..end],
                     );
                 }
                 has_more = server.finish_pass(now, read, &mut work, &mut reader.sends);
@@ -99,7 +99,7 @@ impl Calls {
                 continue;
             }
             if one_way {
-                self.answers.push((index, Answer::Response(Bytes::new())));
+                self.answers.push((index, Answer::Response(Bytes::new().into())));
             }
             let first_poll = catch_unwind(AssertUnwindSafe(|| {
                 let mut responding = (self.handler)(request);
@@ -138,6 +138,6 @@ impl Calls {
     }
 }
 
-fn answer(result: Result<Bytes, Status>) -> Answer<Bytes> {
-    result.map_or_else(|status| Answer::Error(status.to_bytes().into()), Answer::Response)
+fn answer(result: Result<Bytes, Status>) -> Answer {
+    result.map_or_else(|status| Answer::Error(status.to_bytes().into()), |body| Answer::Response(body.into()))
 }

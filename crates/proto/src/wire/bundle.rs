@@ -19,6 +19,11 @@ use crate::units::{Seq, SessionId, Time};
 /// The feature that a session of the new lane has.
 pub(crate) const BUNDLES: Features = Features(U32::new(16));
 
+/// What an endpoint of the new lane offers, if it is configured with these `features`.
+pub(crate) fn offered(features: Features) -> Features {
+    Features(features.common(Features::WIDE_CIPHER).0 | BUNDLES.0)
+}
+
 const PADDING: u8 = 0;
 const REQUESTS: u8 = 1;
 const PROBE: u8 = 2;
@@ -29,6 +34,9 @@ const INHERIT: u8 = 6;
 const ANSWERS: u8 = 16;
 const STATUS: u8 = 17;
 const WATERMARK: u8 = 18;
+const CLOSED: u8 = 19;
+const DRAINING: u8 = 20;
+const RELAY: u8 = 21;
 
 const IS_COPY: u8 = 1;
 const IS_IDEMPOTENT: u8 = 2;
@@ -47,6 +55,8 @@ impl Mask {
     pub const CALLS: usize = u32::BITS as usize;
     /// No call.
     pub const NONE: Self = Self(0);
+    /// Every call.
+    pub const ALL: Self = Self(u32::MAX);
 
     /// Only the call at `index`.
     pub fn of(index: usize) -> Self {
@@ -141,7 +151,7 @@ pub(crate) enum Says {
     Probe(Stamp),
     /// Caller: stop these calls if you can, and say what became of them.
     Cancel(Stamp),
-    /// Caller: the calls from `first` up to `end` have ended.
+    /// Caller: the calls from `first` up to `end` have ended, and so have those in `mask`, whose bundle may not have.
     Ack { end: Seq },
     /// Caller: send these calls' answers again. Of a block with exactly these, only the gap is lacking.
     Fetch(Stamp, Gap),
@@ -154,6 +164,12 @@ pub(crate) enum Says {
     Status { echo: Echo, lacks: Gap, working: Mask, answered: Mask },
     /// Server: no call of that channel from this number on has run, or ever will. `None` if I do not know.
     Watermark { channel: SessionId, watermark: Option<Seq> },
+    /// Server: I have closed. No call of this channel from `first` on has run, or ever will.
+    Closed,
+    /// Server: I am draining. Acknowledge the calls that have ended.
+    Draining,
+    /// Server: my data is a packet for your bulk lane, to which I have no open flow (rule V5).
+    Relay,
 }
 
 /// What may differ from one sending of a bundle's requests to the next.
@@ -272,7 +288,7 @@ impl Frame {
     }
 
     /// Writes the frame with as much of `data` as fits, and makes it the frame for the rest. `out` has more than
-    /// [`MAX_FRAME_BYTES`]. Returns the bytes written.
+    /// [`MAX_FRAME_BYTES`], and room for a relayed packet besides. Returns the bytes written.
     #[inline]
     pub fn write(&mut self, data: &mut &[u8], out: &mut [u8]) -> usize {
         let fields = &mut out[size_of::<RawStart>()..];
@@ -292,6 +308,9 @@ impl Frame {
             Says::Ack { end } => (ACK, put(fields, &U64::new(end.0))),
             Says::Fetch(stamp, gap) => (FETCH, put_both(fields, &stamp, &gap)),
             Says::Inherit { channel, check } => (INHERIT, put(fields, &[channel.0, check].map(U64::new))),
+            Says::Closed => (CLOSED, 0),
+            Says::Draining => (DRAINING, 0),
+            Says::Relay => (RELAY, put(fields, std::mem::take(data))),
             Says::Answers(echo, _) => (ANSWERS, put(fields, &RawEcho::from(echo))),
             Says::Status { echo, lacks, working, answered } => {
                 let status = RawStatus { lacks, working: working.0.into(), answered: answered.0.into() };
@@ -320,7 +339,7 @@ impl Frame {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let size: U16 = take(body)?;
             let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
-            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=WATERMARK) {
+            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=RELAY) {
                 return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
             }
         }
@@ -353,6 +372,9 @@ impl Frame {
                 Says::Inherit { channel: SessionId(channel), check }
             }
             ANSWERS => Says::Answers(take::<RawEcho>(fields)?.into(), take_piece(fields)?),
+            CLOSED => Says::Closed,
+            DRAINING => Says::Draining,
+            RELAY => Says::Relay,
             STATUS => {
                 let (echo, RawStatus { lacks, working, answered }) =
                     (take::<RawEcho>(fields)?.into(), take(fields)?);

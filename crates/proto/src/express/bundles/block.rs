@@ -4,7 +4,7 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use zerocopy::IntoBytes;
-use zerocopy::network_endian::{U16, U64};
+use zerocopy::network_endian::{U16, U32, U64};
 
 use crate::express::Pool;
 use crate::failure::Verdict;
@@ -18,16 +18,36 @@ use crate::wire::{Dropped, MAX_HEAD_BYTES};
 /// A block takes no further message that would make it longer, so that one send does not hold up the next for long.
 pub const FULL_BYTES: usize = 16_000;
 /// The most that a message has before its body.
-pub const MAX_PREFIX_BYTES: usize = 11;
+pub const MAX_PREFIX_BYTES: usize = 17;
 /// Pieces of the smallest packets leave far fewer holes than this.
 const MAX_HOLES: usize = 128;
 
 const HAS_METHOD: u8 = 1;
 const ONE_WAY: u8 = 2;
+const IS_LONG: u8 = 4;
 
 const RESPONSE: u8 = 0;
 const ERROR: u8 = 1;
 const VERDICT: u8 = 2;
+const LONG_RESPONSE: u8 = 128 | RESPONSE;
+
+/// What the head of a long message says of the whole.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    pub length: usize,
+    pub chunk_bytes: usize,
+}
+
+impl Extent {
+    fn put(self, block: &mut Vec<u8>) {
+        block.put_u32(self.length as u32);
+        block.put_u16(self.chunk_bytes as u16);
+    }
+
+    fn take(block: &mut &[u8]) -> Result<Self, Dropped> {
+        Ok(Self { length: take::<U32>(block)?.get() as usize, chunk_bytes: take::<U16>(block)?.get().into() })
+    }
+}
 
 /// One call of a bundle, at its server.
 #[derive(Debug)]
@@ -52,6 +72,45 @@ pub fn put_request(block: &mut BytesMut, method: Option<Method>, one_way: bool, 
     body.pieces().iter().for_each(|piece| block.put_slice(piece));
 }
 
+/// The block of a long request, which is the only call of its bundle.
+pub fn long_request(method: Method, one_way: bool, (head, extent): (&[u8], Extent)) -> Bytes {
+    let mut block = Vec::with_capacity(MAX_PREFIX_BYTES + head.len());
+    block.put_u8(HAS_METHOD | IS_LONG | if one_way { ONE_WAY } else { 0 });
+    block.put_u16(head.len() as u16);
+    block.put_u64(method.0);
+    extent.put(&mut block);
+    block.put_slice(head);
+    block.into()
+}
+
+/// A long request's method, whether it is one-way, and its head.
+pub fn parse_long_request(mut block: &[u8]) -> Result<(Method, bool, &[u8], Extent), Dropped> {
+    let (flags, length, method): (u8, U16, U64) = (take(&mut block)?, take(&mut block)?, take(&mut block)?);
+    let extent = Extent::take(&mut block)?;
+    if flags & !ONE_WAY != HAS_METHOD | IS_LONG || block.len() != usize::from(length.get()) {
+        return Err(Dropped::Malformed);
+    }
+    Ok((Method(method.get()), flags & ONE_WAY != 0, block, extent))
+}
+
+/// The block that answers one call with the head of a long response.
+pub fn long_response(head: &[u8], extent: Extent) -> Bytes {
+    let mut block = Vec::with_capacity(MAX_PREFIX_BYTES + head.len());
+    block.put_u8(LONG_RESPONSE);
+    block.put_u16(head.len() as u16);
+    extent.put(&mut block);
+    block.put_slice(head);
+    block.into()
+}
+
+/// The head in such a block. `None` for a block of any other kind.
+#[inline]
+pub fn parse_long_response(block: &[u8]) -> Option<(&[u8], Extent)> {
+    let mut rest = block.strip_prefix(&[LONG_RESPONSE])?;
+    let (length, extent) = (take::<U16>(&mut rest).ok()?, Extent::take(&mut rest).ok()?);
+    (rest.len() == usize::from(length.get())).then_some((rest, extent))
+}
+
 /// Each request's method, whether it is one-way, and its body. A malformed one gives an error, and is the last.
 pub fn requests(mut block: &[u8]) -> impl Iterator<Item = Result<(Method, bool, &[u8]), Dropped>> {
     let mut method = None;
@@ -73,7 +132,7 @@ pub fn requests(mut block: &[u8]) -> impl Iterator<Item = Result<(Method, bool, 
 
 /// What became of a request. `B` is how it holds its bytes.
 #[derive(Clone, Copy, Debug)]
-pub enum Answer<B> {
+pub enum Answer<B = Payload> {
     /// The handler's response.
     Response(B),
     /// The handler's own error, as [`Status::to_bytes`](crate::Status::to_bytes) gives it.
@@ -82,10 +141,10 @@ pub enum Answer<B> {
     Verdict(Verdict),
 }
 
-impl<B: AsRef<[u8]>> Answer<B> {
+impl Answer {
     pub(super) fn body_bytes(&self) -> usize {
         match self {
-            Self::Response(body) | Self::Error(body) => body.as_ref().len(),
+            Self::Response(body) | Self::Error(body) => body.len(),
             Self::Verdict(_) => size_of::<RawVerdict>(),
         }
     }
@@ -96,15 +155,17 @@ impl<B: AsRef<[u8]>> Answer<B> {
     }
 
     pub(super) fn put(&self, block: &mut Vec<u8>) {
-        let mut put = |kind, body: &[u8]| {
-            block.put_u8(kind);
-            block.put_u16(body.len() as u16);
-            block.put_slice(body);
-        };
+        block.put_u8(match self {
+            Self::Response(_) => RESPONSE,
+            Self::Error(_) => ERROR,
+            Self::Verdict(_) => VERDICT,
+        });
+        block.put_u16(self.body_bytes() as u16);
         match self {
-            Self::Response(body) => put(RESPONSE, body.as_ref()),
-            Self::Error(body) => put(ERROR, body.as_ref()),
-            Self::Verdict(verdict) => put(VERDICT, RawVerdict::from(*verdict).as_bytes()),
+            Self::Response(body) | Self::Error(body) => {
+                body.pieces().iter().for_each(|piece| block.put_slice(piece))
+            }
+            Self::Verdict(verdict) => block.put_slice(RawVerdict::from(*verdict).as_bytes()),
         }
     }
 }

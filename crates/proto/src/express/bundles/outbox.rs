@@ -2,6 +2,8 @@
 //!
 //! Every packet of a send but the last is full, as segmentation offload requires. A block is cut wherever a packet ends.
 
+pub mod orders;
+
 use std::cmp::Reverse;
 
 use bytes::Bytes;
@@ -66,6 +68,12 @@ impl Outbox {
         }
     }
 
+    /// Queues a packet of the bulk lane's, which is small and is never cut.
+    pub fn relay(&mut self, channel: SessionId, packet: Bytes) {
+        let (priority, frame, end) = (Priority::TOP, Frame::apart(Says::Relay), packet.len());
+        self.push(Waiting { priority, channel, frame, block: packet, end });
+    }
+
     fn push(&mut self, waiting: Waiting) {
         if self.frames.len() < MAX_WAITING {
             self.frames.push(waiting);
@@ -123,14 +131,14 @@ fn write_send(channel: &mut Channel, frames: &mut &mut [Waiting], buffer: &mut [
         && frames.first().is_some_and(|next| (next.priority, next.channel) == (priority, channel.id))
         && let Some(Waiting { frame, block, end: piece_end, .. }) = frames.split_off_first_mut()
     {
-        let mut data = match frame.says {
-            Says::Requests(_, piece) | Says::Answers(_, piece) => &block[piece.offset..*piece_end],
-            _ => &[],
+        let (mut data, uncut_bytes) = match frame.says {
+            Says::Requests(_, piece) | Says::Answers(_, piece) => (&block[piece.offset..*piece_end], 0),
+            _ => (&block[..], block.len()),
         };
-        has_head |= !data.is_empty();
+        has_head |= data.len() > uncut_bytes;
         loop {
             let limit = start + packet_bytes - TRAILER_BYTES;
-            if limit - end <= MAX_FRAME_BYTES {
+            if limit - end <= MAX_FRAME_BYTES + uncut_bytes {
                 buffer[end..limit].fill(0);
                 channel.seal(&mut buffer[start..][..packet_bytes]);
                 start += packet_bytes;

@@ -4,9 +4,10 @@ use bytes::Bytes;
 
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
-use crate::express::bundles::block::{Answer, take_answer};
+use crate::express::bundles::block::{Answer, parse_long_response, take_answer};
 use crate::express::caller::budget::Earning;
 use crate::failure::{Failure, Fault, Status, Verdict};
+use crate::handoff::Order;
 use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::bundle::{Echo, Frame, Mask, Says};
@@ -45,6 +46,10 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let echo = match says {
             Says::Answers(echo, _) | Says::Status { echo, .. } => echo,
+            Says::Relay => {
+                self.orders.push(Order::Relayed { packet: self.pool.copy(data), arrived_at });
+                return Ok(());
+            }
             Says::Watermark { channel, watermark } => {
                 self.on_watermark(peer, channel, watermark);
                 return Ok(());
@@ -60,10 +65,13 @@ impl<T> Caller<T> {
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
+        link.channel.on_round_trip((arrived_at - asked_at).saturating_sub(echo.held + echo.waited));
+        let is_push = flight.is_push();
         // The time until a later try counts as the server's only if that has said that it was working.
         let since = if flight.is_working() { flight.left_at } else { asked_at };
         bundle.timing.served = (asked_at - since) + echo.held;
         match says {
+            Says::Answers(..) if flight.hears_head_again(now, mask) => Ok(()),
             Says::Answers(_, piece) => {
                 let Some(block) = flight.on_piece(now, (mask, piece), data, &mut self.pool)? else {
                     return Ok(());
@@ -72,12 +80,16 @@ impl<T> Caller<T> {
                 bundle.timing.was_repaired |= matches!(flight.earning(asked_at), Some(Earning::Repair));
                 match flight.earning(asked_at) {
                     Some(Earning::Repair) => self.rto.on_loss(link.channel.id),
+                    Some(_) if is_push => {}
                     Some(_) => link.response_time = now - flight.left_at,
                     None => self.rto.on_needless_retry(now, link.channel.id, now - flight.left_at),
                 }
                 self.budget.earn(flight.earning(asked_at).unwrap_or(Earning::FirstTry));
                 self.sample(now, asked_at, echo);
-                self.take_answers(key, (mask, &block), address)
+                match parse_long_response(&block) {
+                    Some(head) => self.take_head(key, mask, head),
+                    None => self.take_answers(key, (mask, &block), address),
+                }
             }
             Says::Status { lacks, working, answered, .. } => {
                 self.sample(now, asked_at, echo);

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::calls::Calls;
 use super::flight::Flight;
+use super::long::Long;
 use crate::counters::Counters;
 use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
@@ -52,13 +53,14 @@ pub struct Bundle {
     pub stage: Stage,
     /// What its calls have in common of that.
     pub timing: Timing,
+    pub long: Option<Box<Long>>,
     places: SmallVec<[CallHandle; 4]>,
 }
 
 pub enum Stage {
     /// It has not left, and may take more calls. The method is that of its last.
     Forming(BytesMut, Option<Method>),
-    /// It has been taken back from a lost channel, and waits to leave again.
+    /// It waits to leave, and takes no more calls: it has been taken back from a lost channel, or its request is long.
     Returned(Bytes),
     Sent(Flight),
     /// It waits to hear the watermark of the channel in which it left, from that server's successor.
@@ -72,7 +74,7 @@ pub enum Stage {
 
 impl Bundle {
     pub fn new(peer: PeerKey, class: Class) -> Self {
-        let (open, cancelled, may_have_run, timing, places) = Default::default();
+        let (open, cancelled, may_have_run, timing, long, places) = Default::default();
         let stage = Stage::Forming(BytesMut::with_capacity(FIRST_CAPACITY), None);
         Self {
             peer,
@@ -84,6 +86,7 @@ impl Bundle {
             may_have_run,
             stage,
             timing,
+            long,
             places,
         }
     }
@@ -98,17 +101,24 @@ impl Bundle {
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
     }
 
-    /// Adds a call that it [takes](Self::takes), or its first.
+    /// Adds a call that it [takes](Self::takes), or its first. One whose request `is_long` is its first and its last.
     #[inline]
-    pub fn add(&mut self, handle: CallHandle, class: &Class, call: &NewCall) {
+    pub fn add(&mut self, handle: CallHandle, class: &Class, call: &mut NewCall, is_long: bool) {
         let Stage::Forming(block, last_method) = &mut self.stage else { unreachable!("it takes the call") };
-        let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
-        put_request(block, method, call.one_way, &call.body);
+        if is_long {
+            self.hold_long_request(call);
+        } else {
+            let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
+            put_request(block, method, call.one_way, &call.body);
+        }
         self.class.deadline = self.class.deadline.min(class.deadline);
         self.class.timeout = self.class.timeout.min(class.timeout);
         self.last_deadline = self.last_deadline.max(class.deadline);
         self.open |= Mask::of(self.places.len());
         self.places.push(handle);
+        if let Some(buffer) = call.into.take() {
+            self.hold_buffer(buffer);
+        }
     }
 
     /// How many numbers it takes.
@@ -145,6 +155,10 @@ impl Bundle {
     ) {
         if self.open.has(index) {
             self.open -= Mask::of(index);
+            let result = match &mut self.long {
+                Some(long) => long.conclude(index, result),
+                None => result,
+            };
             let is_in_doubt = self.may_have_run && matches!(result, Err(Failure::NotExecuted(_)));
             let result = if is_in_doubt { Err(Failure::Unknown(Doubt::SessionLost)) } else { result };
             calls.end(self.places[index], result, self.timing, counters);

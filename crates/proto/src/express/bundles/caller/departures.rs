@@ -67,10 +67,17 @@ impl<T> Caller<T> {
     fn send(&mut self, now: Time, key: BundleKey) {
         let bundle = &mut self.bundles[key];
         let link = self.peers.all[bundle.peer].link.as_mut().expect("it is known");
-        let (first, block) = (link.number(key, bundle.calls()), bundle.take_block());
+        let (first, mut block) = (link.number(key, bundle.calls()), bundle.take_block());
+        if let Some(long) = &mut bundle.long {
+            let terms = (first, bundle.class.deadline, self.calls.open.len() == 1);
+            block =
+                long.depart((&link.channel, &self.peers.config), terms, &mut self.orders).unwrap_or(block);
+        }
+        link.channel.prepare_for(block.len(), &self.peers.config);
         bundle.timing.left_at.get_or_insert(now);
         bundle.stage =
             Stage::Sent(Flight::start(first, block, &mut sender(now, bundle, link, &mut self.outbox)));
+        self.free_if_ended(key, false);
     }
 
     pub(super) fn send_hello(&mut self, now: Time, key: PeerKey) {

@@ -15,10 +15,18 @@ use crate::express::bundles::outbox::Outbox;
 use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::{MAX_BACKOFF, Rto};
 use crate::express::head::CHEAP_BYTES;
-use crate::units::{Priority, Seq, Time};
+use crate::units::{Grid, Priority, Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
 use crate::wire::frame::{Gap, Stamp};
+
+/// A bundle whose calls are all in the bulk lane is polled in case its server has crashed. It waits between half of this and all of it.
+const POLL_WITHIN: Duration = Duration::from_millis(80);
+/// Polls must not take a host's time just when long messages pile up. So only about so many of a channel's bundles keep that pace.
+const WATCHFUL_BUNDLES: usize = 32;
+const RARE_POLL_WITHIN: Duration = Duration::from_millis(480);
+/// A request may have arrived, and both the word of that and its answer be lost. Then only a poll gets the answer.
+const RARE_PUSH_POLL_WITHIN: Duration = Duration::from_millis(200);
 
 pub struct Flight {
     pub first: Seq,
@@ -29,6 +37,10 @@ pub struct Flight {
     /// Probes since the server last said anything of it.
     unanswered: u32,
     progress: Progress,
+    request: Request,
+    /// The calls whose responses the bulk lane is fetching, and whether those are all that are open.
+    receiving: Mask,
+    only_receives: bool,
     /// When a loss was last repaired. Only the answer to a later probe can show that the repair was lost too.
     repaired_at: Option<Time>,
     /// The blocks of answers that have partly arrived. Their masks do not overlap.
@@ -43,6 +55,16 @@ enum Progress {
     Retried,
     /// The server has its open calls, so silence does not suggest a loss.
     Working,
+    /// The bulk lane has just sent the last of its request, so the answer is due.
+    Expected,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Request {
+    Short,
+    /// The bulk lane is sending the rest of it.
+    Sending,
+    Sent,
 }
 
 /// What a flight's frames need to know of its bundle, and where they go.
@@ -69,6 +91,9 @@ impl Flight {
             active_at: now,
             unanswered: 0,
             progress,
+            request: Request::Short,
+            receiving: Mask::NONE,
+            only_receives: false,
             repaired_at: None,
             arriving,
         };
@@ -84,7 +109,56 @@ impl Flight {
             _ => rto.timeout_for(link.response_time),
         };
         // A call with a short deadline still has time for one retry.
-        rto.due(wait.min(timeout / 2), self.active_at, self.unanswered)
+        let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
+        let is_in_bulk = self.only_receives || self.request == Request::Sending;
+        if is_in_bulk && self.progress == Progress::Working {
+            due.max(self.poll_at(link, timeout))
+        } else {
+            due
+        }
+    }
+
+    /// When to poll calls that are in the bulk lane. A channel's polls fall on one grid, and so share packets.
+    fn poll_at(&self, link: &Link, timeout: Duration) -> Time {
+        let stride = (link.bundles().len() / WATCHFUL_BUNDLES).max(1) as u64;
+        let within = match self.request {
+            _ if self.unanswered > 0 || self.first.0.is_multiple_of(stride) => POLL_WITHIN,
+            Request::Sending => RARE_PUSH_POLL_WITHIN,
+            _ => RARE_POLL_WITHIN,
+        };
+        let at = Grid::new(POLL_WITHIN / 2, link.channel.id.0).at_or_before(self.active_at + within);
+        // Only a poll reopens a flow that a router has forgotten amid a push.
+        if stride == 1 { at.min(self.active_at + timeout / 4) } else { at }
+    }
+
+    /// Takes what the bulk lane has of the bundle's `open` calls.
+    pub fn set_in_bulk(&mut self, is_sending: bool, receiving: Mask, open: Mask) {
+        (self.receiving, self.only_receives) = (receiving, open == receiving);
+        if self.only_receives {
+            self.progress = Progress::Working;
+        }
+        if is_sending || self.is_push() {
+            self.request = if is_sending { Request::Sending } else { Request::Sent };
+        }
+    }
+
+    /// Whether its time includes the moving of a long request, and so says nothing of its handler or its path.
+    pub fn is_push(&self) -> bool {
+        self.request != Request::Short
+    }
+
+    pub fn on_request_sent(&mut self, now: Time) {
+        (self.active_at, self.unanswered, self.progress) = (now, 0, Progress::Expected);
+    }
+
+    /// Whether a block for these `calls` only repeats the head of a response that is being fetched. That answers a poll.
+    #[inline]
+    pub fn hears_head_again(&mut self, now: Time, calls: Mask) -> bool {
+        let does = !(calls & self.receiving).is_empty();
+        if does {
+            (self.active_at, self.unanswered) = (now, 0);
+        }
+        does
     }
 
     /// Whether the probe that has fallen due only polls a slow handler, and so is no retry.
@@ -102,7 +176,12 @@ impl Flight {
 
     pub fn probe(&mut self, sender: &mut Sender<'_>) {
         let (stamp, wanted) = (Stamp::of(sender.now), sender.open - sender.cancelled);
-        if self.progress != Progress::Working && self.block.len() <= CHEAP_BYTES {
+        // One head is enough to show that the server still has the bundle.
+        let wanted = (wanted - self.receiving) | self.receiving.indexes().take(1).collect();
+        // A long request's head states its deadline anew, by the latest reading of the server's clock (rule D4).
+        let resends = self.request == Request::Sending
+            || matches!(self.progress, Progress::FirstTry | Progress::Retried);
+        if resends && self.block.len() <= CHEAP_BYTES {
             self.send_requests(Gap::ALL, true, sender);
         } else {
             // At its bundle's priority, it cannot overtake the requests.
@@ -128,7 +207,7 @@ impl Flight {
         (lacks, answered): (Gap, Mask),
         sender: &mut Sender<'_>,
     ) -> Earning {
-        let answered = answered & sender.open;
+        let answered = (answered & sender.open) - self.receiving;
         if lacks == Gap::NONE && answered.is_empty() {
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Working);
             return Earning::StillWorking;
@@ -176,7 +255,7 @@ impl Flight {
         match self.progress {
             Progress::Retried if asked_at <= self.left_at => None,
             Progress::Retried => Some(Earning::Repair),
-            Progress::FirstTry | Progress::Working => Some(Earning::FirstTry),
+            Progress::FirstTry | Progress::Working | Progress::Expected => Some(Earning::FirstTry),
         }
     }
 

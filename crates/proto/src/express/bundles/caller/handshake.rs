@@ -17,7 +17,7 @@ use crate::express::bundles::outbox::Outbox;
 use crate::failure::Refusal;
 use crate::path::Path;
 use crate::units::{SessionId, Time, WireAddress};
-use crate::wire::bundle::{BUNDLES, Welcome};
+use crate::wire::bundle::{BUNDLES, Welcome, offered};
 use crate::wire::handshake::{Hello, Preamble, Reject};
 use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Dropped, Sealed, Transmit, kind};
@@ -50,7 +50,7 @@ impl Handshake {
             previous: self.previous.as_ref().map_or(0, |session| session.name.0).into(),
             parameters: config.parameters_for(peer),
             server: peer.into(),
-            features: BUNDLES,
+            features: offered(config.features),
             ports: config.ports.map(Into::into),
             terms: RawTerms::new(Terms { packet_bytes: 0, is_marked: true }, false),
             caller: expand::<8>(&directory.identity, &[WireAddress::from(peer).as_bytes()]).into(),
@@ -85,7 +85,7 @@ impl Handshake {
             return Err(Dropped::Unauthentic);
         }
         let name = SessionId(welcome.session.get());
-        if welcome.features != BUNDLES || name.0 == 0 {
+        if welcome.features.common(BUNDLES) != BUNDLES || name.0 == 0 {
             return Err(Dropped::Malformed);
         }
         welcome.parameters.validate()?;
@@ -94,7 +94,10 @@ impl Handshake {
                 name,
                 incarnation: crate::express::Incarnation(welcome.incarnation),
                 key: keys.first().id,
-                secret: keys.first().secret(peer.into(), &self.nonce, &welcome.incarnation, name.0),
+                secret: keys
+                    .first()
+                    .secret(peer.into(), &self.nonce, &welcome.incarnation, name.0)
+                    .with(welcome.features.data_width()),
                 theirs: welcome.parameters,
                 token: welcome.sighting.token,
                 clock: ServerClock::new(now, welcome.clock.into()),

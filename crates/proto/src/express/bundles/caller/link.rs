@@ -55,6 +55,7 @@ impl Link {
         let (name, secret) = channel_of(session.name, &session.secret, config.partition);
         let mut tokens = Tokens::new(now, directory.own_addresses.clone());
         tokens.by_path[Path::FIRST.index()] = session.token;
+        tokens.keeps_ports = true;
         let (addressing, ours) = (Addressing::Caller(tokens), config.parameters_for(peer));
         let channel =
             Channel::new(addressing, name, (None, peer), (session.key, secret), ours, session.theirs);
@@ -99,6 +100,13 @@ impl Link {
     #[inline]
     pub fn find(&self, first: Seq) -> Option<BundleKey> {
         Some(self.open[self.position(first)?].1)
+    }
+
+    /// The bundle that would have the call with this number, and the call's index there.
+    pub fn find_call(&self, seq: Seq) -> Option<(BundleKey, usize)> {
+        let (first, bundle) =
+            self.open[self.open.partition_point(|&(first, _)| first <= seq).checked_sub(1)?];
+        Some((bundle, (seq.0 - first.0) as usize))
     }
 
     /// Every call below this has ended.

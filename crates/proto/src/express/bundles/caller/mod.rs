@@ -14,6 +14,7 @@ mod flight;
 mod handshake;
 mod inquiries;
 mod link;
+mod long;
 mod peers;
 mod server_clock;
 
@@ -34,6 +35,7 @@ pub use self::inquiries::Recipient;
 use self::link::Link;
 use self::peers::Peers;
 use super::outbox::Outbox;
+use super::outbox::orders::Orders;
 use crate::MAX_TIMEOUT;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -77,6 +79,7 @@ pub struct Caller<T> {
     /// Apart from the probes', which a silent peer would otherwise use up before the hello that finds its successor.
     hello_budget: Budget,
     outbox: Outbox,
+    orders: Orders,
     pool: Pool,
     counters: Counters,
     /// What this endpoint allows, which stands in for a peer's until that has welcomed it.
@@ -105,6 +108,7 @@ impl<T> Caller<T> {
             budget,
             hello_budget,
             outbox,
+            orders: Orders::default(),
             pool,
             counters,
             ours,
@@ -129,21 +133,24 @@ impl<T> Caller<T> {
 
     /// Puts a call in a bundle that is forming, or in a new one.
     #[inline]
-    fn join_bundle(&mut self, handle: CallHandle, Call { request, .. }: Call) {
+    fn join_bundle(&mut self, handle: CallHandle, Call { mut request, .. }: Call) {
         let (bytes, timeout) = (request.body.len(), request.timeout.min(MAX_TIMEOUT));
-        if bytes > self.ours.short_bytes.get().into() {
+        let head_bytes = self.ours.head_bytes(bytes);
+        if bytes > crate::MAX_MESSAGE_BYTES {
+            self.orders.discard(request.body);
             let failure = Failure::NotExecuted(Refusal::TooLarge);
             return self.calls.end(handle, Err(failure), Timing::default(), &mut self.counters);
         }
         let key = self.peers.find_or_add(request.peer);
         let peer = &mut self.peers.all[key];
         let class = Class {
-            priority: self.ours.priority(bytes),
+            priority: self.ours.priority(head_bytes),
             is_idempotent: request.idempotent && !request.one_way,
             deadline: request.issued + timeout,
             timeout,
         };
-        let mut latest = peer.unsent.iter().rev().take(FORMING_BUNDLES).copied();
+        let mut latest =
+            peer.unsent.iter().rev().take(if head_bytes < bytes { 0 } else { FORMING_BUNDLES }).copied();
         let joined = latest.find(|&it| self.bundles.get(it).is_some_and(|it| it.takes(&class, bytes)));
         let bundle = joined.unwrap_or_else(|| {
             let bundle = self.bundles.insert(Bundle::new(key, class));
@@ -152,16 +159,22 @@ impl<T> Caller<T> {
             self.ready.push(key);
             bundle
         });
-        self.bundles[bundle].add(handle, &class, &request);
+        self.bundles[bundle].add(handle, &class, &mut request, head_bytes < bytes);
         self.calls.open[handle].bundle = Some(bundle);
     }
 
     /// Asks that a call stop. It still ends, with whatever turns out to be true.
     pub fn cancel(&mut self, now: Time, call: CallHandle) {
         let Some(key) = self.calls.open.get(call).and_then(|call| call.bundle) else { return };
-        let bundle = &mut self.bundles[key];
-        let calls = bundle.calls_at(|it| it == call) - bundle.cancelled;
-        bundle.cancelled |= calls;
+        self.cancel_calls(now, key, self.bundles[key].calls_at(|it| it == call));
+    }
+
+    fn cancel_calls(&mut self, now: Time, key: BundleKey, calls: Mask) {
+        let calls = calls - self.bundles[key].cancelled;
+        self.bundles[key].cancelled |= calls;
+        self.free_if_ended(key, true);
+        let Some(bundle) = self.bundles.get(key) else { return };
+        let calls = calls & bundle.open;
         match bundle.stage {
             Stage::Forming(..) | Stage::Returned(_) => self.fail(key, calls, &CANCELLED),
             Stage::Sent(_) if !calls.is_empty() => {
@@ -173,7 +186,9 @@ impl<T> Caller<T> {
     }
 
     /// Drops a message.
-    pub fn discard(&mut self, _message: crate::Payload) {}
+    pub fn discard(&mut self, message: crate::Payload) {
+        self.orders.discard(message);
+    }
 
     /// The token of a call that has not ended.
     pub fn token(&self, call: CallHandle) -> Option<&T> {
@@ -286,7 +301,10 @@ impl<T> Caller<T> {
     }
 
     #[inline]
-    fn free_if_ended(&mut self, key: BundleKey, may_still_run: bool) {
+    fn free_if_ended(&mut self, key: BundleKey, mut may_still_run: bool) {
+        if self.bundles[key].long.is_some() {
+            may_still_run |= self.settle_long(key);
+        }
         if self.bundles[key].open.is_empty()
             && let Some(bundle) = self.bundles.remove(key)
         {

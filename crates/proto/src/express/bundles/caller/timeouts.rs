@@ -33,7 +33,11 @@ impl<T> Caller<T> {
                 return self.fail(key, open, &Failure::NotExecuted(refusal));
             }
             (Stage::Sent(_), _) if now >= bundle.last_deadline => {
+                self.explain_deadline(now, key);
                 return self.fail(key, open, &Failure::Unknown(Doubt::TimedOut));
+            }
+            (Stage::Sent(_), _) if now >= bundle.last_chance() => {
+                return self.withdraw(now, key, Refusal::Expired);
             }
             (Stage::Lost { .. }, _) if now >= bundle.last_deadline => return self.fail(key, open, &LOST),
             (&Stage::Lost { channel, check, .. }, Some(link)) => {
@@ -96,7 +100,9 @@ impl<T> Caller<T> {
         let bundle = &mut self.bundles[key];
         let at = match (&bundle.stage, &self.peers.all[bundle.peer].link) {
             (Stage::Forming(..) | Stage::Returned(_), _) => bundle.leave_by(),
-            (Stage::Sent(flight), Some(link)) => flight.probe_at(&self.rto, link, bundle.class.timeout),
+            (Stage::Sent(flight), Some(link)) => {
+                flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance())
+            }
             _ => now + self.rto.timeout().max(MAX_BACKOFF),
         };
         self.timers.advance(Timer::Bundle(key), &mut bundle.due, at.min(bundle.last_deadline));

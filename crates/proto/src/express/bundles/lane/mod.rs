@@ -52,7 +52,7 @@ pub struct Lane<T> {
     /// The latest time that it has been told.
     now: Time,
     /// The answers that have been given since the last pass.
-    answers: Vec<(RequestId, Reply<bytes::Bytes>)>,
+    answers: Vec<(RequestId, Reply)>,
     /// Kept for their memory.
     ended: Vec<Ended<Owner<T>>>,
     work: Work,
@@ -126,7 +126,17 @@ impl<T> Lane<T> {
         self.handle_arrival(now, now, from, to, packet);
     }
 
-    pub fn handle_handoff(&mut self, _now: Time, _handoff: ToExpress) {}
+    pub fn handle_handoff(&mut self, now: Time, handoff: ToExpress) {
+        self.now = now;
+        match handoff.destination() {
+            Destination::Caller(_) => self.caller.handle_report(now, handoff),
+            Destination::Server(_) => {
+                // A request that has been refused must not be accepted.
+                self.give_answers();
+                self.server.handle_report(now, handoff);
+            }
+        }
+    }
 
     pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
         self.settle(now, read, sink);
@@ -138,6 +148,8 @@ impl<T> Lane<T> {
         self.now = now;
         self.settle_calls(read, sink);
         self.settle_requests(read, sink);
+        // Before anything is sent, or a grant might reach the bulk lane ahead of the order that it is for.
+        self.caller.orders().chain(self.server.orders()).for_each(|order| sink.order(order));
     }
 
     fn seal(&mut self, sends: &mut Sends) -> bool {

@@ -3,11 +3,10 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{Lane, Reply};
-use crate::express::bundles::BundleId;
+use crate::express::bundles::{Announced, BundleId};
 use crate::express::{Answer, Event, Read, Request, RequestId, Sink};
 use crate::units::{Method, Time};
 
@@ -39,6 +38,9 @@ impl<T> Lane<T> {
         self.give_answers();
         self.server.settle(self.now, read, &mut self.work);
         let mut tell = |event| self.answers.extend(sink.event(event).map(|(id, answer)| (id, reply(answer))));
+        for Announced { id, peer, key, method, head, bytes } in self.work.announced.drain(..) {
+            tell(Event::Announced { id: id.request(0), peer, key, method, head, bytes });
+        }
         for accepted in self.work.accepted.drain(..) {
             for request in accepted.requests() {
                 tell(Event::Request(Request {
@@ -67,16 +69,16 @@ impl<T> Lane<T> {
         while let Some((id, answer)) = answers.next() {
             of_bundle.push((id.index.into(), answer));
             if answers.peek().is_none_or(|&(next, _)| BundleId::of(next) != BundleId::of(id)) {
-                self.server.answer(self.now, BundleId::of(id), Duration::ZERO, &of_bundle);
+                self.server.answer(self.now, BundleId::of(id), Duration::ZERO, &mut of_bundle);
                 of_bundle.clear();
             }
         }
     }
 }
 
-fn reply(answer: Answer) -> Reply<Bytes> {
+fn reply(answer: Answer) -> Reply {
     match answer {
-        Answer::Response(body) => Reply::Response(body.joined()),
+        Answer::Response(body) => Reply::Response(body),
         Answer::Error(status) => Reply::Error(status.to_bytes().into()),
         Answer::Verdict(verdict) => Reply::Verdict(verdict),
     }

@@ -25,7 +25,7 @@ use crate::express::watermarks::{Slot, Watermarks};
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::{Seq, SessionId, Time};
-use crate::wire::bundle::{BUNDLES, Welcome};
+use crate::wire::bundle::{BUNDLES, Welcome, offered};
 use crate::wire::challenge::Sighting;
 use crate::wire::handshake::{Hello, Preamble};
 use crate::wire::{Dropped, kind};
@@ -137,7 +137,7 @@ impl Acceptor {
         if hello.features.common(BUNDLES) != BUNDLES {
             return Err(Dropped::Stray);
         }
-        let mut table = self.table();
+        let (mut table, features) = (self.table(), hello.features.common(offered(self.config.features)));
         let names =
             [Some(SessionId(hello.previous.get())), table.by_nonce.get(&hello.preamble.nonce).copied()];
         let is_live = |name: &SessionId| {
@@ -151,6 +151,7 @@ impl Acceptor {
                 let name = table.next_name(hello);
                 let secret =
                     credential.secret(hello.server, &hello.preamble.nonce, &self.incarnation, name.0);
+                let secret = secret.with(features.data_width());
                 let slot = self
                     .sessions_file()
                     .and_then(|file| file.open(now, name.without_route(), !secret.check()));
@@ -172,7 +173,7 @@ impl Acceptor {
             clock: now.into(),
             parameters: self.config.parameters_for(from),
             tenure_ms: 0.into(),
-            features: BUNDLES,
+            features,
             sighting: Sighting {
                 address: from.into(),
                 token: self.tokens.token(name.without_route().0, from),

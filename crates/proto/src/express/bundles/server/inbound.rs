@@ -3,6 +3,8 @@
 //! What must stay true: a call's number is recorded before the call is accepted or refused (rule O2), and only a call whose
 //! number was unrecorded is accepted. Bundles come and go, and records stay.
 
+mod handoffs;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +12,9 @@ use std::time::Duration;
 use super::acceptor::Session;
 use super::room::Room;
 use super::served::{Asked, Served, Way};
-use super::work::{Accepted, BundleId, Work};
+use super::work::{Accepted, BundleId, Requests, Work};
 use crate::MAX_TIMEOUT;
+use crate::config::Config;
 use crate::express::Pool;
 use crate::express::bundles::MAX_BUNDLES;
 use crate::express::bundles::block::{Answer, has_requests};
@@ -47,6 +50,7 @@ pub struct Inbound {
 /// The time, and all outside a channel that its frames may change.
 pub struct Context<'a> {
     pub now: Time,
+    pub config: &'a Config,
     pub room: Room,
     pub outbox: &'a mut Outbox,
     pub pool: &'a mut Pool,
@@ -86,11 +90,17 @@ impl Inbound {
                 }
             }
             Says::Ack { end } => {
+                if !mask.is_empty()
+                    && let Ok(at) = self.find(first)
+                {
+                    let in_bulk = &mut self.bundles[at].in_bulk;
+                    in_bulk.stop((first, mask & in_bulk.sending), &self.channel, &mut cx.work.orders);
+                }
                 let [from, to] = [first, end].map(|seq| self.find(seq).unwrap_or_else(|at| at));
                 self.bundles_hold -= self
                     .bundles
                     .drain(from..to)
-                    .map(|served| free(&self.channel, &served, cx.work))
+                    .map(|mut served| free(&self.channel, &mut served, cx.work))
                     .sum::<usize>();
                 self.seen.record(first..end)?;
             }
@@ -105,14 +115,14 @@ impl Inbound {
         &mut self,
         (first, mask): (Seq, Mask),
         asked: Asked,
-        Try { floor, time_left, start_by, is_idempotent, .. }: Try,
+        this_try @ Try { floor, time_left, start_by, is_idempotent, .. }: Try,
         (piece, data): (Piece, &[u8]),
         cx: &mut Context<'_>,
     ) -> Result<(), Dropped> {
         if floor > self.seen.floor() {
             self.seen.raise_floor(floor);
-            while let Some(served) = self.bundles.pop_front_if(|served| served.first < floor) {
-                self.bundles_hold -= free(&self.channel, &served, cx.work);
+            while let Some(mut served) = self.bundles.pop_front_if(|served| served.first < floor) {
+                self.bundles_hold -= free(&self.channel, &mut served, cx.work);
             }
         }
         let (fresh, deadline) =
@@ -120,6 +130,7 @@ impl Inbound {
         // A late request has been held on its way, or its caller is wrong about our clock. The status has the time (rule D4).
         if fresh.is_empty() || cx.now >= start_by.min(deadline) {
             if piece.offset == 0 {
+                self.restate(first, this_try);
                 self.tell(first, mask, asked, cx);
             }
             return Ok(());
@@ -134,12 +145,28 @@ impl Inbound {
         }
         let Some(block) = self.bundles[at].arriving.add(piece, data, cx.pool)? else { return Ok(()) };
         if !has_requests(&block, mask) {
-            return Err(Dropped::Malformed);
+            return self.announce(at, (&block, mask), this_try, cx);
         }
         self.record(first, fresh)?;
         self.bundles[at].running |= fresh;
+        self.accept(
+            (first, fresh, Requests::Block(block)),
+            (start_by.min(deadline), deadline, is_idempotent),
+            cx,
+        );
+        Ok(())
+    }
+
+    /// Hands recorded `calls` to the application.
+    #[inline]
+    fn accept(
+        &mut self,
+        (first, calls, requests): (Seq, Mask, Requests),
+        (start_by, deadline, is_idempotent): (Time, Time, bool),
+        cx: &mut Context<'_>,
+    ) {
         if !is_idempotent {
-            self.watermark = self.watermark.max(Seq(first.0 + fresh.end() as u64));
+            self.watermark = self.watermark.max(Seq(first.0 + calls.end() as u64));
         }
         cx.work.accepted.push(Accepted {
             id: BundleId { channel: self.channel.id, first },
@@ -147,12 +174,11 @@ impl Inbound {
             caller: self.session.caller(),
             key: self.channel.key,
             read_at: cx.now,
-            start_by: start_by.min(deadline),
+            start_by,
             deadline,
-            calls: fresh,
-            block,
+            calls,
+            requests,
         });
-        Ok(())
     }
 
     /// A cancellation may overtake its request, so it records the numbers as the request would have (rule O4).
@@ -164,6 +190,9 @@ impl Inbound {
         }
         // Only the application knows whether a handler has started.
         if let Ok(at) = self.find(first) {
+            if !(self.bundles[at].in_bulk.arriving() & mask).is_empty() {
+                self.judge((at, 0), Verdict::Cancelled, cx);
+            }
             let served = &mut self.bundles[at];
             cx.work.stop(
                 BundleId { channel: self.channel.id, first },
@@ -182,19 +211,19 @@ impl Inbound {
         }
         self.record(self.bundles[at].first, calls)?;
         self.bundles[at].running |= calls;
-        self.answer_at(
-            at,
-            &Vec::from_iter(calls.indexes().map(|index| (index, Answer::<&[u8]>::Verdict(why)))),
-            cx,
-        );
+        self.answer_at(at, &Vec::from_iter(calls.indexes().map(|index| (index, Answer::Verdict(why)))), cx);
         Ok(())
     }
 
-    fn answer_at<B: AsRef<[u8]>>(&mut self, at: usize, answers: &[(usize, Answer<B>)], cx: &mut Context<'_>) {
+    fn answer_at(&mut self, at: usize, answers: &[(usize, Answer)], cx: &mut Context<'_>) {
         let (may_keep, served) = (cx.room.may_keep(self.holds()), &mut self.bundles[at]);
         self.bundles_hold -= served.holds;
         served.answer(answers, may_keep, &mut way(&self.channel, cx));
         self.bundles_hold += served.holds;
+        if !(served.in_bulk.arriving() - served.running).is_empty() {
+            served.in_bulk.stop((served.first, Mask::of(0)), &self.channel, &mut cx.work.orders);
+            self.end_push(at);
+        }
     }
 
     fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
@@ -207,15 +236,25 @@ impl Inbound {
         served.tell(mask, unrecorded, &mut way(&self.channel, cx));
     }
 
-    /// Ignores the answers of calls that have been answered or given up.
-    pub fn answer<B: AsRef<[u8]>>(
+    /// Ignores the answers of calls that have been answered or given up. Takes the long responses that it sends.
+    pub fn answer(
         &mut self,
         (first, queued): (Seq, Duration),
-        answers: &[(usize, Answer<B>)],
+        answers: &mut [(usize, Answer)],
         cx: &mut Context<'_>,
     ) {
         if let Ok(at) = self.find(first) {
             self.bundles[at].queued = queued;
+            for (index, answer) in &mut *answers {
+                if let Answer::Response(body) = answer
+                    && self.channel.theirs.head_bytes(body.len()) < body.len()
+                    && self.bundles[at].running.has(*index)
+                {
+                    self.respond_long((at, *index), std::mem::take(body), cx);
+                }
+            }
+            let longest = answers.iter().map(|(_, answer)| answer.body_bytes()).max();
+            self.channel.prepare_for(longest.unwrap_or(0) * answers.len(), cx.config);
             self.answer_at(at, answers, cx);
         }
     }
@@ -230,7 +269,7 @@ impl Inbound {
 
     /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Returns the next deadline.
     pub fn sweep(&mut self, now: Time, work: &mut Work) -> Option<Time> {
-        self.bundles.retain(|served| {
+        self.bundles.retain_mut(|served| {
             let has_expired = now >= served.deadline;
             if has_expired {
                 self.bundles_hold -= free(&self.channel, served, work);
@@ -245,8 +284,8 @@ impl Inbound {
     }
 
     /// For a channel whose session is forgotten.
-    pub fn close(self, work: &mut Work) {
-        self.bundles.iter().for_each(|served| _ = free(&self.channel, served, work));
+    pub fn close(mut self, work: &mut Work) {
+        self.bundles.iter_mut().for_each(|served| _ = free(&self.channel, served, work));
         if let Some((file, slot)) = self.slot {
             file.forget(slot);
         }
@@ -311,7 +350,9 @@ fn way<'a>(channel: &'a Channel, cx: &'a mut Context<'_>) -> Way<'a> {
 }
 
 /// Stops the calls of a bundle that is being freed, and returns what it held.
-fn free(channel: &Channel, served: &Served, work: &mut Work) -> usize {
-    work.stop(BundleId { channel: channel.id, first: served.first }, served.running - served.stopping);
+fn free(channel: &Channel, served: &mut Served, work: &mut Work) -> usize {
+    let unstopped = served.running - served.stopping - served.in_bulk.arriving();
+    work.stop(BundleId { channel: channel.id, first: served.first }, unstopped);
+    served.in_bulk.stop((served.first, Mask::ALL), channel, &mut work.orders);
     served.holds
 }

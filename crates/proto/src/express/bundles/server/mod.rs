@@ -4,6 +4,7 @@
 
 mod acceptor;
 mod inbound;
+mod long;
 mod room;
 mod served;
 mod work;
@@ -19,7 +20,8 @@ use zerocopy::IntoBytes;
 pub use self::acceptor::Acceptor;
 use self::inbound::{Context, Inbound};
 use self::room::Room;
-pub use self::work::{Accepted, BundleId, Work};
+use self::work::Requests;
+pub use self::work::{Accepted, Announced, BundleId, Work};
 pub use super::block::Answer;
 use super::outbox::{Channels, Outbox};
 use crate::MAX_TIMEOUT;
@@ -27,6 +29,7 @@ use crate::counters::Counters;
 use crate::express::channel::Channel;
 use crate::express::server::addresses::open_from_caller;
 use crate::express::{Pool, Read, Sends};
+use crate::handoff::{Report, ToBulk, ToExpress};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_PASS, Timers};
 use crate::units::{Priority, SessionId, Time};
@@ -165,7 +168,14 @@ impl Server {
             return reset(addresses, packet.header, bytes.len(), outbox);
         }
         let others_hold = *holds - inbound.holds();
-        let mut cx = Context { now, room: Room(may_hold.saturating_sub(others_hold)), outbox, pool, work };
+        let mut cx = Context {
+            now,
+            config: acceptor.config(),
+            room: Room(may_hold.saturating_sub(others_hold)),
+            outbox,
+            pool,
+            work,
+        };
         while let Some((frame, data)) = Frame::read(&mut body)? {
             match frame.says {
                 Says::Inherit { channel, check } => {
@@ -189,19 +199,44 @@ impl Server {
 
     /// Answers calls of a bundle whose handlers had to wait so long to start. Each answer comes with its call's index, and those that
     /// are given together in the order of their indexes share a block. A call that has been answered or given up is ignored.
-    pub fn answer<B: AsRef<[u8]>>(
-        &mut self,
-        now: Time,
-        bundle: BundleId,
-        queued: Duration,
-        answers: &[(usize, Answer<B>)],
-    ) {
-        if let Some(inbound) = self.channels.get_mut(&bundle.channel) {
+    /// Large responses are taken out of `answers`, so that whoever drops those frees nothing large.
+    pub fn answer(&mut self, now: Time, bundle: BundleId, queued: Duration, answers: &mut [(usize, Answer)]) {
+        self.with_inbound(now, bundle.channel, |inbound, cx| {
+            inbound.answer((bundle.first, queued), answers, cx)
+        });
+        for (_, answer) in answers {
+            if let Answer::Response(unwanted) = answer
+                && unwanted.len() > crate::MAX_BATCH_BYTES
+            {
+                self.work.orders.discard(std::mem::take(unwanted));
+            }
+        }
+    }
+
+    /// Takes a report from the bulk lane.
+    pub fn handle_report(&mut self, now: Time, ToExpress { id, report, .. }: ToExpress) {
+        self.counters.packets_relayed += u64::from(matches!(report, Report::Relay(_)));
+        let mut unused = Some(report);
+        self.with_inbound(now, id.session, |inbound, cx| {
+            unused = unused.take().and_then(|report| inbound.handle_report(id.seq, report, cx));
+        });
+        if let Some(Report::Received(request)) = unused {
+            self.work.orders.discard(request);
+        }
+    }
+
+    /// Takes out what the bulk lane is to do. It must get that in this sequence, and before the packets of the pass leave.
+    pub fn orders(&mut self) -> impl ExactSizeIterator<Item = ToBulk> {
+        self.work.orders.drain()
+    }
+
+    #[inline]
+    fn with_inbound(&mut self, now: Time, name: SessionId, act: impl FnOnce(&mut Inbound, &mut Context<'_>)) {
+        let Self { acceptor, channels, outbox, pool, work, .. } = self;
+        if let Some(inbound) = channels.get_mut(&name) {
             let others_hold = self.holds - inbound.holds();
             let room = Room(self.may_hold.saturating_sub(others_hold));
-            let mut cx =
-                Context { now, room, outbox: &mut self.outbox, pool: &mut self.pool, work: &mut self.work };
-            inbound.answer((bundle.first, queued), answers, &mut cx);
+            act(inbound, &mut Context { now, config: acceptor.config(), room, outbox, pool, work });
             self.holds = others_hold + inbound.holds();
         }
     }
@@ -223,8 +258,11 @@ impl Server {
                 inbound.store_watermark();
                 self.counters.requests_dispatched += accepted.calls.len() as u64;
                 work.accepted.push(accepted);
+            } else if let Requests::Long { body, .. } = accepted.requests {
+                self.work.orders.discard(body);
             }
         }
+        work.announced.append(&mut self.work.announced);
         work.stopped.append(&mut self.work.stopped);
     }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::long::InBulk;
 use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES};
 use crate::express::bundles::outbox::Outbox;
 use crate::express::channel::Channel;
 use crate::express::head::CHEAP_BYTES;
-use crate::failure::Verdict;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Echo, Frame, Mask, Says};
 use crate::wire::frame::{Gap, Stamp};
@@ -33,6 +33,7 @@ pub struct Served {
     pub running: Mask,
     /// Those of them that it has been asked to stop.
     pub stopping: Mask,
+    pub in_bulk: InBulk,
     /// How long its requests waited for their handlers.
     pub queued: Duration,
     /// The bytes of its requests, and of the answers that it keeps.
@@ -58,23 +59,15 @@ pub struct Way<'a> {
 
 impl Served {
     pub fn new(first: Seq, deadline: Time, asked: Asked) -> Self {
-        let (arriving, running, stopping, queued, holds, blocks) = Default::default();
-        Self { first, deadline, asked, arriving, running, stopping, queued, holds, blocks }
+        let (arriving, running, stopping, in_bulk, queued, holds, blocks) = Default::default();
+        Self { first, deadline, asked, arriving, running, stopping, in_bulk, queued, holds, blocks }
     }
 
     /// Saves and sends the `answers` of running calls, which are in the order of their indexes. Each priority has blocks of its own.
     /// Unless it `may_keep` them, they are sent only this once.
-    pub fn answer<B: AsRef<[u8]>>(
-        &mut self,
-        answers: &[(usize, Answer<B>)],
-        may_keep: bool,
-        way: &mut Way<'_>,
-    ) {
-        let (theirs, too_large) = (way.channel.theirs, Answer::Verdict(Verdict::ResponseTooLarge));
-        let fitting = answers.iter().map(|(index, answer)| {
-            (*index, if answer.body_bytes() > theirs.short_bytes.get().into() { &too_large } else { answer })
-        });
-        let is_verdict = |answer: &Answer<B>| matches!(answer, Answer::Verdict(_));
+    pub fn answer(&mut self, answers: &[(usize, Answer)], may_keep: bool, way: &mut Way<'_>) {
+        let (theirs, fitting) = (way.channel.theirs, answers.iter().map(|(index, answer)| (*index, answer)));
+        let is_verdict = |answer: &Answer| matches!(answer, Answer::Verdict(_));
 
         while let Some((_, next)) = fitting.clone().find(|&(index, _)| self.running.has(index)) {
             let (priority, mut calls) = (theirs.priority(next.body_bytes()), Mask::NONE);
@@ -96,20 +89,33 @@ impl Served {
                     unwritten -= Mask::of(index);
                 }
             }
-            self.running -= calls;
-
-            let mut block = Block { calls, priority, bytes: bytes.into(), sent_at: Time::NEVER };
-            block.send((self.first, self.echo(way.now)), Gap::ALL, way);
             // A block of verdicts is kept whatever the room, since only it can say that its calls did not run.
-
-            if may_keep || is_verdict(next) {
-                self.holds += length;
-            } else {
-                block.bytes = Bytes::new();
-            }
-            self.holds += size_of::<Block>();
-            self.blocks.push(block);
+            self.send_first((calls, priority, bytes.into()), may_keep || is_verdict(next), way);
         }
+    }
+
+    /// Sends the block that answers these running `calls`, and saves it if it `may_keep` it.
+    #[inline]
+    pub fn send_first(
+        &mut self,
+        (calls, priority, bytes): (Mask, Priority, Bytes),
+        may_keep: bool,
+        way: &mut Way<'_>,
+    ) {
+        self.running -= calls;
+        let mut block = Block { calls, priority, bytes, sent_at: Time::NEVER };
+        block.send((self.first, self.echo(way.now)), Gap::ALL, way);
+        if !may_keep {
+            block.bytes = Bytes::new();
+        }
+        self.holds += size_of::<Block>() + block.bytes.len();
+        self.blocks.push(block);
+    }
+
+    /// Says that the long response of this `call` is gone, since the bulk lane has given it up (rule A4).
+    pub fn withdraw(&mut self, call: Mask, way: &mut Way<'_>) {
+        self.blocks_of(call).for_each(|block| block.bytes = Bytes::new());
+        self.tell(call, Mask::NONE, way);
     }
 
     /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been

@@ -6,8 +6,9 @@ use bytes::Bytes;
 
 use crate::crypto::KeyId;
 use crate::express::bundles::block::{Request, requests};
+use crate::express::bundles::outbox::orders::Orders;
 use crate::express::{CallerId, RequestId};
-use crate::units::{Seq, SessionId, Time};
+use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::bundle::Mask;
 
 /// Names a bundle at its server.
@@ -47,18 +48,53 @@ pub struct Accepted {
     /// After this the caller has given up.
     pub deadline: Time,
     pub(super) calls: Mask,
-    pub(super) block: Bytes,
+    pub(super) requests: Requests,
+}
+
+#[derive(Debug)]
+pub(super) enum Requests {
+    Block(Bytes),
+    /// The bundle's only call.
+    Long {
+        method: Method,
+        one_way: bool,
+        body: Bytes,
+    },
+}
+
+/// A long request that has begun to arrive, as the call with index 0 of its bundle. To answer it now with a verdict saves moving
+/// it. Otherwise it is [`Accepted`] if it becomes whole.
+#[derive(Debug)]
+pub struct Announced {
+    /// What to answer it by.
+    pub id: BundleId,
+    /// The caller's address.
+    pub peer: SocketAddr,
+    /// The key of the caller's session.
+    pub key: KeyId,
+    /// The handler that it is for.
+    pub method: Method,
+    /// Its first bytes.
+    pub head: Bytes,
+    /// Its length.
+    pub bytes: usize,
 }
 
 impl Accepted {
     /// The calls to run, in the order of their indexes.
     pub fn requests(&self) -> impl Iterator<Item = Request> {
-        let wanted = requests(&self.block).flatten().enumerate().filter(|&(index, _)| self.calls.has(index));
-        wanted.map(|(index, (method, one_way, body))| Request {
+        let (owner, block, long) = match &self.requests {
+            Requests::Block(block) => (block, &block[..], None),
+            &Requests::Long { method, one_way, ref body } => {
+                (body, &[][..], Some((method, one_way, &body[..])))
+            }
+        };
+        let all = requests(block).flatten().chain(long).enumerate();
+        all.filter(|&(index, _)| self.calls.has(index)).map(|(index, (method, one_way, body))| Request {
             index,
             method,
             one_way,
-            body: self.block.slice_ref(body),
+            body: owner.slice_ref(body),
         })
     }
 }
@@ -66,10 +102,13 @@ impl Accepted {
 /// What a pass leaves for the application, to be done without the lock.
 #[derive(Debug, Default)]
 pub struct Work {
+    /// These long requests may be refused at once.
+    pub announced: Vec<Announced>,
     /// Run these.
     pub accepted: Vec<Accepted>,
     /// Nobody wants these calls any more. They may be among those that have just been accepted.
     pub stopped: Vec<(BundleId, Mask)>,
+    pub(super) orders: Orders,
 }
 
 impl Work {

@@ -124,7 +124,7 @@ impl Arena {
     fn serve(&mut self, work: &mut Work) -> bool {
         let accepted = std::mem::take(work).accepted;
         for bundle in &accepted {
-            let answers = Vec::from_iter(bundle.requests().map(|request| {
+            let mut answers = Vec::from_iter(bundle.requests().map(|request| {
                 let response = if request.method == ECHO {
                     self.records[usize::from_be_bytes(request.body[..8].try_into().unwrap())].runs += 1;
                     request.body.to_vec()
@@ -132,9 +132,9 @@ impl Arena {
                     self.members_runs += 1;
                     vec![0; request.method.0.min(50_000) as usize]
                 };
-                (request.index, Answer::Response(response))
+                (request.index, Answer::Response(response.into()))
             }));
-            self.server.answer(self.now, bundle.id, Duration::ZERO, &answers);
+            self.server.answer(self.now, bundle.id, Duration::ZERO, &mut answers);
         }
         !accepted.is_empty()
     }

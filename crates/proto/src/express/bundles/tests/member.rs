@@ -218,7 +218,8 @@ impl Member {
             _ => {
                 let mut block = Vec::new();
                 for _ in 0..self.rng.usize(1..=mask.len() + 1) {
-                    let (response, error) = (Answer::Response(&[7; 5][..]), Answer::Error(&[0xff][..]));
+                    let (response, error) =
+                        (Answer::Response(vec![7; 5].into()), Answer::Error(vec![0xff].into()));
                     self.pick([response, error, Answer::Verdict(Verdict::Cancelled)]).put(&mut block);
                 }
                 Says::Answers(echo, self.piece(&block, &mut data))

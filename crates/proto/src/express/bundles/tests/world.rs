@@ -215,12 +215,12 @@ impl World {
             let is_stopped = |_: &_, &mut (_, bundle, index): &mut _| bundle == stopped && calls.has(index);
             for ((_, call), (_, bundle, index)) in Vec::from_iter(self.handlers.extract_if(.., is_stopped)) {
                 self.stopped.push(call);
-                let answer = Answer::<&[u8]>::Verdict(Verdict::Interrupted);
+                let answer = Answer::Verdict(Verdict::Interrupted);
                 self.servers[shard].answer(
                     Time(self.now.0 - self.server_born.0),
                     bundle,
                     Duration::ZERO,
-                    &[(index, answer)],
+                    &mut [(index, answer)],
                 );
             }
         }
@@ -231,10 +231,10 @@ impl World {
         while let Some(entry) = self.handlers.first_entry().filter(|entry| entry.key().0 <= self.now) {
             let ((_, call), (shard, bundle, index)) = entry.remove_entry();
             let response = pattern(!call, self.records[call].order.response_bytes);
-            due.entry((shard, bundle)).or_default().push((index, Answer::Response(response)));
+            due.entry((shard, bundle)).or_default().push((index, Answer::Response(response.into())));
         }
-        for ((shard, bundle), answers) in due {
-            self.servers[shard].answer(server_now, bundle, Duration::ZERO, &answers);
+        for ((shard, bundle), mut answers) in due {
+            self.servers[shard].answer(server_now, bundle, Duration::ZERO, &mut answers);
         }
     }
 

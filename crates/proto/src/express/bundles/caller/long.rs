@@ -1,0 +1,361 @@
+//! The long messages of a bundle at its caller, and the buffers that its calls have lent for their responses (rules M2, A3 and A4).
+//!
+//! A long request is the only call of its bundle, whose block is its head. Any call may get a long response, and stays open until
+//! the bulk lane has fetched that.
+//!
+//! What must stay true: once a call has ended or been cancelled, neither lane keeps its request or its buffer beyond the orders of
+//! that pass. [`Caller::settle_long`] sees to that, whatever ended the call.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::bundle::{Bundle, BundleKey, Stage};
+use super::link::Link;
+use super::{Caller, LOST};
+use crate::bulk_address;
+use crate::config::Config;
+use crate::express::NewCall;
+use crate::express::bundles::block::{Extent, long_request, put_request};
+use crate::express::bundles::outbox::orders::{Orders, layout};
+use crate::express::caller::rto::Rto;
+use crate::express::channel::Channel;
+use crate::failure::{Failure, Fault, Refusal};
+use crate::handoff::{Leg, MessageId, Order, PeersMessage, Report, ToBulk, ToExpress};
+use crate::memory::Buffer;
+use crate::payload::{Payload, WeakPayload};
+use crate::units::{Method, Priority, Seq, Time};
+use crate::wire::Dropped;
+use crate::wire::bundle::{Frame, Mask, Says};
+
+/// An unfinished request is withdrawn when one part in so many of its time is left. It can hardly succeed by then, and the
+/// server's verdict lets it end "not executed" rather than in doubt (rule D1).
+const LAST_CHANCE_PARTS: u32 = 128;
+
+const INTERRUPTED: Failure = Failure::Executed(Fault::Interrupted);
+
+/// What a bundle needs only if one of its calls has a long message or a buffer.
+#[derive(Default)]
+pub struct Long {
+    push: Option<Push>,
+    /// The buffers that are still here, by their calls' indexes.
+    into: SmallVec<[(usize, Box<dyn Buffer>); 1]>,
+    /// The calls that were cancelled, and so have had their buffers back.
+    withdrawn: Mask,
+    /// The calls whose responses the bulk lane is fetching, and its name for the response of the bundle's first call.
+    receiving: Option<(Mask, PeersMessage)>,
+    /// The calls whose long responses have come whole, which their server has yet to be told.
+    received: Mask,
+}
+
+struct Push {
+    method: Method,
+    one_way: bool,
+    request: Request,
+    /// Why this end has cancelled it, unless the application did.
+    why: Option<Refusal>,
+    /// The bulk lane has let go of the request without ever sending its last chunk.
+    is_cut_short: bool,
+}
+
+enum Request {
+    Unsent(Payload),
+    /// The bulk lane has it, by this name. A successor would need all of it again (rule S8).
+    Sending(WeakPayload, PeersMessage),
+    Gone,
+}
+
+impl Long {
+    /// The calls whose responses the bulk lane is fetching.
+    pub fn receiving(&self) -> Mask {
+        self.receiving.map_or(Mask::NONE, |(calls, _)| calls)
+    }
+
+    fn is_sending(&self) -> bool {
+        matches!(self.push, Some(Push { request: Request::Sending(..), .. }))
+    }
+
+    /// The result of a call that the lane ends with `result`. A short response goes into the call's buffer, if it has one.
+    #[cold]
+    pub fn conclude(&mut self, index: usize, result: Result<Bytes, Failure>) -> Result<Bytes, Failure> {
+        match result {
+            Ok(response) => Ok(match self.take_buffer(index, response.len())? {
+                Some(mut buffer) => {
+                    buffer.write(0, &response);
+                    buffer.finish(response.len())
+                }
+                None => response,
+            }),
+            Err(Failure::NotExecuted(Refusal::Cancelled)) => {
+                let why = self.push.as_mut().and_then(|push| push.why.take());
+                Err(Failure::NotExecuted(why.unwrap_or(Refusal::Cancelled)))
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Where a response of so many bytes is to go.
+    fn take_buffer(
+        &mut self,
+        index: usize,
+        response_bytes: usize,
+    ) -> Result<Option<Box<dyn Buffer>>, Failure> {
+        let at = self.into.iter().position(|&(other, _)| other == index);
+        match at.map(|at| self.into.swap_remove(at).1) {
+            _ if self.withdrawn.has(index) => Err(INTERRUPTED),
+            Some(buffer) if buffer.capacity() < response_bytes => {
+                Err(Failure::Executed(Fault::BufferTooSmall {
+                    response_bytes,
+                    buffer_bytes: buffer.capacity(),
+                }))
+            }
+            buffer => Ok(buffer),
+        }
+    }
+
+    /// If the bundle is a long request's, hands that to the bulk lane as the call `seq`, and returns the block to send.
+    #[cold]
+    pub fn depart(
+        &mut self,
+        (channel, config): (&Channel, &Config),
+        (seq, deadline, is_lone): (Seq, Time, bool),
+        orders: &mut Orders,
+    ) -> Option<Bytes> {
+        let Push { method, one_way, request, .. } = self.push.as_mut()?;
+        let Request::Unsent(mut message) = std::mem::replace(request, Request::Gone) else { return None };
+        if channel.theirs.head_bytes(message.len()) == message.len() {
+            let mut block = Default::default();
+            put_request(&mut block, Some(*method), *one_way, &message);
+            self.push = None;
+            return Some(block.freeze());
+        }
+        *request = Request::Sending(message.downgrade(), channel.message(seq, Leg::Request));
+        let (head, extent) =
+            orders.send((channel, config), (seq, Leg::Request), (deadline, is_lone), message);
+        Some(long_request(*method, *one_way, (&head, extent)))
+    }
+}
+
+impl Bundle {
+    /// Takes the request of the bundle's only call. No other call joins it.
+    #[cold]
+    pub fn hold_long_request(&mut self, call: &mut NewCall) {
+        let (method, one_way, request) =
+            (call.method, call.one_way, Request::Unsent(std::mem::take(&mut call.body)));
+        self.long.get_or_insert_default().push =
+            Some(Push { method, one_way, request, why: None, is_cut_short: false });
+        self.stage = Stage::Returned(Bytes::new());
+    }
+
+    /// Takes the buffer of the call that has joined last.
+    #[cold]
+    pub fn hold_buffer(&mut self, buffer: Box<dyn Buffer>) {
+        let index = self.calls() - 1;
+        self.long.get_or_insert_default().into.push((index, buffer));
+    }
+
+    /// When to withdraw its request, if that is still being sent.
+    #[inline]
+    pub fn last_chance(&self) -> Time {
+        match &self.long {
+            Some(long) if long.is_sending() => self.class.deadline - self.class.timeout / LAST_CHANCE_PARTS,
+            _ => Time::NEVER,
+        }
+    }
+}
+
+impl<T> Caller<T> {
+    /// Takes out what the bulk lane is to do. It must get that in this sequence, and before the packets of the pass leave.
+    pub fn orders(&mut self) -> impl ExactSizeIterator<Item = ToBulk> {
+        self.orders.drain()
+    }
+
+    /// Takes the head of the long response of one `call`.
+    #[cold]
+    pub(super) fn take_head(
+        &mut self,
+        key: BundleKey,
+        call: Mask,
+        (head, extent): (&[u8], Extent),
+    ) -> Result<(), Dropped> {
+        let bundle = &mut self.bundles[key];
+        let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link) else {
+            return Ok(());
+        };
+        let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
+        let (layout, long) = (layout(&link.channel, head, extent)?, bundle.long.get_or_insert_default());
+        match long.take_buffer(index, extent.length) {
+            Ok(_) if bundle.cancelled.has(index) => self.fail(key, call, &INTERRUPTED),
+            Ok(into) => {
+                long.receiving =
+                    Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));
+                let (seq, deadline) = (Seq(flight.first.0 + index as u64), bundle.class.deadline);
+                self.orders.receive(link.channel.describe(seq, Leg::Response, layout, deadline), head, into);
+                bundle.timing.answered_at = None;
+                self.free_if_ended(key, false);
+            }
+            Err(failure) => {
+                long.received |= call;
+                self.fail(key, call, &failure);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a report from the bulk lane.
+    pub fn handle_report(&mut self, now: Time, ToExpress { peer, id, report }: ToExpress) {
+        let link = self.peers.of_channel(id.session).ok().and_then(|key| self.peers.all[key].link.as_deref());
+        let found = link
+            .filter(|link| link.channel.peer == peer)
+            .and_then(|link| Some((link, link.find_call(id.seq)?)));
+        let Some((link, (key, index))) = found else { return self.drop_report(report) };
+        let bundle = &mut self.bundles[key];
+        let (Some(long), Stage::Sent(flight)) = (&mut bundle.long, &mut bundle.stage) else {
+            return self.drop_report(report);
+        };
+        let port = bulk_address(peer).port();
+        if let (Leg::Request, Some(push)) = (id.leg, &mut long.push) {
+            match report {
+                Report::CutShort => push.is_cut_short = !bundle.cancelled.is_empty(),
+                Report::Withdrawn { retry_after } => {
+                    push.request = Request::Gone;
+                    let is_blocked = !link.channel.has_chunks && is_blocked(link, now, flight.left_at);
+                    let why = if is_blocked {
+                        Refusal::Blocked { port }
+                    } else {
+                        Refusal::Overloaded { retry_after }
+                    };
+                    // The server may have had all of it. Only the server can say "not executed" (rule O4).
+                    return self.withdraw(now, key, why);
+                }
+                _ => {
+                    push.request = Request::Gone;
+                    flight.on_request_sent(now);
+                    self.free_if_ended(key, false);
+                    self.set_timer(now, key);
+                }
+            }
+            return;
+        }
+        let Some((receiving, _)) =
+            long.receiving.as_mut().filter(|(calls, _)| index < Mask::CALLS && calls.has(index))
+        else {
+            return self.drop_report(report);
+        };
+        *receiving -= Mask::of(index);
+        long.received |= Mask::of(index);
+        let result = match report {
+            Report::Received(response) => Ok(response),
+            Report::Blocked => Err(Fault::ResponseBlocked { port }),
+            Report::TooLarge => Err(Fault::ResponseTooLarge),
+            _ => Err(Fault::ResponseRefused),
+        };
+        bundle.end_call(index, result.map_err(Failure::Executed), &mut self.calls, &mut self.counters);
+        self.free_if_ended(key, false);
+    }
+
+    fn drop_report(&mut self, report: Report) {
+        if let Report::Received(response) = report {
+            self.orders.discard(response);
+        }
+    }
+
+    /// Cancels a long request, which ends as `why` says if it did not run.
+    pub(super) fn withdraw(&mut self, now: Time, key: BundleKey, why: Refusal) {
+        let bundle = &mut self.bundles[key];
+        if let Some(push) =
+            bundle.long.as_mut().and_then(|long| long.push.as_mut()).filter(|_| bundle.cancelled.is_empty())
+        {
+            push.why = Some(why);
+        }
+        self.cancel_calls(now, key, Mask::of(0));
+    }
+
+    /// Ends those calls of a bundle at its deadline of which the bulk lane knows more than that they have timed out (rule O5).
+    #[cold]
+    pub(super) fn explain_deadline(&mut self, now: Time, key: BundleKey) {
+        let bundle = &mut self.bundles[key];
+        let (Some(long), Stage::Sent(flight), Some(link)) =
+            (&bundle.long, &bundle.stage, &self.peers.all[bundle.peer].link)
+        else {
+            return;
+        };
+        // A poll's answer, the longest wait until the next poll, and that one's answer.
+        let round_trip = link.channel.least_round_trip();
+        let proof_lasts: Duration = 2 * round_trip + Rto::longest(round_trip);
+        let is_answering = link.heard_at > flight.left_at.max(now - proof_lasts);
+        let (calls, failure) = match &long.push {
+            // A server that still answers would have given the same reason a round trip later.
+            Some(push) if push.is_cut_short => (
+                bundle.open,
+                Failure::NotExecuted(if is_answering { Refusal::Cancelled } else { Refusal::Unreachable }),
+            ),
+            _ if is_answering && is_blocked(link, now, flight.left_at) => {
+                let port = bulk_address(link.channel.peer).port();
+                (long.receiving(), Failure::Executed(Fault::ResponseBlocked { port }))
+            }
+            _ => return,
+        };
+        bundle.fail(calls, &failure, &mut self.calls, &mut self.counters);
+    }
+
+    /// Brings the bulk lane into line with a bundle whose calls have ended, been cancelled or been taken back from a lost channel.
+    /// Returns whether its server may hold a long response that is no longer wanted.
+    #[cold]
+    pub(super) fn settle_long(&mut self, key: BundleKey) -> bool {
+        let bundle = &mut self.bundles[key];
+        let Some(mut long) = bundle.long.take() else { return false };
+        let has_returned = matches!(bundle.stage, Stage::Returned(_));
+        // A call whose response has begun has run.
+        bundle.fail(long.receiving() & bundle.cancelled, &INTERRUPTED, &mut self.calls, &mut self.counters);
+        if has_returned {
+            bundle.fail(long.receiving(), &LOST, &mut self.calls, &mut self.counters);
+        }
+        let is_wanted = (bundle.open - bundle.cancelled).has(0) && !long.receiving().has(0);
+        if let Some(Push { request, .. }) = &mut long.push {
+            *request = match std::mem::replace(request, Request::Gone) {
+                Request::Unsent(message) if !is_wanted => {
+                    self.orders.discard(message);
+                    Request::Gone
+                }
+                Request::Sending(message, name) if !is_wanted || has_returned => {
+                    let message = is_wanted.then(|| message.upgrade()).flatten();
+                    self.orders.push(Order::StopSending(name));
+                    message.map_or(Request::Gone, Request::Unsent)
+                }
+                request => request,
+            };
+            if has_returned && matches!(request, Request::Gone) {
+                let failure = Failure::NotExecuted(Refusal::Unreachable);
+                bundle.fail(bundle.open, &failure, &mut self.calls, &mut self.counters);
+            }
+        }
+        let wanted = bundle.open - bundle.cancelled;
+        long.withdrawn |= long.into.iter().map(|&(index, _)| index).collect::<Mask>() - wanted;
+        long.into.retain(|(index, _)| wanted.has(*index));
+        let mut done = std::mem::take(&mut long.received);
+        if let Some((receiving, (peer, first))) = &mut long.receiving {
+            for index in (*receiving - wanted).indexes() {
+                let id = MessageId { seq: Seq(first.seq.0 + index as u64), ..*first };
+                self.orders.push(Order::StopReceiving((*peer, id)));
+            }
+            done |= *receiving - wanted;
+            *receiving = *receiving & wanted;
+        }
+        if let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &self.peers.all[bundle.peer].link) {
+            flight.set_in_bulk(long.is_sending(), long.receiving(), bundle.open);
+            if !done.is_empty() && !bundle.open.is_empty() {
+                let ack = Frame { first: flight.first, mask: done, says: Says::Ack { end: flight.first } };
+                self.outbox.say(link.channel.id, Priority::TOP, ack);
+            }
+        }
+        bundle.long = Some(long);
+        !done.is_empty()
+    }
+}
+
+/// Whether the channel's bulk lane has heard nothing at all of its server, since a call `left_at` then.
+fn is_blocked(link: &Link, now: Time, left_at: Time) -> bool {
+    link.channel.flows.get().is_some_and(|flows| flows.is_blocked(now, left_at))
+}

@@ -1,0 +1,47 @@
+//! The long messages of one bundle at its server: a request that the bulk lane is fetching, and the responses that it is sending.
+//!
+//! What must stay true: whatever the bulk lane has been asked to do is finished or called off when the bundle is freed.
+
+use crate::express::bundles::outbox::orders::Orders;
+use crate::express::channel::Channel;
+use crate::handoff::{Leg, Order};
+use crate::units::{Method, Seq, Time};
+use crate::wire::bundle::Mask;
+
+/// Roughly what the bulk lane keeps for a message that is waiting its turn.
+pub const IN_BULK_BYTES: usize = 4_096;
+
+/// A long request that has been announced, and is not yet whole. It is the first call of its bundle.
+pub struct Push {
+    pub method: Method,
+    pub one_way: bool,
+    pub is_idempotent: bool,
+    /// The latest that its caller has stated (rule D2).
+    pub start_by: Time,
+}
+
+#[derive(Default)]
+pub struct InBulk {
+    pub push: Option<Box<Push>>,
+    /// The calls whose responses are being sent.
+    pub sending: Mask,
+}
+
+impl InBulk {
+    /// The call whose request is arriving, if any.
+    pub fn arriving(&self) -> Mask {
+        if self.push.is_some() { Mask::of(0) } else { Mask::NONE }
+    }
+
+    /// Calls off the messages of these `calls`, of the bundle that begins with `first`.
+    #[inline]
+    pub fn stop(&mut self, (first, calls): (Seq, Mask), channel: &Channel, orders: &mut Orders) {
+        if self.push.take_if(|_| calls.has(0)).is_some() {
+            orders.push(Order::StopReceiving(channel.message(first, Leg::Request)));
+        }
+        for index in (self.sending & calls).indexes() {
+            orders.push(Order::StopSending(channel.message(Seq(first.0 + index as u64), Leg::Response)));
+        }
+        self.sending -= calls;
+    }
+}
