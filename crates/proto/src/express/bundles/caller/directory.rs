@@ -63,6 +63,10 @@ impl Trust {
         }
     }
 
+    pub fn proven_at(&self) -> Time {
+        Time(self.0.load(Relaxed)) - TRUSTED_FOR
+    }
+
     pub fn withdraw(&self) {
         self.0.store(0, Relaxed);
     }

@@ -58,8 +58,8 @@ struct Pair<T> {
     /// When its timer fires.
     due: Time,
     legs: [Leg; 2],
-    /// The second leg, until it starts or the application cancels the pair.
-    unstarted: Option<Box<Call>>,
+    /// The second leg, for as long as it may have to be started.
+    second: Option<Box<Call>>,
     /// The failure of the leg that has ended, while the other goes on.
     failure: Option<(Failure, Timing)>,
     /// A service can send it to other members, so it does not wait for two silent ones (rule F2).
@@ -74,10 +74,10 @@ struct Pair<T> {
 struct Leg {
     /// While the core has it.
     call: Option<CallHandle>,
-    /// The server that may run it, and when it left for that.
+    /// The server that may run it, and the latest time at which that is known to have had its host.
     left_for: Option<(Incarnation, Time)>,
-    /// It has been kept from a server that may run the other leg.
-    is_withheld: bool,
+    /// It has been kept from a server that may run the other leg, until that leg's server is known to have lived then.
+    withheld_until: Option<Time>,
 }
 
 impl<T> Default for Hedges<T> {
@@ -109,7 +109,7 @@ impl<T> Hedges<T> {
             late_at: now + self.policy.delay().min(second.request.timeout / 2),
             due: Time::NEVER,
             legs: Default::default(),
-            unstarted: Some(Box::new(second)),
+            second: Some(Box::new(second)),
             failure: None,
             is_movable,
             is_hopeless: false,
@@ -142,13 +142,17 @@ impl<T> Hedges<T> {
 
     /// Whether a leg may leave for `server`, which it must not if that one's host may run the other leg (rule F4).
     ///
-    /// A server may have both of a pair's addresses. One that began after the other leg left may be the successor of that leg's.
+    /// A server may have both of a pair's addresses. One that began after the other leg left may be the successor of that leg's,
+    /// until that has answered since.
     pub fn lets_leave(&mut self, now: Time, (key, leg): (PairKey, usize), server: Recipient) -> bool {
         let Some(Pair { legs, .. }) = self.pairs.get_mut(key) else { return false };
-        let may_run_both = |(other, left_at)| other == server.incarnation || server.began_by > left_at;
-        legs[leg].is_withheld = legs[1 - leg].left_for.is_some_and(may_run_both);
-        legs[leg].left_for = (!legs[leg].is_withheld).then_some((server.incarnation, now));
-        !legs[leg].is_withheld
+        legs[leg].withheld_until = match legs[1 - leg].left_for {
+            Some((other, _)) if other == server.incarnation => Some(Time::NEVER),
+            Some((_, lived_at)) if server.began_by > lived_at => Some(server.began_by),
+            _ => None,
+        };
+        legs[leg].left_for = legs[leg].withheld_until.is_none().then_some((server.incarnation, now));
+        legs[leg].left_for.is_some()
     }
 
     /// Asks that a call stop, or both legs of a pair.
@@ -161,7 +165,7 @@ impl<T> Hedges<T> {
 
     /// No second leg starts after this, however the first ends.
     pub fn drop_unstarted(&mut self, core: &mut Caller<Owner<T>>) {
-        self.pairs.values_mut().for_each(|pair| pair.drop_unstarted(core));
+        self.pairs.values_mut().for_each(|pair| pair.drop_second(core));
     }
 
     /// Takes a leg's result, and returns what the application is to be told.
@@ -178,9 +182,16 @@ impl<T> Hedges<T> {
         };
         let timing = Timing { is_backup: leg == SECOND, ..timing };
         pair.legs[leg].call = None;
+        let may_leave_later = pair.legs[leg].withheld_until.is_some_and(|at| at != Time::NEVER);
+        if leg == SECOND && may_leave_later && pair.legs[FIRST].call.is_some() {
+            self.timers.advance(key, &mut pair.due, now + SILENCE_RECHECK);
+            return None;
+        } else if leg == SECOND {
+            pair.drop_second(core);
+        }
         let failure = match result {
             Ok(response) => return self.end(now, key, (Ok(response), timing), core),
-            Err(Failure::NotExecuted(_)) if pair.legs[leg].is_withheld => CANCELLED,
+            Err(Failure::NotExecuted(_)) if pair.legs[leg].withheld_until.is_some() => CANCELLED,
             Err(CANCELLED) if pair.is_hopeless => Failure::NotExecuted(Refusal::Unreachable),
             Err(failure) => failure,
         };
@@ -228,9 +239,17 @@ impl<T> Hedges<T> {
 
     /// Starts the second leg if the delay has passed, or the first leg's peer is away.
     fn consider_second(&mut self, now: Time, key: PairKey, core: &mut Caller<Owner<T>>) {
-        let Pair { legs, unstarted: Some(_), late_at, began, .. } = self.pairs[key] else { return };
-        let is_away = legs[FIRST].call.is_some_and(|call| core.seems_away(now, call));
+        let pair = &mut self.pairs[key];
+        let (Some(first), true) = (pair.legs[FIRST].call, pair.awaits_second()) else { return };
+        let (late_at, began, is_away) = (pair.late_at, pair.began, core.seems_away(now, first));
+        if let Some(((_, lived_at), proven_at)) =
+            pair.legs[FIRST].left_for.as_mut().zip(core.proven_at(first))
+        {
+            *lived_at = proven_at.max(*lived_at);
+        }
+        let lived_at = pair.legs[FIRST].left_for.map_or(Time::NEVER, |(_, lived_at)| lived_at);
         let at = match is_away || now >= late_at {
+            _ if pair.legs[SECOND].withheld_until.is_some_and(|at| at > lived_at) => now + SILENCE_RECHECK,
             true if self.start_second(now, key, is_away, core) => return,
             true => now + (now - began).clamp(MIN_RECHECK, MAX_BACKOFF),
             false => late_at.min(now + SILENCE_RECHECK),
@@ -241,12 +260,18 @@ impl<T> Hedges<T> {
     /// Starts the second leg, if it `is_free` or the budget allows. Returns whether it did.
     fn start_second(&mut self, now: Time, key: PairKey, is_free: bool, core: &mut Caller<Owner<T>>) -> bool {
         let pair = &mut self.pairs[key];
-        let may_start = |call: &mut Box<Call>| now < call.leave_by() && (is_free || self.policy.try_spend());
-        let Some(call) = pair.unstarted.take_if(may_start) else { return false };
-        pair.is_sample = !is_free;
-        self.sent += 1;
+        let is_again = pair.legs[SECOND].withheld_until.take().is_some();
+        let may_start =
+            |call: &&Call| now < call.leave_by() && (is_free || is_again || self.policy.try_spend());
+        let Some(call) = pair.second.as_deref().filter(may_start) else { return false };
+        let call = Call {
+            request: NewCall { body: call.request.body.clone(), into: None, ..call.request },
+            ..*call
+        };
+        pair.is_sample &= !is_free && !is_again;
+        self.sent += u64::from(!is_again);
         let doubts_since = call.request.doubts_backup.then_some(call.request.issued);
-        core.step(now, [(*call, Owner::Leg(key, SECOND))], |_, call| pair.legs[SECOND].call = Some(call));
+        core.step(now, [(call, Owner::Leg(key, SECOND))], |_, call| pair.legs[SECOND].call = Some(call));
         if let Some((call, since)) = pair.legs[SECOND].call.zip(doubts_since) {
             core.doubt(call, since);
         }
@@ -258,10 +283,7 @@ impl<T> Hedges<T> {
         let pair = &mut self.pairs[key];
         let is_in_doubt = pair.failure.as_ref().is_some_and(|(it, _)| it.outcome() == Outcome::Unknown);
         let open = || pair.legs.iter().filter(|leg| leg.call.is_some());
-        if !pair.is_movable
-            || pair.unstarted.is_some()
-            || is_in_doubt
-            || open().any(|leg| leg.left_for.is_some())
+        if !pair.is_movable || pair.awaits_second() || is_in_doubt || open().any(|leg| leg.left_for.is_some())
         {
             return;
         }
@@ -284,12 +306,16 @@ impl<T> Hedges<T> {
 
 impl<T> Pair<T> {
     fn stop(&mut self, now: Time, core: &mut Caller<Owner<T>>) {
-        self.drop_unstarted(core);
+        self.drop_second(core);
         self.legs.iter().filter_map(|leg| leg.call).for_each(|call| core.cancel(now, call));
     }
 
-    fn drop_unstarted(&mut self, core: &mut Caller<Owner<T>>) {
-        self.unstarted.take().into_iter().for_each(|call| core.discard(call.request.body));
+    fn awaits_second(&self) -> bool {
+        self.second.is_some() && self.legs[SECOND].call.is_none()
+    }
+
+    fn drop_second(&mut self, core: &mut Caller<Owner<T>>) {
+        self.second.take().into_iter().for_each(|call| core.discard(call.request.body));
     }
 }
 
