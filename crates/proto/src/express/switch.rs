@@ -68,6 +68,13 @@ impl<T> Express<T> {
         }
     }
 
+    /// Says that the driver has refused steps for lack of [room](Self::room_for_calls) since its last pass.
+    pub fn on_refused_steps(&mut self, now: Time) {
+        if let Kind::Bundles(lane) = &mut self.0 {
+            lane.on_refused_steps(now);
+        }
+    }
+
     methods! {
         [only] fn share_reserve(&mut self, reserve: &Reserve);
         [only] fn share_identity(&mut self, secret: &Key);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::admission::Heard;
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
 use crate::express::bundles::block::{Answer, parse_long_response, take_answer};
@@ -29,7 +30,9 @@ impl<T> Caller<T> {
         let mut body = link.channel.open(&packet, scratch)?;
         link.channel.on_servers_packet(now, Path::FIRST);
         link.heard_at = now;
-        self.counters.packets_lost += u64::from(link.channel.take_losses().lost);
+        let losses = link.channel.take_losses();
+        self.counters.packets_lost += u64::from(losses.lost);
+        self.peers.all[peer].path.count(losses);
         while let Some((frame, data)) = Frame::read(&mut body)? {
             self.handle_frame((now, arrived_at), peer, frame, data)?;
         }
@@ -70,6 +73,7 @@ impl<T> Caller<T> {
         // The time until a later try counts as the server's only if that has said that it was working.
         let since = if flight.is_working() { flight.left_at } else { asked_at };
         bundle.timing.served = (asked_at - since) + echo.held;
+        let heard = Heard { echo, waited: now - arrived_at, left_at: flight.left_at };
         match says {
             Says::Answers(..) if flight.hears_head_again(now, mask) => Ok(()),
             Says::Answers(_, piece) => {
@@ -86,6 +90,7 @@ impl<T> Caller<T> {
                 }
                 self.budget.earn(flight.earning(asked_at).unwrap_or(Earning::FirstTry));
                 self.sample(now, asked_at, echo);
+                self.sample_gates(now, key, heard, true);
                 match parse_long_response(&block) {
                     Some(head) => self.take_head(key, mask, head),
                     None => self.take_answers(key, (mask, &block), address),
@@ -93,6 +98,7 @@ impl<T> Caller<T> {
             }
             Says::Status { lacks, working, answered, .. } => {
                 self.sample(now, asked_at, echo);
+                self.sample_gates(now, key, heard, false);
                 let gone = working & answered;
                 let earning = self.with_flight(now, key, |flight, sender| {
                     flight.on_status(asked_at, (lacks, answered - gone), sender)

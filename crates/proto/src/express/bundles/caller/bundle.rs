@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
+use super::admission::Share;
 use super::calls::Calls;
 use super::flight::Flight;
 use super::long::Long;
@@ -54,6 +55,7 @@ pub struct Bundle {
     /// What its calls have in common of that.
     pub timing: Timing,
     pub long: Option<Box<Long>>,
+    pub share: Share,
     places: SmallVec<[CallHandle; 4]>,
 }
 
@@ -87,6 +89,7 @@ impl Bundle {
             stage,
             timing,
             long,
+            share: Share::default(),
             places,
         }
     }

@@ -110,6 +110,8 @@ impl Flight {
         };
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
+        // A probe would only lengthen the queue that the server has told of.
+        let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
         let is_in_bulk = self.only_receives || self.request == Request::Sending;
         if is_in_bulk && self.progress == Progress::Working {
             due.max(self.poll_at(link, timeout))

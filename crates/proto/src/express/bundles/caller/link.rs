@@ -32,6 +32,8 @@ pub struct Link {
     pub heard_at: Time,
     /// How long the latest bundle that lost nothing took, with its handlers.
     pub response_time: Duration,
+    /// How long the server has lately said that calls wait there, if that has lasted.
+    pub stated_wait: Duration,
     /// A reset has hinted that the server lacks the session. Only a welcome clears that.
     pub is_doubted: bool,
     /// It has tried to move to a later session, and could not.
@@ -66,6 +68,7 @@ impl Link {
             session,
             heard_at: now,
             response_time,
+            stated_wait: Duration::ZERO,
             is_doubted,
             stays,
             next,

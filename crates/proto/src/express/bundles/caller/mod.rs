@@ -5,12 +5,14 @@
 //! What must stay true: after a pass, each bundle has a timer set for its deadline or sooner. A bundle leaves in a second channel
 //! only if it is idempotent, or a watermark has shown that it did not run in the first (rule O1).
 
+mod admission;
 mod arrivals;
 mod bundle;
 mod calls;
 mod departures;
 mod directory;
 mod flight;
+mod gate;
 mod handshake;
 mod inquiries;
 mod link;
@@ -26,6 +28,7 @@ use std::time::Duration;
 
 use slotmap::SlotMap;
 
+use self::admission::Admission;
 use self::bundle::{Bundle, BundleKey, Class, PeerKey, Stage};
 use self::calls::Calls;
 pub use self::calls::{Call, Ended};
@@ -67,6 +70,7 @@ enum Timer {
 /// One calling shard of an endpoint. `T` is whatever the application ties to a call.
 pub struct Caller<T> {
     calls: Calls<T>,
+    admission: Admission,
     bundles: SlotMap<BundleKey, Bundle>,
     peers: Peers,
     /// The peers whose unsent bundles this pass is to look at.
@@ -99,6 +103,7 @@ impl<T> Caller<T> {
         let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
         Self {
             calls,
+            admission: Admission::default(),
             bundles,
             peers,
             ready,
@@ -120,14 +125,22 @@ impl<T> Caller<T> {
     /// ends. Nothing leaves before the next pass.
     pub fn step(
         &mut self,
-        _now: Time,
+        now: Time,
         calls: impl IntoIterator<Item = (Call, T)>,
         mut started: impl FnMut(&T, CallHandle),
     ) {
+        let is_open = self.admission.is_open(now);
         for (call, token) in calls {
             let handle = self.calls.begin(token, call.request.inner);
             started(&self.calls.open[handle].token, handle);
-            self.join_bundle(handle, call);
+            if is_open || call.request.is_urgent() {
+                self.join_bundle(handle, call);
+            } else {
+                self.admission.forming.push((handle, call));
+            }
+        }
+        if !is_open {
+            self.admit(now);
         }
     }
 
@@ -160,12 +173,15 @@ impl<T> Caller<T> {
             bundle
         });
         self.bundles[bundle].add(handle, &class, &mut request, head_bytes < bytes);
+        self.admission.on_start(&mut self.bundles[bundle].share, &mut peer.gate);
         self.calls.open[handle].bundle = Some(bundle);
     }
 
     /// Asks that a call stop. It still ends, with whatever turns out to be true.
     pub fn cancel(&mut self, now: Time, call: CallHandle) {
-        let Some(key) = self.calls.open.get(call).and_then(|call| call.bundle) else { return };
+        let Some(key) = self.calls.open.get(call).and_then(|call| call.bundle) else {
+            return self.end_waiting(call, &CANCELLED);
+        };
         self.cancel_calls(now, key, self.bundles[key].calls_at(|it| it == call));
     }
 
@@ -240,6 +256,7 @@ impl<T> Caller<T> {
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
         }
+        self.review_gates(now);
         while let Some((peer, as_of)) = self.welcomed.pop() {
             self.send_unsent(now, (peer, as_of), may_leave);
         }
@@ -260,7 +277,7 @@ impl<T> Caller<T> {
 
     /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Time {
-        self.timers.next(due_of(&self.bundles, &self.peers))
+        self.timers.next(due_of(&self.bundles, &self.peers)).min(self.admission.poll_timeout())
     }
 
     /// Totals so far.
@@ -280,7 +297,10 @@ impl<T> Caller<T> {
 
     /// Whether nothing at all is remembered, as after half a minute of silence.
     pub fn is_empty(&self) -> bool {
-        self.calls.open.is_empty() && self.bundles.is_empty() && self.peers.all.is_empty()
+        self.calls.open.is_empty()
+            && self.bundles.is_empty()
+            && self.peers.all.is_empty()
+            && self.admission.is_empty()
     }
 
     fn with_flight<R>(
@@ -305,6 +325,9 @@ impl<T> Caller<T> {
         if self.bundles[key].long.is_some() {
             may_still_run |= self.settle_long(key);
         }
+        let Bundle { share, open, peer, .. } = &mut self.bundles[key];
+        let peer = &mut self.peers.all[*peer];
+        self.admission.on_end((share, open.len()), (peer.address, &mut peer.gate));
         if self.bundles[key].open.is_empty()
             && let Some(bundle) = self.bundles.remove(key)
         {

@@ -10,8 +10,10 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use zerocopy::FromBytes;
 
+use super::admission::PathState;
 use super::bundle::{BundleKey, PeerKey};
 use super::directory::{Directory, Session};
+use super::gate::Gate;
 use super::handshake::Handshake;
 use super::link::Link;
 use crate::config::Config;
@@ -36,6 +38,8 @@ pub struct Peer {
     pub bundles: usize,
     /// When its timer fires.
     pub due: Time,
+    pub gate: Gate,
+    pub path: PathState,
 }
 
 pub struct Peers {
@@ -70,8 +74,22 @@ impl Peers {
     pub fn find_or_add(&mut self, address: SocketAddr) -> PeerKey {
         *self.by_address.entry(address).or_insert_with(|| {
             let (link, handshake, unsent, lost, bundles) = Default::default();
-            self.all.insert(Peer { address, link, handshake, unsent, lost, bundles, due: Time::NEVER })
+            self.all.insert(Peer {
+                address,
+                link,
+                handshake,
+                unsent,
+                lost,
+                bundles,
+                due: Time::NEVER,
+                gate: Gate::default(),
+                path: PathState::default(),
+            })
         })
+    }
+
+    pub fn find(&self, address: SocketAddr) -> Option<PeerKey> {
+        self.by_address.get(&address).copied()
     }
 
     #[inline]

@@ -75,11 +75,18 @@ impl<T> Lane<T> {
         }
     }
 
-    pub fn room_for_calls(&self, _now: Time) -> Option<(usize, Time)> {
-        None
+    pub fn room_for_calls(&self, now: Time) -> Option<(usize, Time)> {
+        self.caller.room_for_calls(now)
     }
 
-    pub fn split_step(&mut self, _now: Time, _call: CallHandle) {}
+    pub fn on_refused_steps(&mut self, now: Time) {
+        self.caller.on_refused_steps(now);
+    }
+
+    pub fn split_step(&mut self, now: Time, call: CallHandle) {
+        self.now = now;
+        self.caller.split_step(now, call);
+    }
 
     pub fn connect_until(&mut self, now: Time, peer: SocketAddr, deadline: Time, token: T) -> CallHandle {
         let ping =
