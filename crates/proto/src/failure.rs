@@ -51,8 +51,16 @@ pub enum Refusal {
     Unresolved(String),
     #[error("the peer does not answer; check that it runs, and that UDP reaches its port and the next")]
     Unreachable,
-    #[error("the peer does not hold our key; give both ends the same LANEBREAK_KEY_FILE")]
+    #[error(
+        "the peer does not hold our key; give both ends the same LANEBREAK_KEY_FILE, or both certificates"
+    )]
     KeyMismatch,
+    #[error("no trust by certificates: {0}")]
+    Untrusted(String),
+    #[error(
+        "the peer answers, but TLS with it has not finished; check its load, and that TCP reaches its port"
+    )]
+    TlsUnfinished,
     #[error("the peer does not know itself by this address; call the one that it binds, or give it an alias")]
     UnknownAddress,
     #[error("the peer speaks wire version {theirs} and we speak {}; upgrade the older end", crate::VERSION)]
@@ -82,11 +90,22 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the peer takes no calls at all, so that another address may fare better.
     pub fn shows_peer_away(&self) -> bool {
-        use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
-        matches!(
-            self,
-            Unreachable | Unresolved(_) | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
-        )
+        use Refusal::{Draining, TlsUnfinished, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
+        self.denies_credentials()
+            || matches!(
+                self,
+                Unreachable
+                    | Unresolved(_)
+                    | Draining
+                    | TlsUnfinished
+                    | UnknownAddress
+                    | VersionMismatch { .. }
+            )
+    }
+
+    /// Whether one end does not accept the other's key or certificate, so that waiting will not help.
+    pub fn denies_credentials(&self) -> bool {
+        matches!(self, Self::KeyMismatch | Self::Untrusted(_))
     }
 }
 

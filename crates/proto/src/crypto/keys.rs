@@ -1,21 +1,15 @@
 //! Keys: what makes a host a member, and names its role.
 
-use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
-use aws_lc_rs::{constant_time, hmac};
 use derive_more::{From, Into};
 use hex::FromHex;
-use lanebreak_cipher::Width;
 use rustc_hash::FxHashMap;
-use zerocopy::IntoBytes;
-use zerocopy::network_endian::U32;
 
-use super::cipher::{self, Secret, Trailer};
-use super::expand;
-use crate::units::WireAddress;
+use super::{Credential, KeyId, PairKeys, SharedKeys, expand};
+use crate::failure::Refusal;
 
 /// A line with so many of a key's digits in a row is that key's, with a slip in it. One slip leaves at least 31.
 const KNOWN_BY_DIGITS: usize = 24;
@@ -23,7 +17,7 @@ const KNOWN_BY_DIGITS: usize = 24;
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, derive_more::Debug, PartialEq, Eq, From, Into)]
 #[debug("Key(..)")]
-pub struct Key([u8; 32]);
+pub struct Key(pub(super) [u8; 32]);
 
 impl Key {
     /// A new key from the operating system's randomness.
@@ -68,17 +62,6 @@ impl FromStr for Key {
     }
 }
 
-/// A key's fingerprint, which names it in a hello without revealing it. Zero stands for no key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, From)]
-#[from(U32)]
-pub struct KeyId(pub(crate) u32);
-
-impl fmt::Display for KeyId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:08x}", self.0)
-    }
-}
-
 /// A role in which an endpoint calls, by its place among those that [`Keys::for_roles`] was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RoleId(pub u32);
@@ -89,8 +72,23 @@ impl RoleId {
     /// No place is so high. The bits below the next are those of a key's fingerprint.
     const OF_A_KEY: u32 = 1 << 31;
 
-    fn of_key(KeyId(fingerprint): KeyId) -> Self {
-        Self(Self::OF_A_KEY | fingerprint >> 2)
+    /// From here, for as many as [`Self::MAX_DEMANDS`], roles stand for what a server's certificate must say.
+    const OF_A_DEMAND: u32 = 1 << 30;
+    /// One above the highest number of a demand.
+    pub const MAX_DEMANDS: u32 = 1 << 29;
+
+    fn of_key(id: KeyId) -> Self {
+        Self(Self::OF_A_KEY | id.0 >> 2)
+    }
+
+    /// A role that calls only with [pair keys](PairKeys), whose owner knows what `number` asks of a server.
+    pub fn of_demand(number: u32) -> Option<Self> {
+        (number < Self::MAX_DEMANDS).then_some(Self(Self::OF_A_DEMAND | number))
+    }
+
+    /// The reverse.
+    pub fn as_demand(self) -> Option<u32> {
+        self.0.checked_sub(Self::OF_A_DEMAND).filter(|&number| number < Self::MAX_DEMANDS)
     }
 }
 
@@ -104,6 +102,7 @@ pub struct Keys {
     by_role: Arc<[Option<Arc<Credential>>]>,
     /// The role for each peer's calls, unless a call has its own.
     roles_by_peer: Arc<FxHashMap<SocketAddr, RoleId>>,
+    pairs: Option<(Arc<dyn PairKeys>, SharedKeys)>,
     /// Rises with each change, so that a partition which gets two versions out of order keeps the newer.
     pub(crate) serial: u64,
 }
@@ -111,7 +110,7 @@ pub struct Keys {
 impl Keys {
     /// No keys: packets carry a checksum, and anyone can read them or call.
     pub fn none() -> Self {
-        Self::only(Credential { id: KeyId(0), key: Key([0; 32]), role: None, position: 0, signer: None })
+        Self::only(Credential::none())
     }
 
     /// Keys with their roles. A role may have several, as during a rotation.
@@ -142,7 +141,29 @@ impl Keys {
     /// `None` if the key is not held, and `Some(None)` if it has no role.
     #[doc(hidden)]
     pub fn role_of(&self, id: KeyId) -> Option<Option<&str>> {
-        Some(self.find(id)?.role.as_deref())
+        Some(self.by_id.get(&id)?.role.as_deref())
+    }
+
+    /// What the certificate names with which a caller has agreed this pair key, if that is still held.
+    #[doc(hidden)]
+    pub fn names_of(&self, id: KeyId) -> Option<Arc<[Box<str>]>> {
+        self.find(id).filter(|_| id.is_of_a_pair()).map(|it| it.names.clone())
+    }
+
+    /// The same keys, beside those that TLS agrees, if it does.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_pairs(self, pairs: Option<(Arc<dyn PairKeys>, SharedKeys)>) -> Self {
+        match pairs {
+            Some((_, SharedKeys::Refuse)) => Self { pairs, by_id: Arc::default(), ..Key::generate().into() },
+            _ => Self { pairs, ..self },
+        }
+    }
+
+    /// What [`Self::with_pairs`] was given.
+    #[doc(hidden)]
+    pub fn pairs(&self) -> Option<(Arc<dyn PairKeys>, SharedKeys)> {
+        self.pairs.clone()
     }
 
     /// The same keys, which can call in these `roles`, and call each of `peers` in its own.
@@ -199,7 +220,7 @@ impl Keys {
             .iter()
             .filter(|it| it.role == self.first.role)
             .min_by_key(|it| (it.id != self.first.id, it.position));
-        let nobodys = || Credential { position: NOT_IN_THE_FILE, ..Credential::new(None, Key::generate()) };
+        let nobodys = || Credential::new(None, Key::generate()).at(NOT_IN_THE_FILE);
         let first = first.map_or_else(|| nobodys().into(), |&it| it.clone());
         let by_id = Arc::new(left.into_iter().chain([&first]).map(|it| (it.id, it.clone())).collect());
         Some(Self { first, by_id, ..Self::none() })
@@ -212,6 +233,7 @@ impl Keys {
         keys.map(|it| expand(&it.key.0, &[b"lanebreak voucher", claim])).collect()
     }
 
+    #[cfg_attr(not(any(test, feature = "bundles")), allow(dead_code, reason = "for tests"))]
     pub(crate) fn first(&self) -> &Credential {
         &self.first
     }
@@ -232,31 +254,78 @@ impl Keys {
         role.0 >= RoleId::OF_A_KEY && self.former_first(role).is_none()
     }
 
-    fn former_first(&self, role: RoleId) -> Option<&Credential> {
+    fn former_first(&self, role: RoleId) -> Option<&Arc<Credential>> {
         let may_be_another = role != RoleId::FIRST_KEY && role != self.first_role();
         let former =
             may_be_another.then(|| self.by_id.values().find(|it| RoleId::of_key(it.id) == role))??;
         (former.role != self.first.role).then_some(former)
     }
 
-    /// A role's first key. One that has lost its last key calls with a key that nobody holds.
-    pub(crate) fn to_call(&self, role: Option<RoleId>) -> &Credential {
-        static NOBODYS: LazyLock<Credential> = LazyLock::new(|| Credential::new(None, Key::generate()));
-        let Some(RoleId(place)) = role else { return self.first() };
-        if place >= RoleId::OF_A_KEY {
-            return self.former_first(RoleId(place)).unwrap_or(self.first());
-        }
-        self.by_role.get(place as usize).and_then(Option::as_deref).unwrap_or_else(|| &NOBODYS)
+    /// The key for a hello to `peer`. If there is none, it is one that nobody holds, so that a live peer answers by a reject.
+    pub(crate) fn to_call(&self, role: Option<RoleId>, peer: SocketAddr) -> Arc<Credential> {
+        let found = match self.pairs_for(role) {
+            Some(pairs) => pairs.of_server(role, peer),
+            None => self.shared_to_call(role).cloned(),
+        };
+        static NOBODYS: LazyLock<Arc<Credential>> =
+            LazyLock::new(|| Credential::new(None, Key::generate()).into());
+        found.unwrap_or_else(|| NOBODYS.clone())
     }
 
-    pub(crate) fn find(&self, id: KeyId) -> Option<&Credential> {
-        self.by_id.get(&id).map(|credential| &**credential)
+    /// Whether new calls in `role` may still use a session that was opened with `credential`. It takes no lock.
+    #[inline]
+    pub(crate) fn is_current(&self, role: Option<RoleId>, credential: &Credential) -> bool {
+        match credential.id.is_of_a_pair() {
+            true => credential.try_use(),
+            false => self.shared_to_call(role).is_some_and(|it| it.id == credential.id),
+        }
+    }
+
+    /// Whether to believe a welcome under `credential`, which our hello had.
+    pub(crate) fn is_held(&self, credential: &Credential) -> bool {
+        credential.id.is_of_a_pair() || self.by_id.contains_key(&credential.id)
+    }
+
+    /// Learns that `peer` does not hold the `credential` of our hello. Returns what to tell the calls that wait.
+    pub(crate) fn on_reject(
+        &self,
+        role: Option<RoleId>,
+        peer: SocketAddr,
+        credential: &Credential,
+    ) -> Refusal {
+        self.pairs_for(role).map_or(Refusal::KeyMismatch, |pairs| pairs.on_reject(role, peer, credential.id))
+    }
+
+    /// The key of one of our callers: by the name in its hello, or by the whole name that its session has kept.
+    pub(crate) fn find(&self, id: KeyId) -> Option<Arc<Credential>> {
+        let of_pair =
+            || self.pairs.as_ref()?.0.of_caller(id.0).filter(|it| it.id == id || !id.is_of_a_pair());
+        self.by_id.get(&id).cloned().or_else(of_pair)
+    }
+
+    /// The pair keys, if `role` calls with them. It then never calls with a shared key.
+    fn pairs_for(&self, role: Option<RoleId>) -> Option<&dyn PairKeys> {
+        let is_default = role.is_none_or(|role| role.0 >= RoleId::OF_A_KEY);
+        let demands = role.is_some_and(|role| role.as_demand().is_some());
+        let (pairs, shared_keys) = self.pairs.as_ref()?;
+        (demands || is_default && *shared_keys != SharedKeys::Call).then_some(&**pairs)
+    }
+
+    /// A role's first key.
+    #[inline]
+    fn shared_to_call(&self, role: Option<RoleId>) -> Option<&Arc<Credential>> {
+        match role {
+            None => Some(&self.first),
+            Some(role) if role.0 >= RoleId::OF_A_KEY => Some(self.former_first(role).unwrap_or(&self.first)),
+            Some(RoleId(place)) => self.by_role.get(place as usize)?.as_ref(),
+        }
     }
 
     fn only(credential: Credential) -> Self {
         let first = Arc::new(credential);
         let by_id = Arc::new([(first.id, first.clone())].into_iter().collect());
-        Self { first, by_id, by_role: Arc::default(), roles_by_peer: Arc::default(), serial: 0 }
+        let (by_role, roles_by_peer) = Default::default();
+        Self { first, by_id, by_role, roles_by_peer, pairs: None, serial: 0 }
     }
 
     fn add(earlier: Option<Self>, role: Option<&str>, key: Key) -> Result<Self, ParseKeyError> {
@@ -270,7 +339,7 @@ impl Keys {
     fn insert(&mut self, credential: Credential) -> &Credential {
         let position = self.by_id.len();
         let by_id = Arc::make_mut(&mut self.by_id);
-        by_id.entry(credential.id).or_insert_with(|| Credential { position, ..credential }.into())
+        by_id.entry(credential.id).or_insert_with(|| credential.at(position).into())
     }
 }
 
@@ -352,54 +421,4 @@ fn finder_in<'a>(texts: impl Iterator<Item = &'a str>) -> impl Fn(&Key) -> Optio
 
 fn lines_without_comments(text: &str) -> impl Iterator<Item = &str> {
     text.lines().flat_map(|line| line.split('\r')).map(|line| line.split('#').next().unwrap_or_default())
-}
-
-/// One key, or the lack of one, ready for handshakes.
-#[derive(Clone, Debug)]
-pub(crate) struct Credential {
-    pub id: KeyId,
-    key: Key,
-    role: Option<Box<str>>,
-    /// Its place among the endpoint's keys.
-    position: usize,
-    signer: Option<hmac::Key>,
-}
-
-impl Credential {
-    fn new(role: Option<&str>, key: Key) -> Self {
-        let id = u32::from_be_bytes(expand(&key.0, &[b"lanebreak key id"]));
-        let signer = hmac::Key::new(hmac::HMAC_SHA256, &expand::<32>(&key.0, &[b"lanebreak handshake"]));
-        Self { id: KeyId(id.max(1)), key, role: role.map(Box::from), position: 0, signer: Some(signer) }
-    }
-
-    /// The trailer of a handshake packet.
-    pub fn sign(&self, packet: &[u8]) -> Trailer {
-        match &self.signer {
-            Some(signer) => *hmac::sign(signer, packet).as_ref().first_chunk().expect("SHA-256 has 32 bytes"),
-            None => cipher::checksum([0; 16], packet, &[]),
-        }
-    }
-
-    /// Whether the trailer of a handshake packet authenticates all before it, extensions included.
-    pub fn verify(&self, packet: &[u8]) -> bool {
-        packet.split_last_chunk().is_some_and(|(signed, trailer): (_, &Trailer)| {
-            constant_time::verify_slices_are_equal(&self.sign(signed), trailer).is_ok()
-        })
-    }
-
-    /// The secret of the session that these four values name (rule K2).
-    pub fn secret(
-        &self,
-        server: WireAddress,
-        nonce: &[u8; 16],
-        incarnation: &[u8; 8],
-        session: u64,
-    ) -> Secret {
-        let info = [b"lanebreak session", server.as_bytes(), nonce, incarnation, &session.to_be_bytes()];
-        Secret {
-            bytes: expand(&self.key.0, &info),
-            encrypt: self.signer.is_some(),
-            data_width: Width::Narrow,
-        }
-    }
 }

@@ -4,13 +4,15 @@
 //! the express lane, and one for each direction of every long message. No key sees a nonce twice.
 
 mod cipher;
+mod credential;
 mod keys;
 mod replay;
 mod tokens;
 mod unguessable;
 
 pub(crate) use cipher::{Cipher, Purpose, Secret, TRAILER_BYTES, Trailer};
-pub use keys::{Damage, Key, KeyId, Keys, ParseKeyError, RoleId};
+pub use credential::{Credential, KeyId, PairKeys, SharedKeys};
+pub use keys::{Damage, Key, Keys, ParseKeyError, RoleId};
 pub(crate) use replay::ReplayWindow;
 pub(crate) use tokens::TokenKey;
 pub(crate) use unguessable::Unguessable;
