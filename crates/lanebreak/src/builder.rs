@@ -248,6 +248,9 @@ impl Builder {
         config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
         (config.mtu, config.may_grow) = (self.mtu.unwrap_or(link.mtu), self.mtu.is_none());
         config.route_mtu = crate::link::route_mtu;
+        config.entropy = Some(|| {
+            *<[u8; 32]>::from(lanebreak_proto::Key::generate()).first_chunk().expect("a key is longer")
+        });
         config.validate()?;
         if !lanebreak_udp::can_sort() {
             self.settings.bulk_threads = 1;

@@ -81,7 +81,7 @@ impl<T> Express<T> {
         [only] fn inherit_watermarks(&mut self, watermarks: &Arc<Watermarks>);
         [only] fn adopt_suspect(&mut self, now: Time, peer: SocketAddr);
         [only] fn repeat_suspects(&mut self);
-        [only] fn on_pair_key(&mut self, now: Time, peer: SocketAddr);
+        fn on_pair_key(&mut self, now: Time, peer: SocketAddr);
         fn keep_watermarks(&mut self, watermarks: &Arc<Watermarks>);
         fn ask_before_sending(&mut self, may_leave: fn(&T) -> bool);
         fn hold_for_lookups(&mut self, looked_up_at: fn(&T, bool) -> Time);

@@ -20,7 +20,7 @@ mod server;
 mod tests;
 
 pub use self::block::Request;
-pub use self::caller::{Call, Caller, Directory, Ended, Recipient};
+pub use self::caller::{Call, Caller, Directory, Ended, Monitor, Recipient};
 pub use self::lane::Hub;
 pub(super) use self::lane::{Lane, hedges};
 pub use self::server::{Accepted, Acceptor, Announced, Answer, BundleId, Server, Work};

@@ -9,7 +9,6 @@
 //! What must stay true: a step starts whole or is refused whole, and each queue has a timer set for its first step.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -19,6 +18,7 @@ use smallvec::{SmallVec, smallvec};
 use super::Caller;
 use super::bundle::BundleKey;
 use super::calls::Call;
+use super::directory::Callee;
 use super::gate::{Gate, K, Sample, secs};
 use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
@@ -29,7 +29,7 @@ use crate::units::Time;
 use crate::wire::bundle::Echo;
 
 /// A peer's gate, or with `None` the shared one.
-type GateId = Option<SocketAddr>;
+type GateId = Option<Callee>;
 
 slotmap::new_key_type! {
     struct StepKey;
@@ -127,7 +127,7 @@ impl Admission {
 
     /// Counts the calls of a bundle that have ended, if so many are `left`.
     #[inline]
-    pub fn on_end(&mut self, (share, left): (&mut Share, usize), (peer, gate): (SocketAddr, &mut Gate)) {
+    pub fn on_end(&mut self, (share, left): (&mut Share, usize), (peer, gate): (Callee, &mut Gate)) {
         let ended = std::mem::replace(&mut share.calls, left as u32) - left as u32;
         gate.open -= ended;
         self.shared.open -= ended;
@@ -224,7 +224,7 @@ impl<T> Caller<T> {
     #[cold]
     pub(super) fn admit(&mut self, now: Time) {
         let mut calls = std::mem::take(&mut self.admission.forming);
-        match self.shut_gate(now, calls.iter().map(|(_, call)| call.request.peer), Time::NEVER) {
+        match self.shut_gate(now, calls.iter().map(|(_, call)| self.callee_of(call)), Time::NEVER) {
             _ if calls.is_empty() => {}
             None => self.start_step(now, calls.drain(..)),
             Some(id) if self.is_crowded(now, id) => {
@@ -313,7 +313,7 @@ impl<T> Caller<T> {
             return None;
         }
         let calls = self.admission.steps[key].calls.iter().filter_map(|call| self.admission.calls.get(call));
-        match self.shut_gate(now, calls.map(|(call, _)| call.request.peer), gives_up_at) {
+        match self.shut_gate(now, calls.map(|(call, _)| self.callee_of(call)), gives_up_at) {
             Some(other) => self.admission.enqueue(key, other),
             None => {
                 let calls = self.admission.take_step(key);
@@ -321,6 +321,10 @@ impl<T> Caller<T> {
             }
         }
         None
+    }
+
+    fn callee_of(&self, call: &Call) -> Callee {
+        self.peers.callee(call.request.peer, call.role)
     }
 
     fn gate(&self, id: GateId) -> Option<&Gate> {
@@ -338,12 +342,7 @@ impl<T> Caller<T> {
     }
 
     /// A gate on the way to these `peers` that is shut, or has a step waiting that gives up sooner than this one.
-    fn shut_gate(
-        &self,
-        now: Time,
-        peers: impl Iterator<Item = SocketAddr>,
-        gives_up_at: Time,
-    ) -> Option<GateId> {
+    fn shut_gate(&self, now: Time, peers: impl Iterator<Item = Callee>, gives_up_at: Time) -> Option<GateId> {
         [None].into_iter().chain(peers.map(Some)).find(|&id| {
             let first = self.admission.queues.get(&id).and_then(|queue| queue.steps.first());
             first.is_some_and(|&(other, _)| other < gives_up_at)
@@ -367,7 +366,7 @@ impl<T> Caller<T> {
     fn start_step(&mut self, now: Time, calls: impl IntoIterator<Item = (CallHandle, Call)>) {
         self.admission.shared.on_step(now);
         for (handle, call) in calls {
-            self.gate_mut(Some(call.request.peer)).into_iter().for_each(|gate| gate.on_step(now));
+            self.gate_mut(Some(self.callee_of(&call))).into_iter().for_each(|gate| gate.on_step(now));
             self.join_bundle(handle, call);
         }
     }
@@ -410,7 +409,8 @@ impl<T> Caller<T> {
             in_network: in_network - peer.path.least_round_trip,
             losses: std::mem::take(&mut peer.path.losses),
         };
-        peer.gate.on_sample(now, &theirs, || Admission::waited(queues, steps, now, Some(peer.address)));
+        let id = Some(peer.callee());
+        peer.gate.on_sample(now, &theirs, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
             link.stated_wait = peer.gate.stated_wait(now);
         }

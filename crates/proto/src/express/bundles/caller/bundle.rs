@@ -11,6 +11,7 @@ use super::admission::Share;
 use super::calls::Calls;
 use super::flight::Flight;
 use super::long::Long;
+use super::monitor::Patience;
 use crate::counters::Counters;
 use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
@@ -35,8 +36,17 @@ slotmap::new_key_type! {
 pub struct Class {
     pub priority: Priority,
     pub is_idempotent: bool,
+    pub errand: Errand,
     pub deadline: Time,
     pub timeout: Duration,
+}
+
+/// What decides whether a [`Call`](super::Call) leaves, once it can.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Errand {
+    pub patience: Patience,
+    pub looked_up_at: Time,
+    pub only_connects: bool,
 }
 
 pub struct Bundle {
@@ -56,7 +66,7 @@ pub struct Bundle {
     pub timing: Timing,
     pub long: Option<Box<Long>>,
     pub share: Share,
-    places: SmallVec<[CallHandle; 4]>,
+    pub places: SmallVec<[CallHandle; 4]>,
 }
 
 pub enum Stage {
@@ -101,6 +111,7 @@ impl Bundle {
         matches!(&self.stage, Stage::Forming(block, _) if block.len() + MAX_PREFIX_BYTES + bytes <= FULL_BYTES)
             && self.places.len() < Mask::CALLS
             && (self.class.priority, self.class.is_idempotent) == (class.priority, class.is_idempotent)
+            && self.class.errand == class.errand
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
     }
 

@@ -19,6 +19,8 @@ pub struct Call {
     pub role: Option<RoleId>,
     /// When its address was looked up, or [`Time::NEVER`] for one that was given as such (rule S10).
     pub looked_up_at: Time,
+    /// It is never sent, and ends with an empty response when it could have been.
+    pub only_connects: bool,
 }
 
 impl Call {
@@ -31,7 +33,7 @@ impl Call {
 
 impl From<NewCall> for Call {
     fn from(request: NewCall) -> Self {
-        Self { request, role: None, looked_up_at: Time::NEVER }
+        Self { request, role: None, looked_up_at: Time::NEVER, only_connects: false }
     }
 }
 

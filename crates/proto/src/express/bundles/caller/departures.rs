@@ -1,16 +1,11 @@
 //! When a bundle leaves: at once, after a welcome, or again after its server has restarted (rules S5, S6 and S8).
 
-use zerocopy::FromBytes;
-
 use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
 use super::flight::Flight;
 use super::link::Link;
-use super::peers::{Peer, Welcomed};
-use crate::express::caller::budget::Earning;
+use super::monitor::TICK;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, SessionId, Time};
-use crate::wire::Dropped;
-use crate::wire::handshake::{Reject, Reset};
 
 use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Recipient, Timer, sender};
 
@@ -24,22 +19,39 @@ impl<T> Caller<T> {
     ) {
         let Some(peer) = self.peers.all.get_mut(key).filter(|peer| !peer.unsent.is_empty()) else { return };
 
-        let mut unsent = std::mem::take(&mut peer.unsent);
-        if peer.link.as_ref().is_none_or(|link| !link.is_trusted(as_of) || link.is_superseded()) {
-            self.peers.adopt_session(now, key, &mut self.outbox);
+        let silence = self.peers.directory.monitor.on_call(now, peer.address);
+        if !self.peers.is_warm(key, as_of) {
+            self.peers.refresh(now, key, &mut self.outbox);
+        }
+        let mut unsent = std::mem::take(&mut self.peers.all[key].unsent);
+        if self.peers.all[key].is_retired {
+            return unsent.into_iter().for_each(|bundle| self.rejoin(bundle));
         }
         let link = self.peers.all[key].link.as_deref();
         let (is_known, is_trusted) =
             (link.is_some_and(|link| !link.is_doubted), link.is_some_and(|link| link.is_trusted(as_of)));
-        let (mut needs_welcome, mut needs_room) = (false, false);
+        let (is_known, opened_at) =
+            (is_known && silence.length < TICK, link.map_or(now, |link| link.session.opened_at));
+        let (mut needs_welcome, mut needs_room, mut has_new) = (false, false, false);
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
             let has_session = is_trusted || is_known && bundle.class.is_idempotent;
+            has_new |= bundle.due == Time::NEVER;
+            if (!has_session || !silence.length.is_zero())
+                && self.refuse_early(now, key, (has_session, silence))
+            {
+                return false;
+            }
+            let bundle = &self.bundles[key];
             let is_full = self.peers.all[bundle.peer].link.as_deref().is_some_and(Link::is_full);
             let is_ready = has_session && !is_full && now < bundle.leave_by();
             let waits = !is_ready || !self.outbox.has_room();
             needs_welcome |= !has_session;
             needs_room |= is_ready && waits;
+            if !waits && (bundle.class.errand.looked_up_at < opened_at || bundle.class.errand.only_connects) {
+                self.stop_short(key);
+                return false;
+            }
             if !waits {
                 let server =
                     self.peers.all[bundle.peer].link.as_ref().expect("it is known").session.recipient(now);
@@ -59,8 +71,10 @@ impl<T> Caller<T> {
         let peer = &mut self.peers.all[key];
         peer.unsent = unsent;
         self.timers.advance(Timer::Peer(key), &mut peer.due, now + FORGET_AFTER);
-        if needs_welcome && peer.handshake.is_none() {
-            self.send_hello(now, key);
+        if needs_welcome {
+            self.greet(now, key, has_new);
+        } else {
+            peer.defers_since = Time::NEVER;
         }
     }
 
@@ -80,51 +94,8 @@ impl<T> Caller<T> {
         self.free_if_ended(key, false);
     }
 
-    pub(super) fn send_hello(&mut self, now: Time, key: PeerKey) {
-        let retries = self.peers.send_hello(now, key, &mut self.outbox).hellos;
-        self.counters.hellos_sent += 1;
-        let at = self.rto.due(self.rto.timeout(), now, retries);
-        self.timers.set(Timer::Peer(key), &mut self.peers.all[key].due, at);
-    }
-
-    pub(super) fn handle_welcome(&mut self, now: Time, packet: &[u8]) -> Result<(), Dropped> {
-        let Welcomed { peer, sent_at, began, replaced } =
-            self.peers.on_welcome(now, packet, &mut self.outbox)?;
-        self.rto.sample(now, now - sent_at);
-        self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
-        if let Some(link) = replaced {
-            self.counters.sessions_lost += 1;
-            link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
-        }
-        // Behind a long queue every welcome is old when it arrives. It still speaks for the calls that have waited for it.
-        self.welcomed.push((peer, sent_at));
-        Ok(())
-    }
-
-    pub(super) fn handle_reject(&mut self, packet: &[u8]) -> Result<(), Dropped> {
-        let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
-        let peer = self.peers.of_handshake(packet)?;
-        self.peers.all[peer].handshake.as_mut().ok_or(Dropped::Stray)?.on_reject(reject);
-        Ok(())
-    }
-
-    /// Anyone could forge a reset, so it only makes us check the session by a hello (rule S6).
-    pub(super) fn handle_reset(&mut self, now: Time, packet: &[u8]) -> Result<(), Dropped> {
-        let reset = Reset::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
-        let key = self.peers.of_channel(SessionId(reset.session.get()))?;
-        let Peer { link: Some(link), handshake, bundles, .. } = &mut self.peers.all[key] else {
-            return Err(Dropped::Stray);
-        };
-        let is_news = !std::mem::replace(&mut link.is_doubted, true);
-        link.session.trust.withdraw();
-        if *bundles > 0 && (is_news || handshake.is_none()) {
-            self.send_hello(now, key);
-        }
-        Ok(())
-    }
-
     /// Takes a bundle whose `link` a welcome has replaced.
-    fn lose(&mut self, now: Time, key: BundleKey, link: &Link) {
+    pub(super) fn lose(&mut self, now: Time, key: BundleKey, link: &Link) {
         let bundle = &mut self.bundles[key];
         let Stage::Sent(Flight { first, .. }) = bundle.stage else { return };
         let (block, channel, check) = (bundle.take_block(), link.channel.id, link.session.secret.check());

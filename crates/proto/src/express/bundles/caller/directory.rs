@@ -2,17 +2,18 @@
 //!
 //! What must stay true: a shard opens its channel of a session at most once, since a second opening would repeat numbers and nonces.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
 use super::Recipient;
+use super::monitor::Monitor;
 use super::server_clock::ServerClock;
-use crate::crypto::{KeyId, Secret, expand};
+use crate::crypto::{Credential, RoleId, Secret, expand};
 use crate::express::Incarnation;
 use crate::own_addresses::OwnAddresses;
 use crate::units::{SessionId, Time, Token};
@@ -23,19 +24,44 @@ const TRUSTED_FOR: Duration = Duration::from_millis(750);
 /// Shards extend that trust in steps of at least this much, so that they do not contend for it.
 const TRUST_STEP: Duration = Duration::from_millis(10);
 
+/// Whom a call is for, and with which key. Each has sessions of its own (rule K8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Callee {
+    pub address: SocketAddr,
+    /// `None` calls with the first key.
+    pub role: Option<RoleId>,
+}
+
 /// The latest session with each peer, for as long as any shard has a channel of it.
 pub struct Directory {
     /// The secret from which our name at each server is made.
     pub(super) identity: [u8; 32],
     pub(super) own_addresses: Arc<OwnAddresses>,
-    sessions: Mutex<FxHashMap<SocketAddr, Weak<Session>>>,
+    /// Which peers are silent.
+    pub monitor: Arc<Monitor>,
+    entries: Mutex<BTreeMap<Callee, Entry>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    session: Weak<Session>,
+    /// The shard that has sent the latest hello, and until when its welcome is expected.
+    hello: (u8, Time),
 }
 
 /// What a welcome has said, and what the shards have learned since.
 pub struct Session {
     pub name: SessionId,
+    pub credential: Arc<Credential>,
     pub incarnation: Incarnation,
-    pub key: KeyId,
+    /// The server has had its address since this time or longer.
+    pub opened_at: Time,
+    /// For how long the server had had its address by then, by its own word.
+    pub tenure: Duration,
+    /// And for how long it had run, at least.
+    pub age: Duration,
+    /// How long the session's first hello took, if that is the one which was answered.
+    pub prompt_rtt: Option<Duration>,
     pub secret: Secret,
     pub theirs: Parameters,
     pub token: Token,
@@ -92,36 +118,55 @@ impl Session {
 impl Directory {
     /// `seed` must be random and secret.
     pub fn new(seed: [u8; 32]) -> Arc<Self> {
-        let (own_addresses, sessions) = Default::default();
-        Arc::new(Self { identity: expand(&seed, &[b"identity"]), own_addresses, sessions })
+        let (own_addresses, monitor, entries) = Default::default();
+        Arc::new(Self { identity: expand(&seed, &[b"identity"]), own_addresses, monitor, entries })
     }
 
-    pub(super) fn find(&self, peer: SocketAddr) -> Option<Arc<Session>> {
-        self.sessions().get(&peer)?.upgrade()
+    pub(super) fn find(&self, callee: Callee) -> Option<Arc<Session>> {
+        self.entries().get(&callee)?.session.upgrade()
     }
 
-    pub(super) fn insert(&self, peer: SocketAddr, session: &Arc<Session>) {
-        if let Some(earlier) =
-            self.sessions().insert(peer, Arc::downgrade(session)).and_then(|it| it.upgrade())
-        {
+    pub(super) fn insert(&self, callee: Callee, session: &Arc<Session>) {
+        let entry = Entry { session: Arc::downgrade(session), ..Entry::default() };
+        if let Some(earlier) = self.entries().insert(callee, entry).and_then(|it| it.session.upgrade()) {
             earlier.is_superseded.store(true, Relaxed);
         }
     }
 
-    /// Comes after a shard has let go of its session with `peer`.
-    pub(super) fn tidy(&self, peer: SocketAddr) {
-        let mut sessions = self.sessions();
-        if sessions.get(&peer).is_some_and(|session| session.strong_count() == 0) {
-            sessions.remove(&peer);
+    /// Notes that `shard` sends a hello, and expects its welcome `until` then. Returns `false`, and notes nothing, if another
+    /// shard expects one now.
+    pub(super) fn claim_hello(&self, now: Time, callee: Callee, (shard, until): (u8, Time)) -> bool {
+        let mut entries = self.entries();
+        let hello = &mut entries.entry(callee).or_default().hello;
+        let is_free = hello.0 == shard || now >= hello.1;
+        if is_free {
+            *hello = (shard, until);
+        }
+        is_free
+    }
+
+    /// The first callee on the host of `address` whose port is higher, among those that have a session.
+    pub(super) fn next_on_host(&self, address: SocketAddr) -> Option<Callee> {
+        let (entries, last) = (self.entries(), Callee { address, role: Some(RoleId(u32::MAX)) });
+        let mut later =
+            entries.range((Excluded(last), Unbounded)).take_while(|(it, _)| it.address.ip() == address.ip());
+        later.find(|(_, entry)| entry.session.strong_count() > 0).map(|(&callee, _)| callee)
+    }
+
+    /// Comes after a shard has forgotten `callee`.
+    pub(super) fn tidy(&self, callee: Callee) {
+        let mut entries = self.entries();
+        if entries.get(&callee).is_some_and(|entry| entry.session.strong_count() == 0) {
+            entries.remove(&callee);
         }
     }
 
-    /// How many peers it has a session with.
+    /// How many peers it has a session with, or is making one with.
     pub fn peers(&self) -> usize {
-        self.sessions().len()
+        self.entries().len()
     }
 
-    fn sessions(&self) -> MutexGuard<'_, FxHashMap<SocketAddr, Weak<Session>>> {
-        self.sessions.lock().unwrap_or_else(PoisonError::into_inner)
+    fn entries(&self) -> MutexGuard<'_, BTreeMap<Callee, Entry>> {
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -33,7 +33,7 @@ pub struct Flight {
     pub block: Bytes,
     pub left_at: Time,
     /// When something of it was last sent or heard.
-    active_at: Time,
+    pub active_at: Time,
     /// Probes since the server last said anything of it.
     unanswered: u32,
     progress: Progress,

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
@@ -12,40 +13,81 @@ use super::directory::{Directory, Session};
 use super::server_clock::ServerClock;
 use crate::VERSION;
 use crate::config::Config;
-use crate::crypto::{Keys, expand};
+use crate::crypto::{Credential, expand};
+use crate::express::Incarnation;
 use crate::express::bundles::outbox::Outbox;
 use crate::failure::Refusal;
 use crate::path::Path;
 use crate::units::{SessionId, Time, WireAddress};
 use crate::wire::bundle::{BUNDLES, Welcome, offered};
-use crate::wire::handshake::{Hello, Preamble, Reject};
+use crate::wire::handshake::{Hello, Preamble};
 use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Dropped, Sealed, Transmit, kind};
 
+/// Whoever forges a reject cannot hold back the true welcome. So a reject is believed once this many hellos have drawn one, which
+/// is more than chance would lose, and the call has waited for the longest timeout (rule F3).
+const HELLOS_TO_DISPROVE: u32 = 8;
+
 pub struct Handshake {
     pub nonce: [u8; 16],
+    pub credential: Arc<Credential>,
     pub began: Time,
+    /// When the latest hello left.
+    pub sent_at: Time,
+    /// How many have left since a call last began to need one.
     pub hellos: u32,
+    pub stage: Stage,
     /// What to tell calls whose time runs out meanwhile.
     pub trouble: Refusal,
+    /// How many hellos have drawn a reject, and how many have left since the latest that did.
+    rejected: u32,
+    since_reject: u32,
     previous: Option<Arc<Session>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// The latest hello has not timed out.
+    Out,
+    /// It has, and the next waits for the retry budget.
+    Overdue,
+    /// No call needs another. A late welcome would still show that the peer is there.
+    Dormant,
+}
+
 impl Handshake {
-    pub fn new(now: Time, nonce: [u8; 16], previous: Option<Arc<Session>>) -> Self {
-        Self { nonce, began: now, hellos: 0, trouble: Refusal::Unreachable, previous }
+    pub fn new(
+        now: Time,
+        nonce: [u8; 16],
+        credential: Arc<Credential>,
+        previous: Option<Arc<Session>>,
+    ) -> Self {
+        let (stage, trouble, (hellos, rejected, since_reject)) =
+            (Stage::Out, Refusal::Unreachable, Default::default());
+        Self {
+            nonce,
+            credential,
+            began: now,
+            sent_at: now,
+            hellos,
+            stage,
+            trouble,
+            rejected,
+            since_reject,
+            previous,
+        }
     }
 
     pub fn send_hello(
         &mut self,
         now: Time,
         peer: SocketAddr,
-        (config, keys, directory): (&Config, &Keys, &Directory),
+        (config, directory): (&Config, &Directory),
         outbox: &mut Outbox,
     ) {
         let hello = Hello {
             preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: self.nonce },
-            key: keys.first().id.0.into(),
+            key: self.credential.id.0.into(),
             sent_at: Path::FIRST.pack(now.0).into(),
             previous: self.previous.as_ref().map_or(0, |session| session.name.0).into(),
             parameters: config.parameters_for(peer),
@@ -57,31 +99,44 @@ impl Handshake {
             previous_check: 0.into(),
         };
         let (transmit, trailer) =
-            (Transmit::control(None, peer, Path::FIRST, 0), keys.first().sign(hello.as_bytes()));
+            (Transmit::control(None, peer, Path::FIRST, 0), self.credential.sign(hello.as_bytes()));
         // A full queue loses the hello as the network might.
         _ = outbox.send_handshake(transmit, &[hello.as_bytes(), &trailer]);
-        self.hellos += 1;
+        self.hellos = if self.stage == Stage::Dormant { 1 } else { self.hellos + 1 };
+        (self.sent_at, self.stage, self.since_reject) = (now, Stage::Out, self.since_reject + 1);
+        if self.since_reject > HELLOS_TO_DISPROVE {
+            // Whoever sent the rejects has fallen silent too.
+            (self.trouble, self.rejected) = (Refusal::Unreachable, 0);
+        }
     }
 
-    /// Anyone could forge a reject, so it only words the error of calls that no welcome saves.
-    pub fn on_reject(&mut self, reject: &Reject) {
-        self.trouble = match (reject.kind, reject.version) {
-            (kind::MISDIRECTED, _) => Refusal::UnknownAddress,
-            (_, VERSION) => Refusal::KeyMismatch,
-            (_, theirs) => Refusal::VersionMismatch { theirs },
-        };
+    /// Returns whether the reject has brought us nearer to believing it.
+    pub fn on_reject(&mut self, trouble: Refusal) -> bool {
+        let is_news = std::mem::take(&mut self.since_reject) > 0 && self.rejected < HELLOS_TO_DISPROVE;
+        (self.trouble, self.rejected) = (trouble, self.rejected + u32::from(is_news));
+        is_news
     }
 
-    /// The session that a welcome names, which may be the previous one, and when its hello left.
+    /// Whether the latest hello has drawn a reject.
+    pub fn is_rejected(&self) -> bool {
+        self.since_reject == 0
+    }
+
+    /// Whether so many have that waiting will not help.
+    pub fn is_hopeless(&self) -> bool {
+        self.rejected == HELLOS_TO_DISPROVE && self.trouble != Refusal::TlsUnfinished
+    }
+
+    /// The session that a welcome names, which may be the previous one, and when its hello left. The server of the previous one was
+    /// last heard at `heard_at`.
     pub fn on_welcome(
         &self,
         now: Time,
-        peer: SocketAddr,
+        (peer, heard_at): (SocketAddr, Time),
         packet: &[u8],
-        keys: &Keys,
     ) -> Result<(Arc<Session>, Time), Dropped> {
         let welcome = Sealed::<Welcome>::parse(packet)?.header;
-        if !keys.first().verify(packet) {
+        if !self.credential.verify(packet) {
             return Err(Dropped::Unauthentic);
         }
         let name = SessionId(welcome.session.get());
@@ -89,13 +144,26 @@ impl Handshake {
             return Err(Dropped::Malformed);
         }
         welcome.parameters.validate()?;
-        let session = self.previous.clone().filter(|previous| previous.name == name).unwrap_or_else(|| {
+        let sent_at = Time(Path::unpack(welcome.sent_at.get()).1).clamp(self.began, now.max(self.began));
+        let is_named = |it: &Arc<Session>| it.name == name && it.credential.id == self.credential.id;
+        let session = self.previous.clone().filter(is_named).unwrap_or_else(|| {
+            let (incarnation, tenure) =
+                (Incarnation(welcome.incarnation), Duration::from_millis(welcome.tenure_ms.get().into()));
+            // A server's word is false if another has answered at the address meanwhile (rule S10).
+            let is_false = self
+                .previous
+                .as_ref()
+                .is_some_and(|it| it.incarnation != incarnation && tenure > now - heard_at);
             Arc::new(Session {
                 name,
-                incarnation: crate::express::Incarnation(welcome.incarnation),
-                key: keys.first().id,
-                secret: keys
-                    .first()
+                credential: self.credential.clone(),
+                incarnation,
+                opened_at: now,
+                tenure: if is_false { Duration::ZERO } else { tenure },
+                age: Time::from(welcome.clock) - Time(0),
+                prompt_rtt: (sent_at == self.began).then_some(now - sent_at),
+                secret: self
+                    .credential
                     .secret(peer.into(), &self.nonce, &welcome.incarnation, name.0)
                     .with(welcome.features.data_width()),
                 theirs: welcome.parameters,
@@ -106,7 +174,6 @@ impl Handshake {
                 is_superseded: false.into(),
             })
         });
-        let sent_at = Time(Path::unpack(welcome.sent_at.get()).1).clamp(self.began, now.max(self.began));
         session.trust.prove(sent_at);
         session.clock.on_reading(now, welcome.clock.into());
         Ok((session, sent_at))

@@ -2,6 +2,7 @@
 
 use super::Caller;
 use super::bundle::Stage;
+use super::monitor::{Patience, TICK};
 use super::peers::Peer;
 use crate::express::{CallHandle, Incarnation};
 use crate::units::Time;
@@ -18,18 +19,19 @@ pub struct Recipient {
 impl<T> Caller<T> {
     /// Whether a call's server answers nothing, or seems to have restarted. That is known long before the server is suspect, and
     /// is more often wrong.
-    pub fn seems_away(&self, _now: Time, call: CallHandle) -> bool {
-        let Some(Peer { link, handshake, .. }) = self.peer_of(call) else { return false };
+    pub fn seems_away(&self, now: Time, call: CallHandle) -> bool {
+        let Some(Peer { address, link, handshake, .. }) = self.peer_of(call) else { return false };
         let is_silent = |key| matches!(&self.bundles[key].stage, Stage::Sent(flight) if flight.is_silent());
         handshake.as_ref().is_some_and(|handshake| handshake.hellos > 2)
+            || self.monitor().silence(now, *address) >= TICK
             || link
                 .as_ref()
                 .is_some_and(|link| link.is_doubted || link.bundles().next().is_some_and(is_silent))
     }
 
     /// Whether a movable call would give up on this call's server (rule F2).
-    pub fn is_silent(&self, _now: Time, _call: CallHandle) -> bool {
-        false
+    pub fn is_silent(&self, now: Time, call: CallHandle) -> bool {
+        self.peer_of(call).is_some_and(|peer| self.monitor().of(now, peer.address).ends(Patience::Movable))
     }
 
     /// For a call that has left: a time at which its server still lived, if one is known.

@@ -59,8 +59,14 @@ impl Link {
         tokens.by_path[Path::FIRST.index()] = session.token;
         tokens.keeps_ports = true;
         let (addressing, ours) = (Addressing::Caller(tokens), config.parameters_for(peer));
-        let channel =
-            Channel::new(addressing, name, (None, peer), (session.key, secret), ours, session.theirs);
+        let channel = Channel::new(
+            addressing,
+            name,
+            (None, peer),
+            (session.credential.id, secret),
+            ours,
+            session.theirs,
+        );
         let (response_time, is_doubted, stays, next, open, unacknowledged) = Default::default();
         Some(Self {
             channel,
@@ -82,7 +88,7 @@ impl Link {
         !self.is_doubted && self.session.trust.holds(as_of)
     }
 
-    /// Whether another shard has since made a session with the same peer. Shards that begin together each make one.
+    /// Whether another shard has since made a session with the same peer.
     pub fn is_superseded(&self) -> bool {
         !self.stays && self.session.is_superseded.load(Relaxed)
     }
@@ -119,6 +125,12 @@ impl Link {
 
     pub fn bundles(&self) -> impl ExactSizeIterator<Item = BundleKey> {
         self.open.iter().map(|&(_, bundle)| bundle)
+    }
+
+    /// Tells the server that every call below the floor has ended. That also confirms a session which has had no call (rule S4).
+    pub fn acknowledge(&self, outbox: &mut Outbox) {
+        let ack = Frame { first: Seq(0), mask: Mask::NONE, says: Says::Ack { end: self.floor() } };
+        outbox.say(self.channel.id, Priority::TOP, ack);
     }
 
     /// Notes that a bundle has ended. The next floor tells the server, unless it `may_still_run` there.

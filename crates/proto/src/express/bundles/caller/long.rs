@@ -95,6 +95,15 @@ impl Long {
         }
     }
 
+    /// Gives an unsent `call` its buffer back, and its request if that is long.
+    pub fn give_back(&mut self, index: usize, call: &mut NewCall) {
+        let at = self.into.iter().position(|&(other, _)| other == index);
+        call.into = at.map(|at| self.into.swap_remove(at).1);
+        if let Some(Push { method, one_way, request: Request::Unsent(body), .. }) = self.push.take() {
+            (call.method, call.one_way, call.body) = (method, one_way, body);
+        }
+    }
+
     /// Where a response of so many bytes is to go.
     fn take_buffer(
         &mut self,

@@ -13,13 +13,16 @@ mod departures;
 mod directory;
 mod flight;
 mod gate;
+mod greeting;
 mod handshake;
+mod holds;
 mod inquiries;
 mod link;
 mod long;
+mod monitor;
 mod peers;
 mod server_clock;
-
+mod silence;
 mod timeouts;
 
 use std::net::SocketAddr;
@@ -29,13 +32,16 @@ use std::time::Duration;
 use slotmap::SlotMap;
 
 use self::admission::Admission;
-use self::bundle::{Bundle, BundleKey, Class, PeerKey, Stage};
+use self::bundle::{Bundle, BundleKey, Class, Errand, PeerKey, Stage};
 use self::calls::Calls;
 pub use self::calls::{Call, Ended};
 pub use self::directory::Directory;
 use self::flight::{Flight, Sender};
+use self::holds::Holds;
 pub use self::inquiries::Recipient;
 use self::link::Link;
+pub use self::monitor::Monitor;
+use self::monitor::Patience;
 use self::peers::Peers;
 use super::outbox::Outbox;
 use super::outbox::orders::Orders;
@@ -65,6 +71,9 @@ enum Timer {
     Bundle(BundleKey),
     /// Its hello is due again, or it may have become idle.
     Peer(PeerKey),
+    Held(CallHandle),
+    /// This shard ticks for the monitor.
+    Monitor,
 }
 
 /// One calling shard of an endpoint. `T` is whatever the application ties to a call.
@@ -77,6 +86,8 @@ pub struct Caller<T> {
     ready: Vec<PeerKey>,
     /// The same for those that a welcome has just proven, as of when its hello left.
     welcomed: Vec<(PeerKey, Time)>,
+    holds: Holds,
+    ticks_at: Time,
     timers: Timers<Timer>,
     rto: Rto,
     budget: Budget,
@@ -108,6 +119,8 @@ impl<T> Caller<T> {
             peers,
             ready,
             welcomed,
+            holds: Holds::default(),
+            ticks_at: Time::NEVER,
             timers,
             rto,
             budget,
@@ -146,7 +159,11 @@ impl<T> Caller<T> {
 
     /// Puts a call in a bundle that is forming, or in a new one.
     #[inline]
-    fn join_bundle(&mut self, handle: CallHandle, Call { mut request, .. }: Call) {
+    fn join_bundle(
+        &mut self,
+        handle: CallHandle,
+        Call { mut request, role, looked_up_at, only_connects }: Call,
+    ) {
         let (bytes, timeout) = (request.body.len(), request.timeout.min(MAX_TIMEOUT));
         let head_bytes = self.ours.head_bytes(bytes);
         if bytes > crate::MAX_MESSAGE_BYTES {
@@ -154,11 +171,12 @@ impl<T> Caller<T> {
             let failure = Failure::NotExecuted(Refusal::TooLarge);
             return self.calls.end(handle, Err(failure), Timing::default(), &mut self.counters);
         }
-        let key = self.peers.find_or_add(request.peer);
+        let key = self.peers.find_or_add(self.peers.callee(request.peer, role));
         let peer = &mut self.peers.all[key];
         let class = Class {
             priority: self.ours.priority(head_bytes),
             is_idempotent: request.idempotent && !request.one_way,
+            errand: Errand { patience: Patience::of(&request), looked_up_at, only_connects },
             deadline: request.issued + timeout,
             timeout,
         };
@@ -180,6 +198,7 @@ impl<T> Caller<T> {
     /// Asks that a call stop. It still ends, with whatever turns out to be true.
     pub fn cancel(&mut self, now: Time, call: CallHandle) {
         let Some(key) = self.calls.open.get(call).and_then(|call| call.bundle) else {
+            self.end_held(call, Refusal::Cancelled);
             return self.end_waiting(call, &CANCELLED);
         };
         self.cancel_calls(now, key, self.bundles[key].calls_at(|it| it == call));
@@ -277,7 +296,9 @@ impl<T> Caller<T> {
 
     /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Time {
-        self.timers.next(due_of(&self.bundles, &self.peers)).min(self.admission.poll_timeout())
+        self.timers
+            .next(due_of(&self.bundles, &self.peers, &self.holds, self.ticks_at))
+            .min(self.admission.poll_timeout())
     }
 
     /// Totals so far.
@@ -301,6 +322,7 @@ impl<T> Caller<T> {
             && self.bundles.is_empty()
             && self.peers.all.is_empty()
             && self.admission.is_empty()
+            && self.ticks_at == Time::NEVER
     }
 
     fn with_flight<R>(
@@ -327,7 +349,7 @@ impl<T> Caller<T> {
         }
         let Bundle { share, open, peer, .. } = &mut self.bundles[key];
         let peer = &mut self.peers.all[*peer];
-        self.admission.on_end((share, open.len()), (peer.address, &mut peer.gate));
+        self.admission.on_end((share, open.len()), (peer.callee(), &mut peer.gate));
         if self.bundles[key].open.is_empty()
             && let Some(bundle) = self.bundles.remove(key)
         {
@@ -351,9 +373,13 @@ fn sender<'a>(now: Time, bundle: &Bundle, link: &'a Link, outbox: &'a mut Outbox
 fn due_of<'a>(
     bundles: &'a SlotMap<BundleKey, Bundle>,
     peers: &'a Peers,
+    holds: &'a Holds,
+    ticks_at: Time,
 ) -> impl Fn(Timer) -> Option<Time> + 'a {
-    |timer| match timer {
+    move |timer| match timer {
         Timer::Bundle(key) => Some(bundles.get(key)?.due),
         Timer::Peer(key) => Some(peers.all.get(key)?.due),
+        Timer::Held(call) => holds.due(call),
+        Timer::Monitor => Some(ticks_at),
     }
 }

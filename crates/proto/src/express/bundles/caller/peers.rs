@@ -1,6 +1,9 @@
 //! The peers that a shard calls, and how it gets a channel to each.
 //!
 //! A shard takes its channel from another shard's session where it can, and makes a handshake only where it must.
+//!
+//! A channel that new calls should no longer use, since its key or its session has been replaced, is left to its open bundles. Its
+//! peer is then *retired*, and a fresh one for the same callee takes the new calls.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,15 +15,17 @@ use zerocopy::FromBytes;
 
 use super::admission::PathState;
 use super::bundle::{BundleKey, PeerKey};
-use super::directory::{Directory, Session};
+use super::directory::{Callee, Directory, Session};
 use super::gate::Gate;
 use super::handshake::Handshake;
 use super::link::Link;
+use super::monitor::Monitor;
 use crate::config::Config;
-use crate::crypto::{Keys, Unguessable, expand};
+use crate::crypto::{Keys, RoleId, Unguessable, expand};
 use crate::express::bundles::channel_of;
 use crate::express::bundles::outbox::{Channels, Outbox};
 use crate::express::channel::Channel;
+use crate::failure::Refusal;
 use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::Dropped;
@@ -28,6 +33,7 @@ use crate::wire::handshake::Preamble;
 
 pub struct Peer {
     pub address: SocketAddr,
+    role: Option<RoleId>,
     pub link: Option<Box<Link>>,
     pub handshake: Option<Box<Handshake>>,
     /// The bundles that wait to leave, oldest first. Some may have ended.
@@ -40,15 +46,55 @@ pub struct Peer {
     pub due: Time,
     pub gate: Gate,
     pub path: PathState,
+    /// When the monitor was last told that a try has timed out.
+    pub timed_out_at: Time,
+    /// Since when it has waited for another shard's welcome, or [`Time::NEVER`].
+    pub defers_since: Time,
+    pub is_retired: bool,
+}
+
+impl Peer {
+    fn new(Callee { address, role }: Callee) -> Self {
+        Self {
+            address,
+            role,
+            link: None,
+            handshake: None,
+            unsent: SmallVec::new(),
+            lost: Vec::new(),
+            bundles: 0,
+            due: Time::NEVER,
+            timed_out_at: Time(0),
+            defers_since: Time::NEVER,
+            is_retired: false,
+            gate: Gate::default(),
+            path: PathState::default(),
+        }
+    }
+
+    pub fn callee(&self) -> Callee {
+        Callee { address: self.address, role: self.role }
+    }
+
+    /// Why its calls cannot leave, if they wait for a welcome.
+    pub fn trouble(&self) -> Option<Refusal> {
+        let deferred = (self.defers_since != Time::NEVER).then_some(Refusal::Unreachable);
+        self.handshake.as_ref().map(|it| it.trouble.clone()).or(deferred)
+    }
+
+    /// Whether any bundle is open in its channel.
+    pub fn has_flights(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.bundles().len() > 0)
+    }
 }
 
 pub struct Peers {
     pub all: SlotMap<PeerKey, Peer>,
     pub config: Config,
-    keys: Keys,
-    directory: Arc<Directory>,
+    pub keys: Keys,
+    pub directory: Arc<Directory>,
     nonces: Unguessable,
-    by_address: FxHashMap<SocketAddr, PeerKey>,
+    by_callee: FxHashMap<Callee, PeerKey>,
     by_channel: FxHashMap<SessionId, PeerKey>,
     by_nonce: FxHashMap<[u8; 16], PeerKey>,
 }
@@ -59,37 +105,42 @@ pub struct Welcomed {
     /// When the hello left that it answers, and when the first did.
     pub sent_at: Time,
     pub began: Time,
-    /// The channel that the peer had, if the welcome has named another session.
-    pub replaced: Option<Box<Link>>,
+    pub session: Named,
+}
+
+pub enum Named {
+    /// The peer keeps the channel that it had.
+    Same,
+    /// With the channel that the peer had, if any.
+    New(Option<Box<Link>>),
 }
 
 impl Peers {
     pub fn new(config: Config, keys: Keys, seed: &[u8; 32], directory: Arc<Directory>) -> Self {
-        let (nonces, (by_address, by_channel, by_nonce)) =
-            (Unguessable::new(expand(seed, &[b"nonces"])), Default::default());
-        Self { all: SlotMap::with_key(), config, keys, directory, nonces, by_address, by_channel, by_nonce }
+        let (nonces, (by_callee, by_channel, by_nonce)) =
+            (Unguessable::new(expand(seed, &[b"nonces"])).with(config.entropy), Default::default());
+        Self { all: SlotMap::with_key(), config, keys, directory, nonces, by_callee, by_channel, by_nonce }
     }
 
     #[inline]
-    pub fn find_or_add(&mut self, address: SocketAddr) -> PeerKey {
-        *self.by_address.entry(address).or_insert_with(|| {
-            let (link, handshake, unsent, lost, bundles) = Default::default();
-            self.all.insert(Peer {
-                address,
-                link,
-                handshake,
-                unsent,
-                lost,
-                bundles,
-                due: Time::NEVER,
-                gate: Gate::default(),
-                path: PathState::default(),
-            })
-        })
+    pub fn monitor(&self) -> &Monitor {
+        &self.directory.monitor
     }
 
-    pub fn find(&self, address: SocketAddr) -> Option<PeerKey> {
-        self.by_address.get(&address).copied()
+    /// A call that has no `role` takes that of its address, if any (rule K8).
+    #[inline]
+    pub fn callee(&self, address: SocketAddr, role: Option<RoleId>) -> Callee {
+        let role = role.or_else(|| self.keys.role_for(address));
+        Callee { address, role: role.filter(|&role| !self.keys.stands_for_first(role)) }
+    }
+
+    #[inline]
+    pub fn find_or_add(&mut self, callee: Callee) -> PeerKey {
+        *self.by_callee.entry(callee).or_insert_with(|| self.all.insert(Peer::new(callee)))
+    }
+
+    pub fn find(&self, callee: Callee) -> Option<PeerKey> {
+        self.by_callee.get(&callee).copied()
     }
 
     #[inline]
@@ -107,52 +158,118 @@ impl Peers {
         self.by_nonce.get(&preamble.nonce).copied().ok_or(Dropped::Stray)
     }
 
-    /// Takes a channel of the session that another shard has with the peer, if that is no worse than this shard's own and no call
-    /// depends on its own.
-    pub fn adopt_session(&mut self, now: Time, key: PeerKey, outbox: &mut Outbox) {
-        let Peer { address, link, handshake, .. } = &mut self.all[key];
-        if handshake.is_some() || link.as_ref().is_some_and(|link| link.bundles().len() > 0) {
-            return;
-        }
-        let is_usable = |it: &Arc<Session>| {
-            it.is_unused_by(self.config.partition) && (link.is_none() || it.trust.holds(now))
-        };
-        match (self.directory.find(*address).filter(is_usable), link) {
-            (Some(session), _) => _ = self.open_channel(now, key, session, outbox),
-            (None, Some(link)) => link.stays |= link.is_superseded(),
+    /// The peers that have a hello out to `address`.
+    pub fn greeting(&self, address: SocketAddr) -> Vec<PeerKey> {
+        self.by_nonce.values().copied().filter(|&key| self.all[key].address == address).collect()
+    }
+
+    /// Whether new calls can use the peer's channel `as_of` then, with no more ado.
+    #[inline]
+    pub fn is_warm(&self, key: PeerKey, as_of: Time) -> bool {
+        let Peer { link: Some(link), role, is_retired: false, .. } = &self.all[key] else { return false };
+        link.is_trusted(as_of)
+            && !link.is_superseded()
+            && self.keys.is_current(*role, &link.session.credential)
+    }
+
+    /// Does what can be done without a hello for a peer that is not [warm](Self::is_warm). It takes a channel of the session that
+    /// another shard has made, or is retired if its own channel is outdated and in use.
+    pub fn refresh(&mut self, now: Time, key: PeerKey, outbox: &mut Outbox) {
+        let (peer, keys) = (&mut self.all[key], &self.keys);
+        let (callee, has_flights) = (peer.callee(), peer.has_flights());
+        let is_current = |it: &Session| keys.is_current(callee.role, &it.credential);
+        let is_outdated = peer.link.as_ref().is_some_and(|link| !is_current(&link.session));
+        // An untrusted session saves no hello, but the hello then names it and makes no other.
+        let takes_any = peer.handshake.is_none()
+            && peer.link.as_ref().is_none_or(|link| is_outdated || link.is_superseded());
+        let shared = self.directory.find(callee).filter(|it| {
+            it.is_unused_by(self.config.partition) && is_current(it) && (takes_any || it.trust.holds(now))
+        });
+        match (shared, &mut peer.link) {
+            _ if peer.is_retired => {}
+            (shared, _) if has_flights && (is_outdated || shared.is_some()) => {
+                peer.is_retired = true;
+                self.by_callee.remove(&callee);
+            }
+            (Some(session), _) => {
+                if self.open_channel(now, key, session, outbox).is_ok() {
+                    self.end_handshake(key);
+                }
+            }
+            (None, Some(link)) => {
+                (link.is_doubted, link.stays) =
+                    (link.is_doubted || is_outdated, link.stays || link.is_superseded())
+            }
             (None, None) => {}
         }
     }
 
-    /// Sends a hello, and begins a handshake for it if there is none.
+    /// Sends a hello. It begins a handshake for it, unless there is one under the key that the peer is now to be called with.
     pub fn send_hello(&mut self, now: Time, key: PeerKey, outbox: &mut Outbox) -> &Handshake {
+        let credential = self.keys.to_call(self.all[key].role, self.all[key].address);
+        if self.all[key].handshake.as_ref().is_some_and(|it| it.credential.id != credential.id) {
+            self.end_handshake(key);
+        }
         let Peer { address, link, handshake, .. } = &mut self.all[key];
         let handshake = handshake.get_or_insert_with(|| {
             let nonce = Route::new(self.config.partition, 0).nonce(self.nonces.nonce());
             self.by_nonce.insert(nonce, key);
-            Box::new(Handshake::new(now, nonce, link.as_ref().map(|link| link.session.clone())))
+            Box::new(Handshake::new(now, nonce, credential, link.as_ref().map(|link| link.session.clone())))
         });
-        handshake.send_hello(now, *address, (&self.config, &self.keys, &self.directory), outbox);
+        handshake.send_hello(now, *address, (&self.config, &self.directory), outbox);
         handshake
     }
 
     pub fn on_welcome(&mut self, now: Time, packet: &[u8], outbox: &mut Outbox) -> Result<Welcomed, Dropped> {
         let key = self.of_handshake(packet)?;
-        let Peer { address, link, handshake, .. } = &mut self.all[key];
-        let (address, handshake) = (*address, handshake.as_ref().ok_or(Dropped::Stray)?);
+        let peer = &mut self.all[key];
+        let (callee, has_flights) = (peer.callee(), peer.has_flights());
+        let handshake =
+            peer.handshake.as_ref().filter(|it| self.keys.is_held(&it.credential)).ok_or(Dropped::Stray)?;
+        let heard_at = peer.link.as_ref().map_or(now, |link| link.heard_at);
         let ((session, sent_at), began) =
-            (handshake.on_welcome(now, address, packet, &self.keys)?, handshake.began);
-        let replaced = match link {
+            (handshake.on_welcome(now, (callee.address, heard_at), packet)?, handshake.began);
+        let is_beside =
+            |it: &Session| it.incarnation == session.incarnation && it.credential.id != session.credential.id;
+        let named = match &mut peer.link {
             Some(link) if Arc::ptr_eq(&link.session, &session) => {
                 (link.is_doubted, link.heard_at) = (false, now);
-                None
+                Named::Same
             }
-            _ => self
-                .open_channel(now, key, session.clone(), outbox)
-                .inspect(|_| self.directory.insert(address, &session))?,
+            // A session under another key goes on, unless its server has gone (rule K8).
+            Some(link) if has_flights && is_beside(&link.session) => {
+                (link.is_doubted, link.heard_at) = (false, now);
+                Named::Same
+            }
+            _ => Named::New(self.enter(now, key, session, outbox)?),
         };
         self.end_handshake(key);
-        Ok(Welcomed { peer: key, sent_at, began, replaced })
+        Ok(Welcomed { peer: key, sent_at, began, session: named })
+    }
+
+    /// Opens a channel to the server that has just offered a new `session`. If another shard's hello has crossed ours, that shard's
+    /// session is used, and the server forgets ours unconfirmed. Returns the channel that the new one replaces.
+    fn enter(
+        &mut self,
+        now: Time,
+        key: PeerKey,
+        session: Arc<Session>,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Box<Link>>, Dropped> {
+        let (callee, is_retired) = (self.all[key].callee(), self.all[key].is_retired);
+        let is_as_good = |it: &Arc<Session>| {
+            (it.incarnation, it.credential.id) == (session.incarnation, session.credential.id)
+                && it.is_unused_by(self.config.partition)
+                && it.trust.holds(now)
+        };
+        if let Some(shared) = self.directory.find(callee).filter(|it| !is_retired && is_as_good(it)) {
+            return self.open_channel(now, key, shared, outbox);
+        }
+        let replaced = self.open_channel(now, key, session.clone(), outbox)?;
+        if !is_retired {
+            self.directory.insert(callee, &session);
+        }
+        Ok(replaced)
     }
 
     /// Returns the channel that the new one replaces.
@@ -193,9 +310,11 @@ impl Peers {
     pub fn remove(&mut self, key: PeerKey, outbox: &mut Outbox) {
         self.end_handshake(key);
         drop(self.take_link(key, outbox));
-        if let Some(Peer { address, .. }) = self.all.remove(key) {
-            self.by_address.remove(&address);
-            self.directory.tidy(address);
+        if let Some(peer) = self.all.remove(key) {
+            if !peer.is_retired {
+                self.by_callee.remove(&peer.callee());
+            }
+            self.directory.tidy(peer.callee());
         }
     }
 }

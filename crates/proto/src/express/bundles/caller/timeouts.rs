@@ -1,22 +1,23 @@
-//! What a shard's timers do: probe, repeat a hello, end a call at its deadline, and forget a peer.
+//! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
-use super::bundle::{BundleKey, PeerKey, Stage};
-use crate::MAX_TIMEOUT;
+use super::bundle::{BundleKey, Stage};
 use crate::express::caller::rto::MAX_BACKOFF;
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
 use crate::units::{Priority, Time};
 use crate::wire::bundle::{Frame, Says};
 
-use super::{Caller, FORGET_AFTER, LOST, Timer, due_of};
+use super::{Caller, LOST, Timer, due_of};
 
 impl<T> Caller<T> {
     /// Fires what was due `at` the last read.
     pub(super) fn handle_timeout(&mut self, at: Time, now: Time) {
         for _ in 0..TIMERS_PER_PASS {
-            match self.timers.pop(at, due_of(&self.bundles, &self.peers)) {
+            match self.timers.pop(at, due_of(&self.bundles, &self.peers, &self.holds, self.ticks_at)) {
                 Some(Timer::Bundle(key)) => self.review_bundle(now, key),
                 Some(Timer::Peer(key)) => self.review_peer(now, key),
+                Some(Timer::Held(call)) => self.end_held(call, Refusal::Expired),
+                Some(Timer::Monitor) => self.tick(now),
                 None => return,
             }
         }
@@ -24,12 +25,13 @@ impl<T> Caller<T> {
 
     /// Does what a bundle's timer was set for, if that is still due.
     pub(super) fn review_bundle(&mut self, now: Time, key: BundleKey) {
+        self.report_overdue(now, key);
         let bundle = &mut self.bundles[key];
         let (peer, open) = (&self.peers.all[bundle.peer], bundle.open);
         bundle.due = Time::NEVER;
         match (&bundle.stage, &peer.link) {
             (Stage::Forming(..) | Stage::Returned(_), _) if now >= bundle.leave_by() => {
-                let refusal = peer.handshake.as_ref().map_or(Refusal::Expired, |it| it.trouble.clone());
+                let refusal = peer.trouble().unwrap_or(Refusal::Expired);
                 return self.fail(key, open, &Failure::NotExecuted(refusal));
             }
             (Stage::Sent(_), _) if now >= bundle.last_deadline => {
@@ -70,28 +72,6 @@ impl<T> Caller<T> {
             _ => {}
         }
         self.set_timer(now, key);
-    }
-
-    /// Repeats a hello that some call still needs, or forgets a peer that has long been idle.
-    fn review_peer(&mut self, now: Time, key: PeerKey) {
-        let peer = &mut self.peers.all[key];
-        let idle_at = peer.link.as_ref().map_or(now, |link| link.heard_at + FORGET_AFTER);
-        let at = match (&peer.handshake, peer.bundles) {
-            (_, 0) if now >= idle_at => return self.peers.remove(key, &mut self.outbox),
-            (_, 0) => {
-                self.peers.end_handshake(key);
-                idle_at
-            }
-            (None, _) => idle_at.max(now + MAX_TIMEOUT),
-            (Some(handshake), _) => match self.hello_budget.ready_at(handshake.hellos > 2) {
-                ready_at if now < ready_at => ready_at.max(now + (now - handshake.began).min(MAX_BACKOFF)),
-                _ => {
-                    self.hello_budget.spend(now);
-                    return self.send_hello(now, key);
-                }
-            },
-        };
-        self.timers.set(Timer::Peer(key), &mut self.peers.all[key].due, at);
     }
 
     /// Makes sure that a bundle's timer fires in time for the next thing that it has to do.

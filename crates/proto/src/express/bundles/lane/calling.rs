@@ -32,6 +32,7 @@ impl<T> Hooks<T> {
             request,
             role: (self.role_of)(token, is_backup),
             looked_up_at: (self.looked_up_at)(token, is_backup),
+            only_connects: false,
         }
     }
 }
@@ -91,8 +92,10 @@ impl<T> Lane<T> {
     pub fn connect_until(&mut self, now: Time, peer: SocketAddr, deadline: Time, token: T) -> CallHandle {
         let ping =
             NewCall { timeout: deadline - now, ..NewCall::new(peer, Method::PING, Bytes::new().into(), now) };
-        let mut handle = CallHandle::default();
-        self.step(now, [(ping, token)], |_, started| handle = started);
+        let (call, mut handle) =
+            (Call { only_connects: true, ..self.hooks.call(ping, &token, false) }, CallHandle::default());
+        self.now = now;
+        self.caller.step(now, [(call, Owner::Application(token))], |_, started| handle = started);
         handle
     }
 
@@ -101,7 +104,18 @@ impl<T> Lane<T> {
         self.hedges.cancel(now, call, &mut self.caller);
     }
 
-    pub fn release(&mut self, _now: Time, _call: CallHandle, _address: Result<SocketAddr, Refusal>) {}
+    pub fn release(&mut self, now: Time, call: CallHandle, address: Result<SocketAddr, Refusal>) {
+        self.now = now;
+        let Some((token, is_backup)) = self.held_token(call) else { return };
+        let Hooks { role_of, looked_up_at, .. } = self.hooks;
+        let found =
+            address.map(|address| (address, role_of(token, is_backup), looked_up_at(token, is_backup)));
+        self.caller.release(call, found);
+    }
+
+    pub fn on_pair_key(&mut self, now: Time, peer: SocketAddr) {
+        self.caller.on_pair_key(now, peer);
+    }
 
     pub fn held_token(&self, call: CallHandle) -> Option<(&T, bool)> {
         self.hedges.token(self.caller.token(call)?)
@@ -116,15 +130,15 @@ impl<T> Lane<T> {
     }
 
     pub fn suspects(&self) -> Vec<SocketAddr> {
-        Vec::new()
+        self.caller.monitor().suspects()
     }
 
     pub fn suspect_changes(&self) -> u64 {
-        0
+        self.caller.monitor().suspect_changes()
     }
 
-    pub fn is_suspect(&self, _peer: SocketAddr) -> bool {
-        false
+    pub fn is_suspect(&self, peer: SocketAddr) -> bool {
+        self.caller.monitor().is_suspect(peer)
     }
 
     pub(super) fn settle_calls(&mut self, read: Read, sink: &mut impl Sink<T>) {
@@ -143,6 +157,9 @@ impl<T> Lane<T> {
                 }
             };
             caller.settle(*now, std::mem::replace(&mut read, Read::Skipped), &mut may_leave, ended);
+            for held in caller.take_held() {
+                sink.event(Event::Held(held));
+            }
             for (owner, result, timing) in ended.drain(..) {
                 let event = match owner {
                     Owner::Application(token) => Some(Event::Ended(token, result, timing)),

@@ -75,7 +75,8 @@ impl<T> Lane<T> {
     pub fn within((config, keys, seed): (Config, Keys, [u8; 32]), hub: &Hub) -> Self {
         let (hedges, hooks, origin, now, answers, ended, work, events, orders, transmits) =
             Default::default();
-        let server = Server::new(hub.acceptor.clone(), config.partition.into());
+        let mut server = Server::new(hub.acceptor.clone(), config.partition.into());
+        server.monitor = hub.directory.monitor.clone();
         let caller = Caller::new(config, keys, seed, hub.directory.clone());
         Self { caller, hedges, server, hooks, origin, now, answers, ended, work, events, orders, transmits }
     }
@@ -86,7 +87,9 @@ impl<T> Lane<T> {
         }
     }
 
-    pub fn set_keys(&mut self, _keys: Keys) {}
+    pub fn set_keys(&mut self, keys: Keys) {
+        self.caller.set_keys(keys);
+    }
 
     pub fn close(&mut self, _now: Time) {
         self.hedges.drop_unstarted(&mut self.caller);

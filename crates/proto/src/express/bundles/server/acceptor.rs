@@ -111,7 +111,7 @@ impl Acceptor {
         watermarks: Vec<Option<Arc<Watermarks>>>,
     ) -> Arc<Self> {
         let (names, (sessions, by_nonce, dealt)) =
-            (Unguessable::new(expand(&seed, &[b"names"])), Default::default());
+            (Unguessable::new(expand(&seed, &[b"names"])).with(config.entropy), Default::default());
         let (incarnation, tokens) = (expand(&seed, &[b"incarnation"]), TokenKey::new(&seed));
         let table = Mutex::new(Table { names, sessions, by_nonce, dealt });
         Arc::new(Self { config, keys, incarnation, tokens, watermarks, table })
@@ -269,7 +269,9 @@ impl Table {
     fn next_name(&mut self, hello: &Hello) -> SessionId {
         let dealt = (0..CHANNELS).min_by_key(|&bits| self.dealt[usize::from(bits)]).unwrap_or_default();
         self.dealt[usize::from(dealt)] += 1;
-        Route::new(hello.preamble.nonce[0] % CHANNELS, dealt).name(self.names.serial())
+        let route = Route::new(hello.preamble.nonce[0] % CHANNELS, dealt);
+        let mut names = std::iter::repeat_with(|| route.name(self.names.serial()));
+        names.find(|name| !self.sessions.contains_key(&name.without_route())).expect("it has no end")
     }
 }
 

@@ -50,6 +50,8 @@ enum Timer {
 /// One serving shard of an endpoint.
 pub struct Server {
     acceptor: Arc<Acceptor>,
+    /// It is told that our callers are alive.
+    pub(super) monitor: Arc<super::Monitor>,
     index: usize,
     /// Boxed, so that little is moved when the table grows.
     channels: FxHashMap<SessionId, Box<Inbound>>,
@@ -75,6 +77,7 @@ impl Server {
         let may_hold = acceptor.config().held_bytes(acceptor.config().partitions);
         Self {
             acceptor,
+            monitor: Arc::default(),
             index,
             channels,
             may_hold,
@@ -167,6 +170,7 @@ impl Server {
         if !inbound.session.touch(now) {
             return reset(addresses, packet.header, bytes.len(), outbox);
         }
+        self.monitor.on_packet(addresses.0);
         let others_hold = *holds - inbound.holds();
         let mut cx = Context {
             now,

@@ -1,0 +1,84 @@
+//! A shard's side of the [`Monitor`]: it reports timeouts, sends the probes, and ends the calls that need not wait (rules F1 to F3).
+
+use super::bundle::{BundleKey, PeerKey, Stage};
+use super::handshake::Stage::Out;
+use super::monitor::{Monitor, Silence, TICK};
+use super::{Caller, Timer};
+use crate::express::caller::rto::MAX_RTO;
+use crate::failure::{Failure, Refusal};
+use crate::units::Time;
+
+impl<T> Caller<T> {
+    /// The one that all shards share.
+    pub fn monitor(&self) -> &Monitor {
+        self.peers.monitor()
+    }
+
+    /// Tells the monitor if the latest try of a bundle whose timer has fired is overdue.
+    pub(super) fn report_overdue(&mut self, now: Time, key: BundleKey) {
+        let bundle = &self.bundles[key];
+        if let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link)
+            && !flight.polls()
+            && now >= flight.probe_at(&self.rto, link, bundle.class.timeout)
+        {
+            self.report_timeout(now, bundle.peer, flight.active_at);
+        }
+    }
+
+    /// Tells the monitor that a try which left at `sent_at` has timed out, unless the peer has been heard since. Tries that were out
+    /// together are told once.
+    pub(super) fn report_timeout(&mut self, now: Time, key: PeerKey, sent_at: Time) {
+        let peer = &mut self.peers.all[key];
+        if sent_at >= peer.timed_out_at && peer.link.as_ref().is_none_or(|link| link.heard_at <= sent_at) {
+            peer.timed_out_at = now;
+            if self.peers.directory.monitor.on_timeout(now, peer.callee(), sent_at) {
+                self.timers.set(Timer::Monitor, &mut self.ticks_at, now + TICK);
+            }
+        }
+    }
+
+    /// Probes for all shards. A probe is a hello, and does not wait for the retry budget.
+    pub(super) fn tick(&mut self, now: Time) {
+        let directory = &self.peers.directory;
+        let Some(probes) = directory.monitor.tick(now, |address| directory.next_on_host(address)) else {
+            return self.ticks_at = Time::NEVER;
+        };
+        self.timers.set(Timer::Monitor, &mut self.ticks_at, now + TICK);
+        for callee in probes {
+            let key = self.peers.find_or_add(callee);
+            if self.peers.all[key].link.is_none() {
+                self.peers.refresh(now, key, &mut self.outbox);
+            }
+            if self.peers.all[key].handshake.as_ref().is_none_or(|it| it.stage != Out) {
+                self.counters.suspects_probed += 1;
+                self.send_hello(now, key);
+            }
+        }
+    }
+
+    /// Ends an unsent bundle if it asks not to wait out this `silence`, or if it has no session and will get none. Returns whether it
+    /// did.
+    #[cold]
+    pub(super) fn refuse_early(
+        &mut self,
+        now: Time,
+        key: BundleKey,
+        (has_session, silence): (bool, Silence),
+    ) -> bool {
+        let bundle = &self.bundles[key];
+        let (peer, class, open) = (&self.peers.all[bundle.peer], bundle.class, bundle.open);
+        let is_hopeless = !has_session
+            && peer.handshake.as_ref().is_some_and(|it| it.is_hopeless())
+            && now >= class.deadline - class.timeout + MAX_RTO;
+        let refusal = match peer.trouble() {
+            Some(trouble) if is_hopeless => trouble,
+            _ if silence.ends(class.errand.patience) => {
+                self.counters.fast_failures += open.len() as u64;
+                Refusal::Unreachable
+            }
+            _ => return false,
+        };
+        self.fail(key, open, &Failure::NotExecuted(refusal));
+        true
+    }
+}
