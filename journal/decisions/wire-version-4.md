@@ -52,13 +52,12 @@ piece       length:2 offset:2 data
 gap         from:2 to:2
 echo        stamp:4 waited:4 queued:4 held:4 clock:8
 
-request     flags:1 length:2 [method:8] [long] [credit:4] [twin] body
+request     flags:1 length:2 [method:8] [long] [credit:4] body
 answer      kind:1 length:2 [long] body
 long        total:4 chunk_bytes:2
-twin        incarnation:8 channel:8 number:8 check:8
 ```
 
-- A request's flags say which optional fields follow: 1 method, 4 long, 8 credit, 16 twin. Flag 2 is *one-way*. A request with no method has that of the one before.
+- A request's flags say which optional fields follow: 1 method, 4 long, 8 credit. Flag 2 is *one-way*. A request with no method has that of the one before.
 - An answer's kind is 0 for a response, 1 for a handler's error and 2 for a verdict, whose body is `code:1 retry_after:4`. With 128 added, `long` follows. So a verdict is saved and repeated as any answer is.
 - One STATUS replaces MISSING, WORKING and ANSWERED. Its `gap` is what the server lacks of the requests. A call of its `mask` that is in neither `working` nor `answered`, with no gap, is *forgotten*. One that is in both has run, and its answer is gone: a block cannot be rewritten to say so.
 - CLOSED names one above the highest number that its channel has *recorded*. The watermark would not do, since declared calls raise none.
@@ -125,9 +124,7 @@ These layouts have not met code yet, and may change until the version is raised.
 
 - **Declared calls** leave at once on a known session, and raise no watermark. After a restart they are sent again, and a failure is then *unknown*.
 - **Other calls** always need a session that was proven in the past 750 ms. The exception for a congested caller goes, and `is_kept` with it.
-- **A second leg** has `twin`, which names the first. A server of that incarnation records both numbers or neither, and answers both. That lets [a server's other address save a call](../bugs/open/bug-a-servers-other-address-does-not-save-a-hedged-call.md) again.
-  Channels' names travel in clear, so `twin` has the first session's check, and both legs must have the same key. If the first leg's channel never arrived, the twin opens it. If its session is forgotten, the second leg is refused.
-  Both legs must reach one shard. So a HELLO's nonce may ask for a `dealt`, and a caller asks for the one that it has at that server's other address.
+- **A second leg** was to have a field `twin` that named the first. [That was dropped](hedging-above-the-core.md). Its model, which held, is `crates/proto/tests/model/twins.rs` at 9f1bc41e.
 - **Flows.** Shards share the endpoint's ports, and pages use the express port. A pair that moves no shard has one flow for both directions, which makes 153,600 a host.
 
 The rival for quiet peers was a fence on the kernel's clock. It took a call from 3.86 packets to 2.26 with no declaration and no file, and held in a model of 6.8 million states.

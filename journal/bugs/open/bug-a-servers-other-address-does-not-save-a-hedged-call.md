@@ -12,7 +12,7 @@ The caller cannot tell whether the first request arrived, and the server cannot 
 
 ## What is left to do
 
-The second leg should name the first leg's session and number, so that the server runs only one and answers both. That needs a new frame, which [the next wire](../../decisions/wire-version-4.md) has.
+The second leg should name the first leg's session and number, so that the server runs only one and answers both. [That was designed and dropped](../../decisions/hedging-above-the-core.md), as too costly for what it saves.
 
 ## Test
 

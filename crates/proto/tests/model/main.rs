@@ -9,7 +9,6 @@ mod caller;
 mod channels;
 mod server;
 mod successors;
-mod twins;
 mod wire_4;
 mod world;
 

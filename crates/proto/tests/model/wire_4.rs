@@ -1,4 +1,4 @@
-//! Runs the models of wire version 4: `bundles`, `channels` and `twins`.
+//! Runs the models of wire version 4: `bundles` and `channels`.
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -7,7 +7,6 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::bundles::{self, Bundles, WHOLE};
 use crate::channels::{self, Channels, UNACCEPTED_CALLS_MOVE};
-use crate::twins::{self, Twins};
 use crate::world::{NOT_EXECUTED_IS_FOR_EVER, ONCE, OWN_RESPONSE};
 
 const IN_PIECES: Bundles = Bundles { declared: [false; 2], pieces: 2, may_lose_session: false, flaw: None };
@@ -39,7 +38,6 @@ trait Checkable:
 
 impl Checkable for Bundles {}
 impl Checkable for Channels {}
-impl Checkable for Twins {}
 
 #[test]
 fn a_bundle_keeps_the_promises_however_its_pieces_and_cancels_mix() {
@@ -107,26 +105,5 @@ fn without_any_one_of_the_rules_for_channels_a_promise_is_broken() {
         (ClosedSpeaksForAnyChannel, NOT_EXECUTED_IS_FOR_EVER),
     ] {
         Channels { mishaps: 1, flaw: Some(flaw) }.assert_breaks(promise);
-    }
-}
-
-#[test]
-fn twins_run_once_between_them() {
-    Twins { flaw: None }.assert_no_counterexample();
-}
-
-#[test]
-fn without_any_one_of_the_rules_for_twins_a_promise_is_broken() {
-    use twins::Flaw::*;
-    for (flaw, promise) in [
-        (TwinIsNotLookedUp, ONCE),
-        (TwinIsNotRecorded, ONCE),
-        (UnopenedChannelIsNotMade, ONCE),
-        (ForgottenSessionMeansUnrecorded, ONCE),
-        (LegsMeetOnDifferentShards, ONCE),
-        (JoinedLegIsCancelledAlone, NOT_EXECUTED_IS_FOR_EVER),
-        (SecondLegRaisesNoWatermark, NOT_EXECUTED_IS_FOR_EVER),
-    ] {
-        Twins { flaw: Some(flaw) }.assert_breaks(promise);
     }
 }
