@@ -24,7 +24,6 @@ impl Unguessable {
     }
 
     /// With `entropy`, a value may repeat by chance. A serial number then does with odds of one in 2^55 for each other.
-    #[cfg(any(test, feature = "bundles"))]
     pub fn with(self, entropy: Option<fn() -> [u8; 16]>) -> Self {
         Self { entropy, ..self }
     }
