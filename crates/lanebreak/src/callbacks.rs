@@ -23,6 +23,13 @@ pub(crate) fn contain(callback: impl FnOnce()) {
     let _ = catch_unwind(AssertUnwindSafe(callback));
 }
 
+/// Drops each of the application's `values`, and lets no panic out.
+pub(crate) fn clear<T>(values: &mut Vec<T>) {
+    while !values.is_empty() {
+        contain(|| while values.pop().is_some() {});
+    }
+}
+
 /// Like [`contain`], but during a [`Deferral`] it waits for the end of that.
 pub(crate) fn run(callback: impl FnOnce() + 'static) {
     let mut callback = Some(callback);

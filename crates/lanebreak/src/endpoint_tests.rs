@@ -61,7 +61,7 @@ fn translate(outside: UdpSocket, server: SocketAddr, ips: [&str; 2]) -> &'static
 fn names_after_a_move(ips: [&str; 2]) -> Option<BTreeSet<crate::Bytes>> {
     let outside = UdpSocket::bind("127.0.0.1:0").unwrap();
     let peer = outside.local_addr().unwrap();
-    let tell = crate::Handler::inline(|request| Ok(request.caller.0.to_string().into()));
+    let tell = crate::Handler::inline(|request| Ok(request.caller().0.to_string().into()));
     let server =
         Endpoint::builder().without_keys().alias(peer).handle("who", tell).bind("127.0.0.1:0").unwrap();
     let caller = Endpoint::builder().without_keys().bind("127.0.0.1:0").unwrap();

@@ -207,7 +207,7 @@ impl Handler {
     /// Gives `answer` the calls of at most [`MAX_URGENT_BYTES`] whose body `is_urgent`. Those are never refused for want of
     /// memory or of a place in the queue, so `answer` must keep nothing. It runs [inline](Self::inline).
     ///
-    /// `is_urgent` runs under the express lane's lock, so it must never block, panic or use the endpoint.
+    /// `is_urgent` may run under the express lane's lock, so it must never block, panic or use the endpoint.
     #[must_use]
     pub fn with_urgent(
         mut self,
@@ -235,12 +235,12 @@ impl Handler {
 impl Request {
     /// Names the calling endpoint, whose address may change.
     pub fn caller(&self) -> CallerId {
-        self.caller
+        self.bundle.caller
     }
 
     /// Until this instant the caller surely waits. Work that is passed on should not be started later.
     pub fn start_by(&self) -> Instant {
-        self.clock.instant(self.start_by)
+        self.clock().instant(self.bundle.start_by)
     }
 
     /// For a call of [`Endpoint::for_streams`]: runs `respond` on another thread at the time `due`, unless the result has been
@@ -250,15 +250,13 @@ impl Request {
     where
         F: FnOnce() -> Option<Bytes> + Send + 'static,
     {
-        self.return_path.as_ref().and_then(|path| path.respond_at(self.clock.time(due), respond))
+        self.is_of_stream.then(|| self.stand_in(self.clock().time(due), respond))
     }
 
     /// For the metrics: this call of [`Endpoint::for_streams`] opens a stream.
     pub fn begin_stream(&self) -> Operation {
-        let partition = self.return_path.as_ref().and_then(|path| path.1.upgrade());
-        partition
-            .map(|it| it.lanes().operations.begin(Kind::ServedStream, Some(self.method())))
-            .unwrap_or_default()
+        let begin = || self.bundle.lanes().operations.begin(Kind::ServedStream, Some(self.method()));
+        if self.is_of_stream { begin() } else { Operation::default() }
     }
 
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,
@@ -271,6 +269,6 @@ impl Request {
 
     /// [`Endpoint::bulk_counters`] for the caller. Only an [urgent](Handler::with_urgent) request has them.
     pub fn bulk_counters(&self) -> Option<BulkCounters> {
-        self.ledger.as_ref().and_then(|(ledger, now)| ledger.tally(*now, self.peer()))
+        self.is_urgent.then(|| self.bundle.lanes().bulk.ledger().tally(self.bundle.read_at, self.peer()))?
     }
 }

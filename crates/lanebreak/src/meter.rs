@@ -1,24 +1,21 @@
 //! How long calls take. Until somebody asks for metrics, it costs a lane one load for each call and each
 //! request.
 //!
-//! Each partition has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and
-//! no instruction that other cores must wait for.
+//! Each partition has its own [`Latencies`]. The calls of a step that end together are counted at once.
 //!
 //! An inner call may wait on purpose, so it is left out of the latencies by size. A stream's is left out of those by method too,
 //! since it bears the application's method. [`crate::operations`] measures whole streams and transfers.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lanebreak_proto::{Answer, Failure, Method, NewCall, Request, RequestId, Time};
-use rustc_hash::FxHashMap;
+use lanebreak_proto::{Failure, Method, NewCall, Time};
 
 use crate::Bytes;
 use crate::clock::Clock;
 use crate::metadata::{STREAM_ENVELOPE, true_method};
-use crate::serve::Routes;
 use crate::slot::Ending;
 
 /// A call's size is that of its longer message. These are the limits of each class, and its label.
@@ -91,115 +88,89 @@ pub(crate) struct Latencies {
     pub(crate) wanted: AtomicBool,
     pub(crate) calls: Durations,
     pub(crate) handlers: Durations,
-    /// Unlike the others, this is written by whoever takes a step's results.
     pub(crate) steps: Histogram,
 }
 
 impl Latencies {
+    #[inline]
+    pub fn are_wanted(&self) -> bool {
+        self.wanted.load(Relaxed)
+    }
+
     pub fn count_step(&self, duration: Duration) {
-        if self.wanted.load(Relaxed) {
-            self.steps
-                .additions(duration)
-                .into_iter()
-                .for_each(|(cell, more)| _ = cell.fetch_add(more, Relaxed));
+        if self.are_wanted() {
+            self.steps.add(duration, 1);
         }
+    }
+
+    /// Counts those of the calls that are [measured](crate::slow_steps::timeline::Timeline::measure), which end now.
+    pub fn count_calls(&self, clock: Clock, ended: &[(Ending, Result<Bytes, Failure>)]) {
+        if ended.is_empty() || !self.are_wanted() {
+            return;
+        }
+        let measured = ended.iter().filter_map(|(ending, result)| {
+            let (series, issued_at) = ending.slot().timeline.measured()?;
+            Some((series.with_response(result.as_ref().ok().map(Bytes::len)), issued_at))
+        });
+        let (now, mut measured) = (clock.now(), measured.peekable());
+        while let Some(call @ (series, issued_at)) = measured.next() {
+            let alike = std::iter::from_fn(|| measured.next_if_eq(&call)).count();
+            self.calls.add(series, now - issued_at, 1 + alike as u64);
+        }
+    }
+
+    /// Counts a request that was read at `read_at`, and is answered `now` with a response of so many bytes, or with none.
+    pub fn count_request(&self, series: Series, response_bytes: Option<usize>, (read_at, now): (Time, Time)) {
+        self.handlers.add(series.with_response(response_bytes), now - read_at, 1);
     }
 }
 
 impl Histogram {
-    /// What to add to which cell, to count `duration`.
-    fn additions(&self, duration: Duration) -> [(&AtomicU64, u64); 2] {
+    /// Counts `duration` so many `times`.
+    fn add(&self, duration: Duration, times: u64) {
         let ns = duration.as_nanos() as u64;
         let bucket = ns.div_ceil(FIRST_LIMIT_NS).next_power_of_two().ilog2() as usize;
-        [(&self.counts[bucket.min(BUCKETS - 1)], 1), (&self.sum_ns, ns)]
+        self.counts[bucket.min(BUCKETS - 1)].fetch_add(times, Relaxed);
+        self.sum_ns.fetch_add(ns.wrapping_mul(times), Relaxed);
     }
 }
 
-pub(crate) struct Meter {
-    latencies: Arc<Latencies>,
-    clock: Clock,
-    /// By the address of their slots.
-    calls: FxHashMap<usize, Begun>,
-    requests: FxHashMap<RequestId, Begun>,
-}
-
-pub(crate) struct Begun {
-    at: Time,
-    method: Method,
-    bytes: usize,
-    is_inner: bool,
-}
-
-impl Meter {
-    pub fn new(latencies: Arc<Latencies>, clock: Clock) -> Self {
-        Self { latencies, clock, calls: FxHashMap::default(), requests: FxHashMap::default() }
-    }
-
-    #[inline]
-    pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
-        if self.latencies.wanted.load(Relaxed)
-            && let Some(begun) = Begun::call(call)
-        {
-            self.calls.insert(ending.slot().key(), begun);
-        }
-    }
-
-    pub fn call_refused(&mut self, begun: Begun) {
-        let ended_at = begun.at;
-        begun.count(&self.latencies.calls, ended_at, None);
-    }
-
-    #[inline]
-    pub fn call_ended(&mut self, ending: &Ending, result: &Result<Bytes, Failure>) {
-        if !self.calls.is_empty()
-            && let Some(begun) = self.calls.remove(&ending.slot().key())
-        {
-            begun.count(&self.latencies.calls, self.clock.now(), result.as_ref().ok().map(Bytes::len));
-        }
-    }
-
-    #[inline]
-    pub fn request_began(&mut self, request: &Request, routes: &Routes) {
-        if self.latencies.wanted.load(Relaxed) && request.method != STREAM_ENVELOPE {
-            let method = true_method(request.method, std::slice::from_ref(&request.body));
-            let (bytes, is_inner) = (request.body.len(), routes.takes_inner_calls(method));
-            self.requests.insert(request.id, Begun { at: self.clock.now(), method, bytes, is_inner });
-        }
-    }
-
-    #[inline]
-    pub fn request_answered(&mut self, now: Time, id: RequestId, answer: &Answer) {
-        if !self.requests.is_empty()
-            && let Some(begun) = self.requests.remove(&id)
-        {
-            let response = if let Answer::Response(response) = answer { Some(response.len()) } else { None };
-            begun.count(&self.latencies.handlers, now, response);
+impl Durations {
+    fn add(&self, (series, has_response): (Series, bool), duration: Duration, times: u64) {
+        let by_size = (!series.is_inner).then(|| &self.by_size[usize::from(series.size)]);
+        for pair in by_size.into_iter().chain([self.by_method.of(series.method)]) {
+            pair[usize::from(has_response)].add(duration, times);
         }
     }
 }
 
-impl Begun {
-    pub fn call(call: &NewCall) -> Option<Self> {
+/// The histograms that a call belongs in, as far as its request tells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Series {
+    pub method: Method,
+    /// An index into [`SIZES`].
+    pub size: u8,
+    pub is_inner: bool,
+}
+
+impl Series {
+    pub fn new(method: Method, bytes: usize, is_inner: bool) -> Self {
+        Self { method, size: size_class(bytes), is_inner }
+    }
+
+    /// `None` for a stream's call.
+    pub fn of_call(call: &NewCall) -> Option<Self> {
         let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
         let method = true_method(call.method, call.body.pieces());
-        (call.method != STREAM_ENVELOPE).then_some(Self {
-            at: call.issued,
-            method,
-            bytes,
-            is_inner: call.inner,
-        })
+        (call.method != STREAM_ENVELOPE).then(|| Self::new(method, bytes, call.inner))
     }
 
-    fn count(self, durations: &Durations, now: Time, response_bytes: Option<usize>) {
-        let bytes = self.bytes.max(response_bytes.unwrap_or(0));
-        let size = SIZES.iter().filter(|&&(limit, _)| bytes > limit).count();
-        let histograms = (!self.is_inner)
-            .then(|| &durations.by_size[size])
-            .into_iter()
-            .chain([durations.by_method.of(self.method)])
-            .map(|pair| &pair[usize::from(response_bytes.is_some())]);
-        for (cell, more) in histograms.flat_map(|histogram| histogram.additions(now - self.at)) {
-            cell.store(cell.load(Relaxed).wrapping_add(more), Relaxed);
-        }
+    /// The same for a call that has ended, and whether it had a response.
+    fn with_response(self, bytes: Option<usize>) -> (Self, bool) {
+        (Self { size: self.size.max(size_class(bytes.unwrap_or(0))), ..self }, bytes.is_some())
     }
+}
+
+fn size_class(bytes: usize) -> u8 {
+    SIZES.iter().filter(|&&(limit, _)| bytes > limit).count() as u8
 }

@@ -5,7 +5,7 @@ use tracing::field::{Empty, display};
 use tracing::{Span, debug_span};
 
 use crate::metadata::true_method;
-use crate::{Bytes, CallError, Peer, Request};
+use crate::{CallError, Peer, Request};
 
 /// A child of the caller's own span. It lasts until the result is taken, or the call dropped.
 #[inline]
@@ -14,7 +14,7 @@ pub(crate) fn call(peer: Peer<'_>, call: &NewCall) -> Span {
 }
 
 #[inline]
-pub(crate) fn end_call(span: &mut Span, result: &Result<Bytes, CallError>) {
+pub(crate) fn end_call<T>(span: &mut Span, result: &Result<T, CallError>) {
     if !span.is_none() {
         let span = std::mem::replace(span, Span::none());
         if let Err(error) = result {

@@ -57,7 +57,7 @@ impl Check {
         } else if !lanes.can_reach(address) {
             return Err(out_of_reach(&address.to_string(), address, lanes.address));
         } else if self.is_backup {
-            self.slot.timeline.on_backup(address);
+            self.slot.set_backup(address);
         } else {
             self.slot.set_peer(Some(address));
         }

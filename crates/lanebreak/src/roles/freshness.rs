@@ -43,7 +43,16 @@ impl Freshness {
         _ = self.until.fetch_update(Release, Acquire, |until| until.checked_add(time.as_nanos() as u64));
     }
 
+    /// Like [`Self::wait`], for a caller that knows the time. Returns the time afterwards.
     #[inline]
+    pub fn wait_from(&self, now: Time) -> Time {
+        if now < Time(self.until.load(Acquire)) {
+            return now;
+        }
+        self.wait();
+        self.clock.now()
+    }
+
     pub fn wait(&self) {
         let is_stale = || {
             let until = Time(self.until.load(Acquire));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use derive_more::From;
-use lanebreak_proto::{Keys, Method};
+use lanebreak_proto::{Keys, Method, Time};
 use rustc_hash::FxHashSet;
 
 use super::freshness::Freshness;
@@ -112,9 +112,20 @@ impl Access {
     /// Whether the server has since lost the key that the caller showed. Just after a pause of the process, it blocks until
     /// the key file has been read again.
     pub fn is_expelled(&self) -> bool {
-        let Some(Rights { standing, .. }) = self.0.as_deref() else { return false };
-        standing.freshness.wait();
-        standing.key_held.strong_count() == 0
+        self.0.as_ref().inspect(|rights| rights.standing.freshness.wait());
+        self.has_lost_key()
+    }
+
+    /// The wait of [`Self::is_expelled`], for a caller that knows the time. Returns the time afterwards.
+    #[inline]
+    pub(crate) fn wait_until_fresh(&self, now: Time) -> Time {
+        self.0.as_ref().map_or(now, |rights| rights.standing.freshness.wait_from(now))
+    }
+
+    /// [`Self::is_expelled`], with no wait.
+    #[inline]
+    pub(crate) fn has_lost_key(&self) -> bool {
+        self.0.as_ref().is_some_and(|rights| rights.standing.key_held.strong_count() == 0)
     }
 
     fn only(&self) -> Option<&Allowed> {

@@ -1,6 +1,7 @@
 //! Serving: handlers, what they are given, and how a request reaches one.
 
 mod accounting;
+mod bundle;
 mod dispatch;
 mod fair_queue;
 mod handler;
@@ -12,17 +13,17 @@ mod receipt;
 mod relief;
 mod request;
 mod responses;
+mod routes;
 mod service_times;
 #[cfg(feature = "tokio")]
 mod spawner;
 mod stand_in;
 #[cfg(feature = "tokio")]
 mod task;
-mod worker_waits;
 
 pub(crate) use self::accounting::Accounting;
-
-pub(crate) use self::dispatch::{Accepted, Dispatcher, Routes};
+pub(crate) use self::bundle::Bundle;
+pub(crate) use self::dispatch::{Dispatcher, Jobs, Runner};
 pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
 #[cfg(feature = "tokio")]
@@ -31,9 +32,9 @@ pub(crate) use self::handler_pool::HandlerPool;
 pub use self::job::Job;
 pub(crate) use self::receipt::Receipts;
 pub use self::relief::{Relief, Waiting};
-pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
 pub(crate) use self::responses::Responses;
+pub(crate) use self::routes::Routes;
 pub(crate) use self::service_times::ServiceTimes;
 #[cfg(feature = "tokio")]
 pub(crate) use self::spawner::{Spawner, Waiter};

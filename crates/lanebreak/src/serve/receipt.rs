@@ -10,10 +10,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{Answer, RequestId, Time};
+use lanebreak_proto::{Answer, Time};
 
-use super::{Request, Responder};
-use crate::express::{Command, Partition};
+use super::{Bundle, Request};
 use crate::watchdog::Deadline;
 
 /// Several time slices of a busy core.
@@ -23,8 +22,10 @@ const COPY_NANOS_PER_BYTE: u64 = 4;
 const CLOSE_POLL: Duration = Duration::from_millis(1);
 
 pub(super) struct Receipt {
-    id: RequestId,
-    partition: Arc<Partition>,
+    bundle: Arc<Bundle>,
+    index: u8,
+    /// How long the message waited for its handler.
+    queued: Duration,
     due: Time,
     /// The partition has it, so a close would send it.
     is_sent: AtomicBool,
@@ -32,13 +33,14 @@ pub(super) struct Receipt {
 
 impl Receipt {
     /// That of a request which is about to be given to its handler.
-    pub fn new(request: &Request, responder: &Responder) -> Arc<Self> {
-        let (now, lanes) = (request.clock.now(), responder.partition.lanes());
+    pub fn new(request: &Request, queued: Duration) -> Arc<Self> {
+        let (now, lanes) = (request.clock().now(), request.bundle.lanes());
         let copy_time = Duration::from_nanos(COPY_NANOS_PER_BYTE * request.body.len() as u64);
         let receipt = Arc::new(Self {
-            id: responder.id,
-            partition: responder.partition.clone(),
-            due: now + (START_TIME + copy_time).min((request.deadline - now) / 2),
+            bundle: request.bundle.clone(),
+            index: request.index,
+            queued,
+            due: now + (START_TIME + copy_time).min((request.bundle.deadline - now) / 2),
             is_sent: false.into(),
         });
         lanes.receipts.add(&receipt);
@@ -49,7 +51,7 @@ impl Receipt {
     /// If two threads send it at once, the protocol ignores the second.
     pub fn send(&self) {
         if !self.is_sent.load(SeqCst) {
-            self.partition.submit(Command::Answer(self.id, Answer::Response(Bytes::new().into())));
+            self.bundle.answer(self.index, self.queued, Answer::Response(Bytes::new().into()));
             self.is_sent.store(true, SeqCst);
         }
     }
@@ -86,7 +88,7 @@ impl Receipts {
     pub fn finish(&self) {
         let list = std::mem::take(&mut *self.list());
         for receipt in list.iter().filter_map(Weak::upgrade) {
-            while receipt.overdue_at(0).is_some_and(|due| receipt.partition.lanes().clock.now() < due) {
+            while receipt.overdue_at(0).is_some_and(|due| receipt.bundle.lanes().clock.now() < due) {
                 std::thread::sleep(CLOSE_POLL);
             }
             receipt.send();

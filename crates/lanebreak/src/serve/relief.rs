@@ -47,9 +47,9 @@ impl Relief {
         if !(self.is_for)(job.request.body()) {
             return job.into();
         }
-        let (due, partition) = (job.request.clock.now() + self.after, job.responder.partition.clone());
+        let (due, bundle) = (job.request.clock().now() + self.after, job.request.bundle.clone());
         let watched = Arc::new(Watched { due, take: self.take.clone(), state: Some(State::Job(job)).into() });
-        partition.lanes().express.watchdog.watch(&watched, 0);
+        bundle.lanes().express.watchdog.watch(&watched, 0);
         Waiting(Err(watched))
     }
 }
@@ -86,7 +86,6 @@ struct Watched {
     state: Mutex<Option<State>>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum State {
     Job(Job),
     Taken { rest: Guarded<Rest>, charge: Charge, unfinished: Option<Unfinished>, lanes: Arc<Lanes> },
@@ -107,8 +106,8 @@ impl Deadline for Watched {
         let mut state = self.state();
         if let Some(State::Job(mut job)) = state.take_if(|state| matches!(state, State::Job(_))) {
             let (charge, unfinished) =
-                (job.responder.charge.leave_waiting(), job.responder.unfinished.take());
-            let lanes = job.responder.partition.lanes().clone();
+                (job.responder.charge().leave_waiting(), job.responder.unfinished.take());
+            let lanes = job.request.bundle.lanes().clone();
             *state = Some(State::Taken { rest: Guarded::new((self.take)(job)), charge, unfinished, lanes });
         }
     }

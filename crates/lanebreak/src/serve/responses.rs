@@ -4,12 +4,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, PoisonError};
 
-use bytes::Bytes;
-use lanebreak_proto::RequestId;
+use lanebreak_proto::Response;
 
 #[derive(Default)]
 pub(crate) struct Responses {
-    list: Mutex<Vec<(RequestId, Bytes)>>,
+    list: Mutex<Vec<Response>>,
     has_any: AtomicBool,
 }
 
@@ -18,16 +17,17 @@ impl Responses {
         !self.has_any.load(SeqCst)
     }
 
-    pub fn push(&self, id: RequestId, response: Bytes) {
+    #[inline]
+    pub fn push(&self, response: Response) {
         let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);
         if list.is_empty() {
             self.has_any.store(true, SeqCst);
         }
-        list.push((id, response));
+        list.push(response);
     }
 
     /// Exchanges them for an `empty` list, so that nothing is allocated.
-    pub fn take(&self, empty: &mut Vec<(RequestId, Bytes)>) {
+    pub fn take(&self, empty: &mut Vec<Response>) {
         if !self.is_empty() {
             let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);
             self.has_any.store(false, SeqCst);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use lanebreak_proto::{Method, Time};
 use rustc_hash::FxHashMap;
 
-use super::worker_waits::margin;
+use super::bundle::margin;
 
 /// A handler is timed only for a request that has waited this long. A server with no backlog pays nothing.
 const TIMED_AFTER: Duration = Duration::from_millis(400);

@@ -1,34 +1,34 @@
 //! Answers a stream's call from another thread, if its handler's runtime is blocked.
 
 use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{Answer, RequestId, Time};
 
+use super::Request;
 use crate::callbacks::Guarded;
 use crate::express::{Command, Partition};
 use crate::watchdog::Deadline;
 
-/// Where the answer to a request goes.
-#[derive(Clone, Debug)]
-pub(crate) struct ReturnPath(pub RequestId, pub Weak<Partition>);
-
 struct StandIn<F: 'static> {
-    path: ReturnPath,
+    id: RequestId,
+    partition: Weak<Partition>,
     due: Time,
     respond: Mutex<Option<Guarded<F>>>,
 }
 
-impl ReturnPath {
+impl Request {
     /// Answers with what `respond` gives at the time `due`, unless the result has been dropped.
-    pub fn respond_at<F>(&self, due: Time, respond: F) -> Option<Arc<dyn Send + Sync>>
+    pub(crate) fn stand_in<F>(&self, due: Time, respond: F) -> Arc<dyn Send + Sync>
     where
         F: FnOnce() -> Option<Bytes> + Send + 'static,
     {
-        let stand_in =
-            Arc::new(StandIn { path: self.clone(), due, respond: Some(Guarded::new(respond)).into() });
-        self.1.upgrade()?.lanes().express.watchdog.watch(&stand_in, 0);
-        Some(stand_in)
+        let (id, partition) =
+            (self.bundle.id.request(self.index.into()), Arc::downgrade(&self.bundle.partition));
+        let stand_in = Arc::new(StandIn { id, partition, due, respond: Some(Guarded::new(respond)).into() });
+        self.bundle.lanes().express.watchdog.watch(&stand_in, 0);
+        stand_in
     }
 }
 
@@ -38,12 +38,11 @@ impl<F: FnOnce() -> Option<Bytes> + Send + 'static> Deadline for StandIn<F> {
     }
 
     fn expire(&self, _: usize) {
-        let ReturnPath(id, partition) = &self.path;
         let respond = self.respond.lock().unwrap_or_else(PoisonError::into_inner).take();
-        if let Some(partition) = partition.upgrade()
+        if let Some(partition) = self.partition.upgrade()
             && let Some(response) = respond.and_then(|respond| respond.into_inner()())
         {
-            partition.submit(Command::Answer(*id, Answer::Response(response.into())));
+            partition.submit(Command::Answer(self.id, Duration::ZERO, Answer::Response(response.into())));
         }
     }
 

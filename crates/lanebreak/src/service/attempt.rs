@@ -148,7 +148,7 @@ impl Retry for Attempt {
             return ending.end(Err(Failure::NotExecuted(refusal)));
         }
         self.load = None;
-        ending.slot().timeline.on_refusal(peer);
+        ending.slot().on_refusal(peer);
         service.0.keeper.hold(self, ending);
         service.0.keeper.wake();
     }

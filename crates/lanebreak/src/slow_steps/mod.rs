@@ -20,7 +20,7 @@ pub use self::stopwatch::Stopwatch;
 use crate::callbacks;
 use crate::clock::Clock;
 use crate::meter::Latencies;
-use crate::slot::Cell;
+use crate::slot::Slot;
 
 /// Well above a step that repairs a loss or waits for a core.
 const DEFAULT_THRESHOLD: Duration = Duration::from_millis(20);
@@ -33,16 +33,15 @@ pub(crate) type Listener = Arc<dyn Fn(&SlowStep) + Send + Sync>;
 /// One call of a step that is over.
 #[derive(Clone, Copy)]
 pub(crate) struct TimedCall<'a> {
-    pub cell: &'a Cell,
-    pub deadline: Time,
+    pub slot: &'a Slot,
     /// How long its result waited for the application, as behind a blocked runtime.
     pub unread: Duration,
 }
 
-/// How long some results have been ready, all of them, given each one's call and deadline.
+/// How long some results have been ready, all of them, given their calls.
 /// A quick call's wait for a slow one is not the caller's doing, and so is left out.
-pub(crate) fn unread_for<'a>(now: Time, calls: impl Iterator<Item = (&'a Cell, Time)>) -> Duration {
-    let ends = calls.map(|(cell, deadline)| cell.timeline.span(|| now.min(deadline)).1);
+pub(crate) fn unread_for<'a>(now: Time, calls: impl Iterator<Item = &'a Slot>) -> Duration {
+    let ends = calls.map(|slot| slot.timeline.span(|| now.min(slot.deadline())).1);
     ends.max().map_or(Duration::ZERO, |ready_at| now - ready_at)
 }
 
@@ -70,6 +69,10 @@ impl SlowSteps {
         self.threshold_ns.store(threshold.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
     }
 
+    pub fn is_slow(&self, duration: Duration) -> bool {
+        duration.as_nanos() as u64 >= self.threshold_ns.load(Relaxed)
+    }
+
     pub fn set_listener(&self, listener: Option<Listener>) {
         let replaced = std::mem::replace(&mut self.state().listener, listener);
         callbacks::run(|| drop(replaced));
@@ -88,9 +91,9 @@ impl SlowSteps {
     ) {
         let latest = |deadline| clock.now().min(deadline);
         // A drain is a step too, but has no deadline and is no call.
-        let calls = calls.filter(|call| call.deadline != Time::NEVER);
+        let calls = calls.filter(|call| call.slot.deadline() != Time::NEVER);
         let spans = calls.clone().map(|call| {
-            let (began, ended) = call.cell.timeline.span(|| latest(call.deadline));
+            let (began, ended) = call.slot.timeline.span(|| latest(call.slot.deadline()));
             (began, ended + call.unread)
         });
         let Some((began, ended)) = spans.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1))) else {
@@ -98,9 +101,9 @@ impl SlowSteps {
         };
         let duration = ended - began;
         latencies.count_step(duration);
-        if duration.as_nanos() as u64 >= self.threshold_ns.load(Relaxed) {
-            let calls = calls.map(|TimedCall { cell, deadline, unread }| {
-                let times = cell.timeline.split(cell.peer(), latest(deadline));
+        if self.is_slow(duration) {
+            let calls = calls.map(|TimedCall { slot, unread }| {
+                let times = slot.timeline.split(slot.peer(), slot.detours(), latest(slot.deadline()));
                 CallTimes { caller: times.caller + unread, ..times }
             });
             self.report(&SlowStep { duration, calls: calls.collect() }, ended);

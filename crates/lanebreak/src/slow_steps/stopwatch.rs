@@ -36,7 +36,7 @@ impl Stopwatch {
     /// The application has the results of these calls now, and waited for all of them together.
     pub fn took(&mut self, indices: impl Iterator<Item = usize> + Clone) {
         let Some(partition) = &self.partition else { return };
-        let calls = indices.clone().map(|index| &self.slots[index].0).map(|slot| (&**slot, slot.deadline()));
+        let calls = indices.clone().map(|index| &self.slots[index].0);
         let unread = super::unread_for(partition.lanes().clock.now(), calls);
         indices.for_each(|index| self.slots[index].1 = unread);
     }
@@ -44,11 +44,7 @@ impl Stopwatch {
 
 impl Drop for Stopwatch {
     fn drop(&mut self) {
-        let calls = self.slots.iter().map(|(slot, unread)| TimedCall {
-            cell: slot,
-            deadline: slot.deadline(),
-            unread: *unread,
-        });
+        let calls = self.slots.iter().map(|(slot, unread)| TimedCall { slot, unread: *unread });
         self.partition.as_ref().inspect(|partition| partition.observe_step(calls));
     }
 }

@@ -1,16 +1,15 @@
 //! The times of one call's events. They lie in the call's slot, and cost it a few stores and no reading of the clock.
 
 use std::net::SocketAddr;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::{Method, NewCall, Time, Timing};
 
 use super::CallTimes;
 use crate::metadata;
+use crate::meter::Series;
 
 /// Whoever has the call writes this before it fills the slot. A time of zero has not come yet.
 #[derive(Default)]
@@ -20,52 +19,57 @@ pub(crate) struct Timeline {
     left_at: AtomicU64,
     answered_at: AtomicU64,
     ended_at: AtomicU64,
-    served_ns: AtomicU64,
+    served_ns: AtomicU32,
     was_repaired: AtomicBool,
     is_by_backup: AtomicBool,
-    detours: OnceLock<Box<Detours>>,
+    /// For the metrics: the size class of its request, counted from one. Zero if it is not measured.
+    size: AtomicU8,
+    is_inner: AtomicBool,
 }
 
 /// Few calls have any.
-#[derive(Default)]
-struct Detours {
-    backup: AtomicCell<Option<SocketAddr>>,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Detours {
+    pub backup: Option<SocketAddr>,
     /// The first member of a service that did not take the call.
-    refused_by: AtomicCell<Option<SocketAddr>>,
+    pub refused_by: Option<SocketAddr>,
 }
 
 impl Timeline {
+    #[inline]
     pub fn on_issue(&self, call: &NewCall) {
         self.method.store(metadata::true_method(call.method, call.body.pieces()).0, Relaxed);
         self.issued_at.store(call.issued.0, Relaxed);
     }
 
-    pub fn on_start(&self, call: &NewCall) {
-        call.backup.into_iter().for_each(|backup| self.on_backup(backup));
+    /// Has the call counted in the metrics when it ends.
+    pub fn measure(&self, call: &NewCall) {
+        if let Some(Series { size, is_inner, .. }) = Series::of_call(call) {
+            self.on_issue(call);
+            self.size.store(size + 1, Relaxed);
+            self.is_inner.store(is_inner, Relaxed);
+        }
     }
 
-    pub fn on_backup(&self, backup: SocketAddr) {
-        self.detours().backup.store(Some(backup));
+    /// Where a measured call is counted, and when it was issued.
+    #[inline]
+    pub fn measured(&self) -> Option<(Series, Time)> {
+        let (size, method) = (self.size.load(Relaxed).checked_sub(1)?, Method(self.method.load(Relaxed)));
+        Some((Series { method, size, is_inner: self.is_inner.load(Relaxed) }, self.issued_at()))
     }
 
+    pub fn issued_at(&self) -> Time {
+        Time(self.issued_at.load(Relaxed))
+    }
+
+    #[inline]
     pub fn on_end(&self, now: Time, timing: Timing) {
         self.left_at.store(timing.left_at.map_or(0, |at| at.0), Relaxed);
         self.answered_at.store(timing.answered_at.map_or(0, |at| at.0), Relaxed);
-        self.served_ns.store(timing.served.as_nanos() as u64, Relaxed);
+        self.served_ns.store(timing.served.as_nanos().try_into().unwrap_or(u32::MAX), Relaxed);
         self.was_repaired.store(timing.was_repaired, Relaxed);
         self.is_by_backup.store(timing.is_backup, Relaxed);
         self.ended_at.store(now.0, Relaxed);
-    }
-
-    /// The call has not ended after all, since its service will send it again.
-    pub fn on_refusal(&self, member: SocketAddr) {
-        self.on_end(Time(0), Timing::default());
-        let refused_by = &self.detours().refused_by;
-        refused_by.store(refused_by.load().or(Some(member)));
-    }
-
-    fn detours(&self) -> &Detours {
-        self.detours.get_or_init(Box::default)
     }
 
     pub fn has_left(&self) -> bool {
@@ -82,22 +86,21 @@ impl Timeline {
 
     /// When the call began and ended. One whose end is not noted counts as having lasted until `latest`.
     pub(super) fn span(&self, latest: impl FnOnce() -> Time) -> (Time, Time) {
-        (Time(self.issued_at.load(Relaxed)), time(&self.ended_at).unwrap_or_else(latest))
+        (self.issued_at(), time(&self.ended_at).unwrap_or_else(latest))
     }
 
-    pub(super) fn split(&self, peer: Option<SocketAddr>, latest: Time) -> CallTimes {
+    pub(super) fn split(&self, peer: Option<SocketAddr>, detours: Detours, latest: Time) -> CallTimes {
         let (issued_at, ended_at) = self.span(|| latest);
         let away = time(&self.answered_at).unwrap_or(ended_at) - time(&self.left_at).unwrap_or(ended_at);
-        let handler = Duration::from_nanos(self.served_ns.load(Relaxed)).min(away);
-        let (peer, outrun) =
-            if self.is_by_backup() { (self.detours().backup.load(), peer) } else { (peer, None) };
+        let handler = Duration::from_nanos(self.served_ns.load(Relaxed).into()).min(away);
+        let (peer, outrun) = if self.is_by_backup() { (detours.backup, peer) } else { (peer, None) };
         CallTimes {
             peer,
             method: Method(self.method.load(Relaxed)),
             caller: (ended_at - issued_at).saturating_sub(away),
             network: away - handler,
             handler,
-            waited_for: self.detours.get().and_then(|detours| detours.refused_by.load()).or(outrun),
+            waited_for: detours.refused_by.or(outrun),
             lost_packets: self.was_repaired.load(Relaxed),
         }
     }

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use super::{Answer, Event, PerCall, RequestId};
+use super::bundles::Accepted;
+use super::{Answer, Event, PerCall, Request, RequestId};
 use crate::MAX_BATCH_BYTES;
 use crate::handoff::ToBulk;
 use crate::units::Time;
@@ -42,6 +43,25 @@ impl Read {
 pub trait Sink<T> {
     /// Takes an event. Returns the answer to its request, if that is known at once.
     fn event(&mut self, event: Event<T>) -> Option<(RequestId, Answer)>;
+
+    /// Takes a bundle's requests, and tells `answer` of those whose answers are known at once. By default each is an event.
+    fn accept(&mut self, accepted: Accepted, mut answer: impl FnMut(RequestId, Answer)) {
+        let Accepted { id, peer, caller, key, start_by, deadline, .. } = accepted;
+        for super::bundles::Request { index, method, one_way, body } in accepted.into_requests() {
+            let request = Request {
+                id: id.request(index),
+                peer,
+                caller,
+                key,
+                method,
+                body,
+                deadline,
+                start_by,
+                one_way,
+            };
+            self.event(Event::Request(request)).into_iter().for_each(|(id, known)| answer(id, known));
+        }
+    }
 
     /// Takes an order for the bulk lane, which must get its orders in this sequence.
     fn order(&mut self, order: ToBulk);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::bundles::{Hub, Lane};
-use super::{Answer, CallHandle, Event, NewCall, PerCall, Read, RequestId, Reserve, Sends, Sink, Watermarks};
+use super::{
+    Answer, CallHandle, Event, NewCall, PerCall, Read, RequestId, Reserve, Response, Sends, Sink, Watermarks,
+};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::{Key, Keys, RoleId};
@@ -93,6 +95,8 @@ impl<T> Express<T> {
         fn cancel(&mut self, now: Time, call: CallHandle);
         fn release(&mut self, now: Time, call: CallHandle, address: Result<SocketAddr, Refusal>);
         fn answer(&mut self, now: Time, id: RequestId, answer: Answer);
+        fn answer_after(&mut self, now: Time, id: RequestId, queued: Duration, answer: Answer);
+        fn respond(&mut self, now: Time, responses: &mut [Response]);
         fn set_keys(&mut self, keys: Keys);
         fn drain(&mut self);
         fn drain_except(&mut self, methods: Vec<Method>);

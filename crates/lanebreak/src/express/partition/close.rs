@@ -8,7 +8,7 @@ use lanebreak_proto::{Read, Time};
 use lanebreak_udp::Inbox;
 
 use super::Partition;
-use crate::callbacks::Deferral;
+use crate::callbacks::{self, Deferral};
 use crate::express::Lanes;
 use crate::express::state::{Output, State};
 
@@ -52,20 +52,22 @@ impl Lanes {
 impl Partition {
     /// Takes the state machine from every other thread, and closes it.
     fn say_goodbye(&self) -> Option<State> {
-        // Dropping a job tells its caller that it was not executed.
         let (shared, clock) = (self.shared(), self.lanes.clock);
-        while shared.jobs.pop().is_some() {}
+        shared.jobs.clear();
         let (deferral, mut held) = (Deferral::begin(), self.wait_for_lock()?);
         shared.state.commands().for_each(|command| held.state().obey(clock.now(), command));
-        held.state().take_responses(clock.now(), &shared.responses);
+        let mut responses = Vec::new();
+        shared.responses.take(&mut responses);
+        held.state().respond(clock.now(), &mut responses);
         // The totals of a closed partition stay, but it suspects nobody.
         shared.published.publish(held.state().stats(), Some(Arc::default()));
         shared.due.store(Time::NEVER.0, SeqCst);
         let mut state = shared.state.close(held);
         drop(deferral);
+        callbacks::clear(&mut responses);
         state.close(clock.now());
         self.send_all(&mut state);
-        while shared.jobs.pop().is_some() {}
+        shared.jobs.clear();
         shared.readers.dismiss();
         Some(state)
     }
@@ -90,7 +92,7 @@ impl Partition {
 
     fn release(&self) {
         let shared = self.shared();
-        while shared.jobs.pop().is_some() {}
+        shared.jobs.clear();
         shared.unopened.clear();
         shared.port.close(&self.lanes.inert);
         shared.alarm.close();

@@ -422,7 +422,7 @@ fn a_reader_whose_time_is_up_leaves_the_rest_of_a_backlog_in_the_socket() {
     let (endpoint, (socket, _)) = (endpoint(), silent_peer());
     let (_stopped, server) = (stop_background(&endpoint), endpoint.lanes().servers().next().unwrap());
     // A backlog is read in rounds once handlers have proved quick.
-    server.shared().slow_jobs.store(0, Relaxed);
+    server.shared().jobs.slow.store(0, Relaxed);
     let mut packet = [0; 40];
     packet[0] = lanebreak_proto::Route::FROM_CALLER;
     (0..PACKETS).for_each(|_| _ = socket.send_to(&packet, endpoint.address()).unwrap());
@@ -504,7 +504,7 @@ fn a_call_does_not_overtake_a_change_of_role_that_waits_behind_a_burst() {
     for _ in 0..20 {
         assert_eq!(client.call(server.address(), "role", "").wait().unwrap(), "admin");
         for caller in client.lanes().callers() {
-            (0..20 * COMMANDS_PER_PASS).for_each(|_| caller.shared().state.push(Command::Refused(vec![])));
+            (0..20 * COMMANDS_PER_PASS).for_each(|_| caller.shared().state.push(Command::FromBulk(vec![])));
         }
         let _guard = client.call_as("weights", [server.address()]).unwrap();
         assert_eq!(client.call(server.address(), "role", "").wait().unwrap(), "weights");

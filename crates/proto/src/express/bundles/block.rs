@@ -115,19 +115,24 @@ pub fn parse_long_response(block: &[u8]) -> Option<(&[u8], Extent)> {
 pub fn requests(mut block: &[u8]) -> impl Iterator<Item = Result<(Method, bool, &[u8]), Dropped>> {
     let mut method = None;
     std::iter::from_fn(move || {
-        let flags = *block.split_off_first()?;
-        let mut parse = || {
-            let length: U16 = take(&mut block)?;
-            if flags & HAS_METHOD != 0 {
-                method = Some(Method(take::<U64>(&mut block)?.get()));
-            }
-            let body = block.split_off(..length.get().into());
-            let is_known = flags & !(HAS_METHOD | ONE_WAY) == 0;
-            let (method, body) = method.zip(body).filter(|_| is_known).ok_or(Dropped::Malformed)?;
-            Ok((method, flags & ONE_WAY != 0, body))
-        };
-        Some(parse().inspect_err(|_| block = &[]))
+        (!block.is_empty()).then(|| take_request(&mut block, &mut method).inspect_err(|_| block = &[]))
     })
+}
+
+/// Takes the next request off the front of a block. `method` is that of the request before.
+#[inline]
+pub fn take_request<'a>(
+    block: &mut &'a [u8],
+    method: &mut Option<Method>,
+) -> Result<(Method, bool, &'a [u8]), Dropped> {
+    let (flags, length) = (take::<u8>(block)?, take::<U16>(block)?);
+    if flags & HAS_METHOD != 0 {
+        *method = Some(Method(take::<U64>(block)?.get()));
+    }
+    let body = block.split_off(..length.get().into());
+    let is_known = flags & !(HAS_METHOD | ONE_WAY) == 0;
+    let (method, body) = method.zip(body).filter(|_| is_known).ok_or(Dropped::Malformed)?;
+    Ok((method, flags & ONE_WAY != 0, body))
 }
 
 /// What became of a request. `B` is how it holds its bytes.

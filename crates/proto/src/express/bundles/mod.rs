@@ -23,7 +23,7 @@ pub use self::block::Request;
 pub use self::caller::{Call, Caller, Directory, Ended, Monitor, Recipient};
 pub use self::lane::Hub;
 pub(super) use self::lane::{Lane, hedges};
-pub use self::server::{Accepted, Acceptor, Announced, Answer, BundleId, Server, Work};
+pub use self::server::{Accepted, Acceptor, Announced, Answer, BundleId, Server, Unpacking, Work};
 pub use crate::wire::bundle::Mask;
 
 use crate::crypto::Secret;

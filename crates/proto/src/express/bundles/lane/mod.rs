@@ -52,7 +52,7 @@ pub struct Lane<T> {
     /// The latest time that it has been told.
     now: Time,
     /// The answers that have been given since the last pass.
-    answers: Vec<(RequestId, Reply)>,
+    answers: Vec<(RequestId, Duration, Reply)>,
     /// Kept for their memory.
     ended: Vec<Ended<Owner<T>>>,
     work: Work,

@@ -7,6 +7,7 @@ mod inbound;
 mod long;
 mod room;
 mod served;
+mod unpacking;
 mod work;
 
 use std::collections::hash_map::Entry;
@@ -20,6 +21,7 @@ use zerocopy::IntoBytes;
 pub use self::acceptor::Acceptor;
 use self::inbound::{Context, Inbound};
 use self::room::Room;
+pub use self::unpacking::Unpacking;
 use self::work::Requests;
 pub use self::work::{Accepted, Announced, BundleId, Work};
 pub use super::block::Answer;

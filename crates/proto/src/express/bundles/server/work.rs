@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 
+use super::Unpacking;
 use crate::crypto::KeyId;
-use crate::express::bundles::block::{Request, requests};
 use crate::express::bundles::outbox::orders::Orders;
 use crate::express::{CallerId, RequestId};
 use crate::units::{Method, Seq, SessionId, Time};
@@ -31,7 +31,7 @@ impl BundleId {
 }
 
 /// Calls of one bundle, which are handed over once. The application owes each one [answer](super::Server::answer).
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Accepted {
     /// What to answer them by.
     pub id: BundleId,
@@ -51,7 +51,7 @@ pub struct Accepted {
     pub(super) requests: Requests,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Requests {
     Block(Bytes),
     /// The bundle's only call.
@@ -81,21 +81,26 @@ pub struct Announced {
 }
 
 impl Accepted {
+    /// A request that came by itself, and was read `now`.
+    #[inline]
+    pub fn alone(now: Time, request: crate::Request) -> Self {
+        let crate::Request { id, peer, caller, key, method, body, deadline, start_by, one_way } = request;
+        let (id, calls, requests) = (BundleId::of(id), Mask::of(0), Requests::Long { method, one_way, body });
+        Self { id, peer, caller, key, read_at: now, start_by, deadline, calls, requests }
+    }
+
     /// The calls to run, in the order of their indexes.
-    pub fn requests(&self) -> impl Iterator<Item = Request> {
-        let (owner, block, long) = match &self.requests {
-            Requests::Block(block) => (block, &block[..], None),
-            &Requests::Long { method, one_way, ref body } => {
-                (body, &[][..], Some((method, one_way, &body[..])))
-            }
-        };
-        let all = requests(block).flatten().chain(long).enumerate();
-        all.filter(|&(index, _)| self.calls.has(index)).map(|(index, (method, one_way, body))| Request {
-            index,
-            method,
-            one_way,
-            body: owner.slice_ref(body),
-        })
+    pub fn requests(&self) -> Unpacking {
+        self.clone().into_requests()
+    }
+
+    /// The same, to keep.
+    #[inline]
+    pub fn into_requests(self) -> Unpacking {
+        match self.requests {
+            Requests::Block(block) => Unpacking::of_block(self.calls, block),
+            Requests::Long { method, one_way, body } => Unpacking::alone(method, one_way, body),
+        }
     }
 }
 

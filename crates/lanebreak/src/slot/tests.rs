@@ -30,7 +30,7 @@ fn a_call_is_overdue_20_ms_after_its_deadline() {
 #[test]
 fn a_steps_latch_is_filled_with_the_last_of_its_calls_and_expires_those_that_are_open() {
     for expires in [false, true] {
-        let latch = Slot::latch(Time(0), 3);
+        let latch = Slot::latch(Time(0), [None; 3].into_iter());
         let [first, second, third] = [0, 1, 2].map(|call| Ending::new(latch.of_call(call)));
         third.end(Ok("third".into()));
         first.end(Ok("first".into()));
@@ -50,7 +50,7 @@ fn a_steps_latch_is_filled_with_the_last_of_its_calls_and_expires_those_that_are
 
 #[test]
 fn a_response_that_nobody_waits_for_does_not_last_as_long_as_its_step() {
-    let (latch, response) = (Slot::latch(Time(0), 3), Bytes::from(vec![0; 100]));
+    let (latch, response) = (Slot::latch(Time(0), [None; 3].into_iter()), Bytes::from(vec![0; 100]));
     latch.of_call(0).abandon();
     (0..2).for_each(|call| latch.of_call(call).fill(Ok(response.clone())));
     latch.of_call(1).abandon();
