@@ -21,6 +21,8 @@ use crate::wire::{self, Dropped, SessionHeader, Transmit};
 
 /// A peer can ask for more than a shard can send. Beyond so many frames or handshake packets, the rest is lost as in a full port.
 const MAX_WAITING: usize = 16_384;
+/// So many hellos go ahead of the frames, which is half of a pass. A server's packets do not: its resets must follow its goodbyes.
+const LEADING_HELLOS: usize = 16;
 
 struct Waiting {
     priority: Priority,
@@ -101,9 +103,11 @@ impl Outbox {
         // The sort is stable, so a probe stays behind the request that it asks about.
         self.frames.sort_by_key(|waiting| (Reverse(waiting.priority), waiting.channel));
         let (mut frames, mut handshakes, mut packets) = (&mut self.frames[..], &self.handshakes[..], 0);
+        let hellos = handshakes.iter().take(LEADING_HELLOS).take_while(|(_, it)| it[0] == wire::kind::HELLO);
+        let mut leading = 0..hellos.count();
         let has_more = sends.fill(|buffer| {
             let transmit = loop {
-                let Some(next) = frames.first() else {
+                let Some(next) = frames.first().filter(|_| leading.next().is_none()) else {
                     let (transmit, packet) = handshakes.split_off_first()?;
                     wire::put(buffer, &packet[..]);
                     break *transmit;

@@ -4,6 +4,7 @@ use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
 use super::flight::Flight;
 use super::link::Link;
 use super::monitor::TICK;
+use crate::express::idle::expire_at;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, SessionId, Time};
 
@@ -70,7 +71,9 @@ impl<T> Caller<T> {
         }
         let peer = &mut self.peers.all[key];
         peer.unsent = unsent;
-        self.timers.advance(Timer::Peer(key), &mut peer.due, now + FORGET_AFTER);
+        if peer.due == Time::NEVER {
+            self.timers.set(Timer::Peer(key), &mut peer.due, expire_at(now + FORGET_AFTER));
+        }
         if needs_welcome {
             self.greet(now, key, has_new);
         } else {

@@ -15,6 +15,7 @@ use super::{Caller, FORGET_AFTER, Timer};
 use crate::crypto::Keys;
 use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::MAX_BACKOFF;
+use crate::express::idle::expire_at;
 use crate::failure::Refusal;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Reject, Reset};
@@ -86,7 +87,7 @@ impl<T> Caller<T> {
         } else {
             self.ready.push(key);
         }
-        let idle_at = peer.link.as_ref().map_or(now, |link| link.heard_at + FORGET_AFTER);
+        let idle_at = peer.link.as_ref().map_or(now, |link| expire_at(link.heard_at + FORGET_AFTER));
         let (is_idle, has_handshake) = (peer.bundles == 0, peer.handshake.is_some());
         let at = match has_handshake.then(|| self.review_handshake(now, key)).flatten() {
             Some(at) => at,
@@ -106,6 +107,10 @@ impl<T> Caller<T> {
         };
         let (address, handshake) = (peer.address, peer.handshake.as_mut()?);
         let (sent_at, began, hellos) = (handshake.sent_at, handshake.began, handshake.hellos);
+        let may_lie_until = sent_at + self.socket_wait + self.rto.timeout();
+        if handshake.stage == Stage::Out && !self.socket_wait.is_zero() && now < may_lie_until {
+            return Some(may_lie_until.min(now + MAX_BACKOFF));
+        }
         let is_missed = handshake.stage == Stage::Out && !handshake.is_rejected();
         handshake.stage = if is_needed { Stage::Overdue } else { Stage::Dormant };
         if is_missed {
@@ -146,10 +151,15 @@ impl<T> Caller<T> {
                 self.counters.sessions_opened += 1;
                 if let Some(link) = replaced {
                     self.counters.sessions_lost += 1;
+                    if link.bundles().len() > 0 {
+                        self.budget.earn(Earning::Successor);
+                    }
                     link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
                 }
             }
         }
+        // The hello's timer would only cost a waking.
+        self.timers.set(Timer::Peer(peer), &mut self.peers.all[peer].due, expire_at(now + FORGET_AFTER));
         // Behind a long queue every welcome is old when it arrives. It still speaks for the calls that have waited for it.
         self.welcomed.push((peer, sent_at));
         Ok(())

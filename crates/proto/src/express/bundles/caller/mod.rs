@@ -88,6 +88,8 @@ pub struct Caller<T> {
     welcomed: Vec<(PeerKey, Time)>,
     holds: Holds,
     ticks_at: Time,
+    /// The longest that a packet has lain in the socket, since that was last empty. What seems lost may lie there too.
+    socket_wait: Duration,
     timers: Timers<Timer>,
     rto: Rto,
     budget: Budget,
@@ -121,6 +123,7 @@ impl<T> Caller<T> {
             welcomed,
             holds: Holds::default(),
             ticks_at: Time::NEVER,
+            socket_wait: Duration::ZERO,
             timers,
             rto,
             budget,
@@ -233,6 +236,7 @@ impl<T> Caller<T> {
     /// Takes a UDP payload that reached the host at `arrived_at`, for its address `_to`.
     pub fn handle_packet(&mut self, (now, arrived_at): (Time, Time), _to: SocketAddr, packet: &[u8]) {
         self.counters.packets_received += 1;
+        self.socket_wait = self.socket_wait.max(now - arrived_at);
         let handled = match packet.first().copied() {
             Some(kind::FROM_SERVER) => {
                 let mut scratch = std::mem::take(&mut self.scratch);
@@ -272,6 +276,9 @@ impl<T> Caller<T> {
         may_leave: &mut impl FnMut(&T, Recipient) -> bool,
         ended: &mut Vec<Ended<T>>,
     ) {
+        if let Read::Emptied(_) = read {
+            self.socket_wait = Duration::ZERO;
+        }
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
         }

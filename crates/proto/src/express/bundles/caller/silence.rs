@@ -29,7 +29,11 @@ impl<T> Caller<T> {
     /// together are told once.
     pub(super) fn report_timeout(&mut self, now: Time, key: PeerKey, sent_at: Time) {
         let peer = &mut self.peers.all[key];
-        if sent_at >= peer.timed_out_at && peer.link.as_ref().is_none_or(|link| link.heard_at <= sent_at) {
+        let would_be_read = now >= sent_at + self.socket_wait;
+        if would_be_read
+            && sent_at >= peer.timed_out_at
+            && peer.link.as_ref().is_none_or(|link| link.heard_at <= sent_at)
+        {
             peer.timed_out_at = now;
             if self.peers.directory.monitor.on_timeout(now, peer.callee(), sent_at) {
                 self.timers.set(Timer::Monitor, &mut self.ticks_at, now + TICK);
