@@ -37,6 +37,7 @@ const WATERMARK: u8 = 18;
 const CLOSED: u8 = 19;
 const DRAINING: u8 = 20;
 const RELAY: u8 = 21;
+const PUSH_WINDOW: u8 = 22;
 
 const IS_COPY: u8 = 1;
 const IS_IDEMPOTENT: u8 = 2;
@@ -170,6 +171,8 @@ pub(crate) enum Says {
     Draining,
     /// Server: my data is a packet for your bulk lane, to which I have no open flow (rule V5).
     Relay,
+    /// Server: have no more than so many long requests announced to me in this channel (rule R8).
+    PushWindow(usize),
 }
 
 /// What may differ from one sending of a bundle's requests to the next.
@@ -181,6 +184,8 @@ pub(crate) struct Try {
     pub time_left: Duration,
     /// The earliest of the calls' deadlines, on the server's clock (rule D4).
     pub start_by: Time,
+    /// The least that the caller has timed. The server cannot time it, and its bulk lane needs it.
+    pub round_trip: Duration,
     pub is_copy: bool,
     /// The calls may run twice, so they need no watermark.
     pub is_idempotent: bool,
@@ -261,6 +266,7 @@ struct RawTry {
     above_floor: U32,
     time_left_us: U32,
     start_by: Clock,
+    round_trip_us: U32,
     flags: u8,
 }
 
@@ -293,12 +299,16 @@ impl Frame {
     pub fn write(&mut self, data: &mut &[u8], out: &mut [u8]) -> usize {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes) = match self.says {
-            Says::Requests(Try { stamp, floor, time_left, start_by, is_copy, is_idempotent }, _) => {
+            Says::Requests(
+                Try { stamp, floor, time_left, start_by, round_trip, is_copy, is_idempotent },
+                _,
+            ) => {
                 let raw = RawTry {
                     stamp,
                     above_floor: u32::try_from(self.first.0 - floor.0).unwrap_or(u32::MAX).into(),
                     time_left_us: to_micros(time_left),
                     start_by: start_by.into(),
+                    round_trip_us: to_micros(round_trip),
                     flags: if is_copy { IS_COPY } else { 0 } | if is_idempotent { IS_IDEMPOTENT } else { 0 },
                 };
                 (REQUESTS, put(fields, &raw))
@@ -308,6 +318,7 @@ impl Frame {
             Says::Ack { end } => (ACK, put(fields, &U64::new(end.0))),
             Says::Fetch(stamp, gap) => (FETCH, put_both(fields, &stamp, &gap)),
             Says::Inherit { channel, check } => (INHERIT, put(fields, &[channel.0, check].map(U64::new))),
+            Says::PushWindow(pushes) => (PUSH_WINDOW, put(fields, &U32::new(pushes as u32))),
             Says::Closed => (CLOSED, 0),
             Says::Draining => (DRAINING, 0),
             Says::Relay => (RELAY, put(fields, std::mem::take(data))),
@@ -339,7 +350,7 @@ impl Frame {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let size: U16 = take(body)?;
             let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
-            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=RELAY) {
+            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=PUSH_WINDOW) {
                 return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
             }
         }
@@ -352,12 +363,14 @@ impl Frame {
         let (first, mask) = (checked_seq(take(fields)?)?, Mask(take::<U32>(fields)?.get()));
         let says = match kind {
             REQUESTS => {
-                let RawTry { stamp, above_floor, time_left_us, start_by, flags } = take(fields)?;
+                let RawTry { stamp, above_floor, time_left_us, start_by, round_trip_us, flags } =
+                    take(fields)?;
                 let this_try = Try {
                     stamp,
                     floor: Seq(first.0.checked_sub(above_floor.get().into()).ok_or(Dropped::Malformed)?),
                     time_left: from_micros(time_left_us).min(MAX_TIMEOUT),
                     start_by: start_by.into(),
+                    round_trip: from_micros(round_trip_us),
                     is_copy: flags & IS_COPY != 0,
                     is_idempotent: flags & IS_IDEMPOTENT != 0,
                 };
@@ -372,6 +385,7 @@ impl Frame {
                 Says::Inherit { channel: SessionId(channel), check }
             }
             ANSWERS => Says::Answers(take::<RawEcho>(fields)?.into(), take_piece(fields)?),
+            PUSH_WINDOW => Says::PushWindow(take::<U32>(fields)?.get() as usize),
             CLOSED => Says::Closed,
             DRAINING => Says::Draining,
             RELAY => Says::Relay,

@@ -36,6 +36,11 @@ const CHANNELS: u8 = 1 << Route::BITS;
 /// A server keeps no more bundles of one channel. A caller opens half as many, since some that have ended are kept too.
 const MAX_BUNDLES: usize = 16_384;
 
+/// A channel may have so many long requests announced until its server has stated a window. The least memory has room for them.
+const FIRST_PUSH_WINDOW: usize = 2_048;
+/// It may always have so many of each kind. The least windows of all its callers add up at a server.
+const LEAST_PUSH_WINDOW: usize = 8;
+
 /// The name and the secret of a session's channel for the calling shard `index`.
 ///
 /// The server chose the top bits of the session's route, which pick its shard. Each further channel goes to the next shard.

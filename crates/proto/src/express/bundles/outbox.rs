@@ -82,14 +82,14 @@ impl Outbox {
         }
     }
 
-    /// Queues a packet that is not sealed.
+    /// Queues a packet that is not sealed. Zeros follow its `parts`, up to any length that `transmit` has.
     pub fn send_handshake(&mut self, transmit: Transmit, parts: &[&[u8]]) -> Result<(), Dropped> {
         if self.handshakes.len() == MAX_WAITING {
             return Err(Dropped::NoRoom);
         }
         let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
-        self.handshakes
-            .push((Transmit { bytes: packet.len(), segment_bytes: packet.len(), ..transmit }, packet));
+        let bytes = transmit.bytes.max(packet.len());
+        self.handshakes.push((Transmit { bytes, segment_bytes: bytes, ..transmit }, packet));
         Ok(())
     }
 
@@ -109,7 +109,8 @@ impl Outbox {
             let transmit = loop {
                 let Some(next) = frames.first().filter(|_| leading.next().is_none()) else {
                     let (transmit, packet) = handshakes.split_off_first()?;
-                    wire::put(buffer, &packet[..]);
+                    let length = wire::put(buffer, &packet[..]);
+                    buffer[length..transmit.bytes].fill(0);
                     break *transmit;
                 };
                 match channels.channel(next.channel) {

@@ -17,6 +17,9 @@ use crate::wire::{Dropped, Sealed, SessionHeader};
 
 use super::Caller;
 
+/// The server's clock, by which it says how long it has held a frame, may gain one part in so many.
+const DRIFT_PARTS: u32 = 1_024;
+
 impl<T> Caller<T> {
     pub(super) fn handle_frames(
         &mut self,
@@ -50,6 +53,10 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let echo = match says {
             Says::Answers(echo, _) | Says::Status { echo, .. } => echo,
+            Says::PushWindow(pushes) => {
+                self.pushes.set_limit(peer, pushes);
+                return Ok(());
+            }
             Says::Relay => {
                 self.orders.push(Order::Relayed { packet: self.pool.copy(data), arrived_at });
                 return Ok(());
@@ -69,7 +76,9 @@ impl<T> Caller<T> {
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
-        link.channel.on_round_trip((arrived_at - asked_at).saturating_sub(echo.held + echo.waited));
+        link.channel.on_round_trip(
+            (arrived_at - asked_at).saturating_sub(echo.held - echo.held / DRIFT_PARTS + echo.waited),
+        );
         let is_push = flight.is_push();
         // The time until a later try counts as the server's only if that has said that it was working.
         let since = if flight.is_working() { flight.left_at } else { asked_at };

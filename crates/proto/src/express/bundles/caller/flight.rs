@@ -264,7 +264,15 @@ impl Flight {
     fn send_requests(&self, gap: Gap, is_copy: bool, sender: &mut Sender<'_>) {
         let Sender { now, link, priority, deadline, is_idempotent, .. } = *sender;
         let (stamp, floor, start_by) = (Stamp::of(now), link.floor(), link.session.clock.at(deadline));
-        let this_try = Try { stamp, floor, time_left: deadline - now, start_by, is_copy, is_idempotent };
+        let this_try = Try {
+            stamp,
+            floor,
+            time_left: deadline - now,
+            start_by,
+            round_trip: link.channel.path_round_trip(),
+            is_copy,
+            is_idempotent,
+        };
         let mask = sender.open - sender.cancelled;
         if !mask.is_empty() {
             let frame = |piece| Frame { first: self.first, mask, says: Says::Requests(this_try, piece) };

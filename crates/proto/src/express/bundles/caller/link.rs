@@ -24,6 +24,9 @@ use crate::wire::bundle::{Frame, Mask, Says};
 /// When so many calls have ended behind one that is still open, the server is told, so that it can free their answers.
 const ACK_AFTER_CALLS: usize = 256;
 
+/// The same for long responses, which are dearer to keep.
+const ACK_AFTER_LONG_RESPONSES: usize = 16;
+
 pub struct Link {
     pub channel: Channel,
     pub session: Arc<Session>,
@@ -43,6 +46,8 @@ pub struct Link {
     open: VecDeque<(Seq, BundleKey)>,
     /// The calls that have ended above the floor, and how many they are.
     unacknowledged: (Ranges, usize),
+    /// How many long responses have come since the last ack.
+    long_responses: usize,
 }
 
 impl Link {
@@ -80,6 +85,7 @@ impl Link {
             next,
             open,
             unacknowledged,
+            long_responses: 0,
         })
     }
 
@@ -133,16 +139,30 @@ impl Link {
         outbox.say(self.channel.id, Priority::TOP, ack);
     }
 
+    /// Notes that so many long responses have come, and whether their bundle `awaits_more`. Returns whether an ack is due.
+    pub fn count_long_responses(&mut self, responses: usize, awaits_more: bool) -> bool {
+        self.long_responses += responses;
+        let is_last = self.open.len() == 1 && !awaits_more;
+        let is_due = self.long_responses >= if is_last { 1 } else { ACK_AFTER_LONG_RESPONSES };
+        self.long_responses *= usize::from(!is_due);
+        is_due
+    }
+
     /// Notes that a bundle has ended. The next floor tells the server, unless it `may_still_run` there.
     #[inline]
     pub fn close(&mut self, (first, calls): (Seq, usize), may_still_run: bool, outbox: &mut Outbox) {
         self.position(first).and_then(|at| self.open.remove(at));
+        let may_still_run =
+            may_still_run || self.open.is_empty() && std::mem::take(&mut self.long_responses) > 0;
         let (floor, (ended, count)) = (self.floor(), &mut self.unacknowledged);
         if first < floor && !may_still_run {
             ended.remove(0..floor.0);
             return;
         }
         ended.insert(first.0..first.0 + calls as u64);
+        if first < floor {
+            ended.insert(0..floor.0);
+        }
         *count += calls;
         if may_still_run || *count >= ACK_AFTER_CALLS {
             for range in std::mem::take(&mut self.unacknowledged).0.iter() {

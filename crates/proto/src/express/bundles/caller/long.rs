@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::bundle::{Bundle, BundleKey, Stage};
 use super::link::Link;
+use super::pushes::Slot;
 use super::{Caller, LOST};
 use crate::bulk_address;
 use crate::config::Config;
@@ -45,14 +46,19 @@ pub struct Long {
     withdrawn: Mask,
     /// The calls whose responses the bulk lane is fetching, and its name for the response of the bundle's first call.
     receiving: Option<(Mask, PeersMessage)>,
-    /// The calls whose long responses have come whole, which their server has yet to be told.
+    /// The calls whose long responses have come whole, which their server is told in batches.
     received: Mask,
+    /// Those of them that its channel has counted.
+    counted: Mask,
 }
 
 struct Push {
     method: Method,
     one_way: bool,
     request: Request,
+    slot: Option<Slot>,
+    /// Its server takes so long a message whole.
+    is_whole: bool,
     /// Why this end has cancelled it, unless the application did.
     why: Option<Refusal>,
     /// The bulk lane has let go of the request without ever sending its last chunk.
@@ -131,12 +137,12 @@ impl Long {
         (seq, deadline, is_lone): (Seq, Time, bool),
         orders: &mut Orders,
     ) -> Option<Bytes> {
-        let Push { method, one_way, request, .. } = self.push.as_mut()?;
+        let Push { method, one_way, request, is_whole, .. } = self.push.as_mut()?;
         let Request::Unsent(mut message) = std::mem::replace(request, Request::Gone) else { return None };
         if channel.theirs.head_bytes(message.len()) == message.len() {
+            *is_whole = true;
             let mut block = Default::default();
             put_request(&mut block, Some(*method), *one_way, &message);
-            self.push = None;
             return Some(block.freeze());
         }
         *request = Request::Sending(message.downgrade(), channel.message(seq, Leg::Request));
@@ -152,9 +158,22 @@ impl Bundle {
     pub fn hold_long_request(&mut self, call: &mut NewCall) {
         let (method, one_way, request) =
             (call.method, call.one_way, Request::Unsent(std::mem::take(&mut call.body)));
-        self.long.get_or_insert_default().push =
-            Some(Push { method, one_way, request, why: None, is_cut_short: false });
+        self.long.get_or_insert_default().push = Some(Push {
+            method,
+            one_way,
+            request,
+            slot: None,
+            is_whole: false,
+            why: None,
+            is_cut_short: false,
+        });
         self.stage = Stage::Returned(Bytes::new());
+    }
+
+    pub fn hold_slot(&mut self, slot: Slot) {
+        if let Some(push) = self.long.as_mut().and_then(|long| long.push.as_mut()) {
+            push.slot = Some(slot);
+        }
     }
 
     /// Takes the buffer of the call that has joined last.
@@ -194,18 +213,16 @@ impl<T> Caller<T> {
         };
         let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
         let (layout, long) = (layout(&link.channel, head, extent)?, bundle.long.get_or_insert_default());
+        long.receiving = Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));
         match long.take_buffer(index, extent.length) {
             Ok(_) if bundle.cancelled.has(index) => self.fail(key, call, &INTERRUPTED),
             Ok(into) => {
-                long.receiving =
-                    Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));
                 let (seq, deadline) = (Seq(flight.first.0 + index as u64), bundle.class.deadline);
                 self.orders.receive(link.channel.describe(seq, Leg::Response, layout, deadline), head, into);
                 bundle.timing.answered_at = None;
                 self.free_if_ended(key, false);
             }
             Err(failure) => {
-                long.received |= call;
                 self.fail(key, call, &failure);
             }
         }
@@ -252,8 +269,10 @@ impl<T> Caller<T> {
         else {
             return self.drop_report(report);
         };
-        *receiving -= Mask::of(index);
-        long.received |= Mask::of(index);
+        if matches!(report, Report::Received(_)) {
+            *receiving -= Mask::of(index);
+            long.received |= Mask::of(index);
+        }
         let result = match report {
             Report::Received(response) => Ok(response),
             Report::Blocked => Err(Fault::ResponseBlocked { port }),
@@ -310,7 +329,7 @@ impl<T> Caller<T> {
     }
 
     /// Brings the bulk lane into line with a bundle whose calls have ended, been cancelled or been taken back from a lost channel.
-    /// Returns whether its server may hold a long response that is no longer wanted.
+    /// Returns whether its server is to be told at once of the calls that have ended.
     #[cold]
     pub(super) fn settle_long(&mut self, key: BundleKey) -> bool {
         let bundle = &mut self.bundles[key];
@@ -322,7 +341,7 @@ impl<T> Caller<T> {
             bundle.fail(long.receiving(), &LOST, &mut self.calls, &mut self.counters);
         }
         let is_wanted = (bundle.open - bundle.cancelled).has(0) && !long.receiving().has(0);
-        if let Some(Push { request, .. }) = &mut long.push {
+        if let Some(Push { request, slot, is_whole, .. }) = &mut long.push {
             *request = match std::mem::replace(request, Request::Gone) {
                 Request::Unsent(message) if !is_wanted => {
                     self.orders.discard(message);
@@ -335,7 +354,11 @@ impl<T> Caller<T> {
                 }
                 request => request,
             };
-            if has_returned && matches!(request, Request::Gone) {
+            if let Some(slot) = slot.take_if(|_| matches!(request, Request::Gone)) {
+                self.pushes.leave(slot, bundle.timing.left_at);
+            }
+            // A request that went whole is in the block.
+            if has_returned && !*is_whole && matches!(request, Request::Gone) {
                 let failure = Failure::NotExecuted(Refusal::Unreachable);
                 bundle.fail(bundle.open, &failure, &mut self.calls, &mut self.counters);
             }
@@ -343,24 +366,28 @@ impl<T> Caller<T> {
         let wanted = bundle.open - bundle.cancelled;
         long.withdrawn |= long.into.iter().map(|&(index, _)| index).collect::<Mask>() - wanted;
         long.into.retain(|(index, _)| wanted.has(*index));
-        let mut done = std::mem::take(&mut long.received);
+        let unwanted = long.receiving() - wanted;
         if let Some((receiving, (peer, first))) = &mut long.receiving {
-            for index in (*receiving - wanted).indexes() {
+            for index in unwanted.indexes() {
                 let id = MessageId { seq: Seq(first.seq.0 + index as u64), ..*first };
                 self.orders.push(Order::StopReceiving((*peer, id)));
             }
-            done |= *receiving - wanted;
-            *receiving = *receiving & wanted;
+            *receiving -= unwanted;
         }
-        if let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &self.peers.all[bundle.peer].link) {
+        let mut is_due = !unwanted.is_empty();
+        if let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &mut self.peers.all[bundle.peer].link)
+        {
             flight.set_in_bulk(long.is_sending(), long.receiving(), bundle.open);
-            if !done.is_empty() && !bundle.open.is_empty() {
+            let fresh = long.received - std::mem::replace(&mut long.counted, long.received);
+            is_due |= link.count_long_responses(fresh.len(), !long.receiving().is_empty());
+            let done = long.received | unwanted;
+            if is_due && !done.is_empty() && !bundle.open.is_empty() {
                 let ack = Frame { first: flight.first, mask: done, says: Says::Ack { end: flight.first } };
                 self.outbox.say(link.channel.id, Priority::TOP, ack);
             }
         }
         bundle.long = Some(long);
-        !done.is_empty()
+        is_due
     }
 }
 

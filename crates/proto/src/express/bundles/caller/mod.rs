@@ -21,6 +21,7 @@ mod link;
 mod long;
 mod monitor;
 mod peers;
+mod pushes;
 mod server_clock;
 mod silence;
 mod timeouts;
@@ -43,6 +44,7 @@ use self::link::Link;
 pub use self::monitor::Monitor;
 use self::monitor::Patience;
 use self::peers::Peers;
+use self::pushes::Pushes;
 use super::outbox::Outbox;
 use super::outbox::orders::Orders;
 use crate::MAX_TIMEOUT;
@@ -97,6 +99,7 @@ pub struct Caller<T> {
     hello_budget: Budget,
     outbox: Outbox,
     orders: Orders,
+    pushes: Pushes,
     pool: Pool,
     counters: Counters,
     /// What this endpoint allows, which stands in for a peer's until that has welcomed it.
@@ -130,6 +133,7 @@ impl<T> Caller<T> {
             hello_budget,
             outbox,
             orders: Orders::default(),
+            pushes: Pushes::default(),
             pool,
             counters,
             ours,
@@ -196,6 +200,9 @@ impl<T> Caller<T> {
         self.bundles[bundle].add(handle, &class, &mut request, head_bytes < bytes);
         self.admission.on_start(&mut self.bundles[bundle].share, &mut peer.gate);
         self.calls.open[handle].bundle = Some(bundle);
+        if head_bytes < bytes {
+            self.queue_push(bundle, bytes);
+        }
     }
 
     /// Asks that a call stop. It still ends, with whatever turns out to be true.
@@ -283,6 +290,7 @@ impl<T> Caller<T> {
             self.handle_timeout(at, now);
         }
         self.review_gates(now);
+        self.release_pushes(now);
         while let Some((peer, as_of)) = self.welcomed.pop() {
             self.send_unsent(now, (peer, as_of), may_leave);
         }
@@ -298,7 +306,7 @@ impl<T> Caller<T> {
     pub fn seal(&mut self, sends: &mut Sends) -> bool {
         let (packets, has_more) = self.outbox.seal(&mut self.peers, sends);
         self.counters.packets_sent += packets as u64;
-        has_more || !self.ready.is_empty()
+        has_more || !self.ready.is_empty() || self.pushes.has_room()
     }
 
     /// When something will next be due.
@@ -330,6 +338,7 @@ impl<T> Caller<T> {
             && self.peers.all.is_empty()
             && self.admission.is_empty()
             && self.ticks_at == Time::NEVER
+            && self.pushes.is_empty()
     }
 
     fn with_flight<R>(

@@ -119,6 +119,7 @@ impl Inbound {
         (piece, data): (Piece, &[u8]),
         cx: &mut Context<'_>,
     ) -> Result<(), Dropped> {
+        self.channel.on_round_trip(this_try.round_trip);
         if floor > self.seen.floor() {
             self.seen.raise_floor(floor);
             while let Some(mut served) = self.bundles.pop_front_if(|served| served.first < floor) {

@@ -194,6 +194,7 @@ impl Member {
                     floor: Seq(first.0.saturating_sub(self.pick([0, 40, u64::MAX, u64::MAX]))),
                     time_left: self.span(),
                     start_by: self.time(now + Duration::from_secs(1)),
+                    round_trip: Duration::ZERO,
                     is_copy: self.rng.bool(),
                     is_idempotent: self.rng.bool(),
                 };
