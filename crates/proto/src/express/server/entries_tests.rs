@@ -1,26 +1,35 @@
-use std::time::Duration;
-
-use super::super::served::{Asked, Stage};
 use super::*;
-use crate::failure::Verdict;
 
-fn served(seq: Seq, deadline: Time, is_finished: bool) -> Served {
-    let asked = Asked { stamp: Default::default(), waited: Duration::ZERO, read_at: Time(0) };
-    let stage =
-        if is_finished { Stage::Judged(Verdict::Expired) } else { Stage::Running { cancelled: false } };
-    Served::new(seq, asked, deadline, stage)
+struct Call {
+    seq: Seq,
+    deadline: Time,
+    is_finished: bool,
+}
+
+impl Entry for Call {
+    fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    fn is_unfinished(&self) -> bool {
+        !self.is_finished
+    }
 }
 
 #[test]
 fn the_ring_and_the_trees_together_behave_as_one_sorted_map() {
     for seed in 0..40 {
-        let (mut rng, mut calls) = (fastrand::Rng::with_seed(seed), Calls::default());
+        let (mut rng, mut calls) = (fastrand::Rng::with_seed(seed), Entries::default());
         let (mut model, disorder) = (BTreeMap::new(), 1 << (seed % 10));
         for next in 0..2_000 {
             let (seq, deadline, is_finished) =
                 (Seq(next + rng.u64(..disorder)), Time(rng.u64(..1_000)), rng.bool());
             model.entry(seq).or_insert_with(|| {
-                calls.insert(served(seq, deadline, is_finished));
+                calls.insert(Call { seq, deadline, is_finished });
                 (deadline, is_finished)
             });
             let first = Seq(next.saturating_sub(rng.u64(..200)));
