@@ -88,7 +88,7 @@ impl<T> Express<T> {
         fn ask_before_sending(&mut self, may_leave: fn(&T) -> bool);
         fn hold_for_lookups(&mut self, looked_up_at: fn(&T, bool) -> Time);
         fn ask_for_roles(&mut self, role_of: fn(&T, bool) -> Option<RoleId>);
-        fn ask_for_tenures(&mut self, tenure_of: impl Fn(IpAddr) -> Duration + Send + 'static);
+        fn ask_for_tenures(&mut self, tenure_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static);
         fn step(&mut self, now: Time, calls: impl IntoIterator<Item = (NewCall, T)>, started: impl FnMut(&T, CallHandle));
         fn split_step(&mut self, now: Time, call: CallHandle);
         fn connect_until(&mut self, now: Time, peer: SocketAddr, deadline: Time, token: T) -> CallHandle;

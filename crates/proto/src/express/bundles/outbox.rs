@@ -13,16 +13,21 @@ use super::block::FULL_BYTES;
 use crate::crypto::TRAILER_BYTES;
 use crate::express::Sends;
 use crate::express::channel::Channel;
-use crate::units::{Priority, SessionId};
+use crate::units::{Priority, SessionId, Time};
 use crate::wire::bundle::{Frame, MAX_FRAME_BYTES, Piece, Says};
 use crate::wire::frame::Gap;
 use crate::wire::handshake::HELLO_BYTES;
 use crate::wire::{self, Dropped, SessionHeader, Transmit};
 
 /// A peer can ask for more than a shard can send. Beyond so many frames or handshake packets, the rest is lost as in a full port.
-const MAX_WAITING: usize = 16_384;
-/// So many hellos go ahead of the frames, which is half of a pass. A server's packets do not: its resets must follow its goodbyes.
+const MAX_WAITING: usize = 32_768;
+/// So many hellos go ahead of the frames, which is half of a pass.
 const LEADING_HELLOS: usize = 16;
+/// What a server's frames may hold while they wait (rule W7). A channel gets one part in so many of what is free: 4 MiB if it is alone.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+const PARTS_OF_FREE: usize = 15;
+/// The least that each counts for. So one channel has at most half of the frames.
+const REPLY_BYTES: usize = 2 * MAX_REPLY_BYTES / (PARTS_OF_FREE + 1) / MAX_WAITING;
 
 struct Waiting {
     priority: Priority,
@@ -31,11 +36,20 @@ struct Waiting {
     /// The frame's piece begins at its offset in this, and ends at `end`.
     block: Bytes,
     end: usize,
+    /// How many seals had come before it. A backlog must not let some channels keep passing others.
+    seals: u64,
+    /// What it counts for in its channel's share.
+    cost: usize,
 }
 
 #[derive(Default)]
 pub struct Outbox {
+    /// At a server, the time of the next seal. An echo that has waited here says so.
+    pub now: Time,
+    seals: u64,
     frames: Vec<Waiting>,
+    /// The sum of their costs.
+    reply_bytes: usize,
     handshakes: Vec<(Transmit, SmallVec<[u8; HELLO_BYTES.next_power_of_two()]>)>,
 }
 
@@ -45,14 +59,32 @@ pub trait Channels {
 }
 
 impl Outbox {
-    /// Whether a bundle may begin to leave. The other half of the room is for what the peers ask of those that have.
+    /// Whether a bundle may begin to leave. The rest of the room is for what the peers ask of those that have.
     pub fn has_room(&self) -> bool {
-        self.frames.len() < MAX_WAITING / 2
+        self.frames.len() < MAX_WAITING / 4
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.handshakes.is_empty()
+    }
+
+    /// Lets `queue` add one frame of a server's, unless its `channel` has its share waiting. It is then lost as in a full port.
+    #[inline]
+    pub fn reply(&mut self, channel: &Channel, queue: impl FnOnce(&mut Self)) {
+        let (queued_bytes, place) = (channel.queued_bytes.get(), self.frames.len());
+        if queued_bytes * PARTS_OF_FREE + self.reply_bytes < MAX_REPLY_BYTES {
+            queue(self);
+        }
+        if let Some(waiting) = self.frames.get_mut(place) {
+            waiting.cost = REPLY_BYTES.max(waiting.block.len());
+            channel.queued_bytes.set(queued_bytes + waiting.cost);
+            self.reply_bytes += waiting.cost;
+        }
     }
 
     /// Queues a frame that has no data.
     pub fn say(&mut self, channel: SessionId, priority: Priority, frame: Frame) {
-        self.push(Waiting { priority, channel, frame, block: Bytes::new(), end: 0 });
+        self.push((channel, priority), frame, (Bytes::new(), 0));
     }
 
     /// Queues the `gap` of a block, in the frame that is made for its piece.
@@ -66,19 +98,24 @@ impl Outbox {
         let part = gap.within(block.len());
         if !part.is_empty() {
             let frame = frame(Piece { block_bytes: block.len(), offset: part.start });
-            self.push(Waiting { priority, channel, frame, block: block.clone(), end: part.end });
+            self.push((channel, priority), frame, (block.clone(), part.end));
         }
     }
 
     /// Queues a packet of the bulk lane's, which is small and is never cut.
     pub fn relay(&mut self, channel: SessionId, packet: Bytes) {
-        let (priority, frame, end) = (Priority::TOP, Frame::apart(Says::Relay), packet.len());
-        self.push(Waiting { priority, channel, frame, block: packet, end });
+        let end = packet.len();
+        self.push((channel, Priority::TOP), Frame::apart(Says::Relay), (packet, end));
     }
 
-    fn push(&mut self, waiting: Waiting) {
+    fn push(
+        &mut self,
+        (channel, priority): (SessionId, Priority),
+        frame: Frame,
+        (block, end): (Bytes, usize),
+    ) {
         if self.frames.len() < MAX_WAITING {
-            self.frames.push(waiting);
+            self.frames.push(Waiting { priority, channel, frame, block, end, seals: self.seals, cost: 0 });
         }
     }
 
@@ -101,7 +138,8 @@ impl Outbox {
     /// Seals a pass's worth into `sends`, which is empty. Returns how many packets that makes, and whether more may be waiting.
     pub fn seal(&mut self, channels: &mut impl Channels, sends: &mut Sends) -> (usize, bool) {
         // The sort is stable, so a probe stays behind the request that it asks about.
-        self.frames.sort_by_key(|waiting| (Reverse(waiting.priority), waiting.channel));
+        self.frames.sort_by_key(|waiting| (Reverse(waiting.priority), waiting.seals, waiting.channel));
+        self.seals += 1;
         let (mut frames, mut handshakes, mut packets) = (&mut self.frames[..], &self.handshakes[..], 0);
         let hellos = handshakes.iter().take(LEADING_HELLOS).take_while(|(_, it)| it[0] == wire::kind::HELLO);
         let mut leading = 0..hellos.count();
@@ -114,7 +152,7 @@ impl Outbox {
                     break *transmit;
                 };
                 match channels.channel(next.channel) {
-                    Some(channel) => break write_send(channel, &mut frames, buffer),
+                    Some(channel) => break write_send(self.now, channel, &mut frames, buffer),
                     None => _ = frames.split_off_first_mut(),
                 }
             };
@@ -122,20 +160,27 @@ impl Outbox {
             Some(transmit)
         });
         let (frames_left, handshakes_left) = (frames.len(), handshakes.len());
-        self.frames.drain(..self.frames.len() - frames_left);
+        self.reply_bytes -=
+            self.frames.drain(..self.frames.len() - frames_left).map(|it| it.cost).sum::<usize>();
         self.handshakes.drain(..self.handshakes.len() - handshakes_left);
         (packets, has_more)
     }
 }
 
 /// Takes frames of one channel and priority off the front of `frames`, and seals them into packets that lie back to back.
-fn write_send(channel: &mut Channel, frames: &mut &mut [Waiting], buffer: &mut [u8]) -> Transmit {
+fn write_send(now: Time, channel: &mut Channel, frames: &mut &mut [Waiting], buffer: &mut [u8]) -> Transmit {
     let (priority, packet_bytes) = (frames[0].priority, channel.packet_bytes());
     let (mut start, mut end, mut has_head) = (0, size_of::<SessionHeader>(), false);
     while end <= FULL_BYTES
         && frames.first().is_some_and(|next| (next.priority, next.channel) == (priority, channel.id))
-        && let Some(Waiting { frame, block, end: piece_end, .. }) = frames.split_off_first_mut()
+        && let Some(Waiting { frame, block, end: piece_end, cost, .. }) = frames.split_off_first_mut()
     {
+        *channel.queued_bytes.get_mut() -= *cost;
+        if let Says::Answers(echo, _) | Says::Status { echo, .. } = &mut frame.says
+            && echo.clock < now
+        {
+            (echo.held, echo.clock) = (echo.held + (now - echo.clock), now);
+        }
         let (mut data, uncut_bytes) = match frame.says {
             Says::Requests(_, piece) | Says::Answers(_, piece) => (&block[piece.offset..*piece_end], 0),
             _ => (&block[..], block.len()),

@@ -57,6 +57,14 @@ impl<T> Caller<T> {
                 self.pushes.set_limit(peer, pushes);
                 return Ok(());
             }
+            Says::Closed => {
+                self.on_closed(now, peer, (first, mask));
+                return Ok(());
+            }
+            Says::Draining => {
+                self.peers.all[peer].link.iter().for_each(|link| link.acknowledge(&mut self.outbox));
+                return Ok(());
+            }
             Says::Relay => {
                 self.orders.push(Order::Relayed { packet: self.pool.copy(data), arrived_at });
                 return Ok(());

@@ -30,7 +30,7 @@ impl<T> Caller<T> {
         }
         let link = self.peers.all[key].link.as_deref();
         let (is_known, is_trusted) =
-            (link.is_some_and(|link| !link.is_doubted), link.is_some_and(|link| link.is_trusted(as_of)));
+            (link.is_some_and(Link::is_known), link.is_some_and(|link| link.is_trusted(as_of)));
         let (is_known, opened_at) =
             (is_known && silence.length < TICK, link.map_or(now, |link| link.session.opened_at));
         let (mut needs_welcome, mut needs_room, mut has_new) = (false, false, false);

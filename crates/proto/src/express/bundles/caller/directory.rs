@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use super::Recipient;
+use super::goodbyes::Goodbye;
 use super::monitor::Monitor;
 use super::server_clock::ServerClock;
 use crate::crypto::{Credential, RoleId, Secret, expand};
@@ -71,6 +72,7 @@ pub struct Session {
     pub opened: AtomicU16,
     /// The directory has a later one.
     pub is_superseded: AtomicBool,
+    pub goodbye: Goodbye,
 }
 
 /// Until when a server is likely to have a session still.

@@ -102,7 +102,7 @@ impl<T> Caller<T> {
     fn review_handshake(&mut self, now: Time, key: PeerKey) -> Option<Time> {
         let peer = &mut self.peers.all[key];
         let is_needed = match &peer.link {
-            Some(link) if link.is_doubted => peer.bundles > 0,
+            Some(link) if !link.is_known() => peer.bundles > 0,
             link => !peer.unsent.is_empty() && link.as_ref().is_none_or(|link| !link.is_trusted(now)),
         };
         let (address, handshake) = (peer.address, peer.handshake.as_mut()?);
@@ -187,15 +187,17 @@ impl<T> Caller<T> {
     /// Anyone could forge a reset, so it only makes us check the session by a hello (rule S6).
     pub(super) fn handle_reset(&mut self, now: Time, packet: &[u8]) -> Result<(), Dropped> {
         let reset = Reset::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
-        let key = self.peers.of_channel(SessionId(reset.session.get()))?;
-        let Peer { link: Some(link), handshake, bundles, .. } = &mut self.peers.all[key] else {
-            return Err(Dropped::Stray);
-        };
+        self.check_session(now, self.peers.of_channel(SessionId(reset.session.get()))?);
+        Ok(())
+    }
+
+    /// Trusts the peer's session no more, and asks for a welcome if any call needs one.
+    pub(super) fn check_session(&mut self, now: Time, key: PeerKey) {
+        let Peer { link: Some(link), handshake, bundles, .. } = &mut self.peers.all[key] else { return };
         let is_news = !std::mem::replace(&mut link.is_doubted, true);
         link.session.trust.withdraw();
         if *bundles > 0 && (is_news || handshake.as_ref().is_none_or(|it| it.stage == Stage::Dormant)) {
             self.send_hello(now, key);
         }
-        Ok(())
     }
 }

@@ -172,6 +172,7 @@ impl Handshake {
                 trust: Default::default(),
                 opened: 0.into(),
                 is_superseded: false.into(),
+                goodbye: Default::default(),
             })
         });
         session.trust.prove(sent_at);

@@ -91,7 +91,12 @@ impl Link {
 
     /// Whether a call that may run only once can be trusted to it `as_of` then (rule S5).
     pub fn is_trusted(&self, as_of: Time) -> bool {
-        !self.is_doubted && self.session.trust.holds(as_of)
+        self.is_known() && self.session.trust.holds(as_of)
+    }
+
+    /// Whether nothing has hinted that its server lacks the session, or has closed.
+    pub fn is_known(&self) -> bool {
+        !self.is_doubted && !self.session.goodbye.has_come()
     }
 
     /// Whether another shard has since made a session with the same peer.

@@ -13,6 +13,7 @@ mod departures;
 mod directory;
 mod flight;
 mod gate;
+mod goodbyes;
 mod greeting;
 mod handshake;
 mod holds;

@@ -25,6 +25,9 @@ impl<T> Caller<T> {
 
     /// Does what a bundle's timer was set for, if that is still due.
     pub(super) fn review_bundle(&mut self, now: Time, key: BundleKey) {
+        if self.end_if_never_opened(key) {
+            return;
+        }
         self.report_overdue(now, key);
         let bundle = &mut self.bundles[key];
         let (peer, open) = (&self.peers.all[bundle.peer], bundle.open);

@@ -141,6 +141,16 @@ impl<T> Lane<T> {
         self.caller.monitor().is_suspect(peer)
     }
 
+    /// Ends every call. Those that can leave now do so first, since one may be the last word of a stream.
+    pub(super) fn close_calls(&mut self) {
+        let Self { caller, hedges, hooks, ended, now, .. } = self;
+        hedges.drop_unstarted(caller);
+        let mut may_leave =
+            |owner: &_, _| matches!(owner, Owner::Application(token) if (hooks.may_leave)(token));
+        caller.settle(*now, Read::Skipped, &mut may_leave, ended);
+        caller.close(*now);
+    }
+
     pub(super) fn settle_calls(&mut self, read: Read, sink: &mut impl Sink<T>) {
         let Self { caller, hedges, hooks, ended, now, .. } = self;
         if let Some(at) = read.fires(hedges.poll_timeout()) {

@@ -88,11 +88,15 @@ impl<T> Lane<T> {
     }
 
     pub fn set_keys(&mut self, keys: Keys) {
-        self.caller.set_keys(keys);
+        self.caller.set_keys(keys.clone());
+        self.server.set_keys(keys);
     }
 
-    pub fn close(&mut self, _now: Time) {
-        self.hedges.drop_unstarted(&mut self.caller);
+    pub fn close(&mut self, now: Time) {
+        self.now = now;
+        self.close_calls();
+        self.give_answers();
+        self.server.close(now);
     }
 
     pub fn handle_arrival(
@@ -156,7 +160,7 @@ impl<T> Lane<T> {
     }
 
     fn seal(&mut self, sends: &mut Sends) -> bool {
-        self.caller.seal(sends) | self.server.seal(sends)
+        self.caller.seal(sends) | self.server.seal(self.now, sends)
     }
 
     pub fn poll_timeout(&mut self) -> Option<Time> {

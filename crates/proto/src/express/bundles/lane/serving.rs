@@ -11,7 +11,9 @@ use crate::express::{Answer, Event, Read, RequestId, Response, Sink};
 use crate::units::{Method, Time};
 
 impl<T> Lane<T> {
-    pub fn ask_for_tenures(&mut self, _tenure_of: impl Fn(IpAddr) -> Duration + Send + 'static) {}
+    pub fn ask_for_tenures(&mut self, tenure_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static) {
+        self.server.acceptor().ask_for_tenures(tenure_of);
+    }
 
     pub fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
         self.answer_after(now, id, Duration::ZERO, answer);
@@ -39,16 +41,20 @@ impl<T> Lane<T> {
         }
     }
 
-    pub fn drain(&mut self) {}
+    pub fn drain(&mut self) {
+        self.drain_except(Vec::new());
+    }
 
-    pub fn drain_except(&mut self, _methods: Vec<Method>) {}
+    pub fn drain_except(&mut self, methods: Vec<Method>) {
+        self.server.drain_except(methods);
+    }
 
     pub fn lingers_until(&self) -> Option<Time> {
-        None
+        self.server.lingers_until()
     }
 
     pub fn unfinished_requests(&self) -> usize {
-        0
+        self.server.unfinished_requests()
     }
 
     pub fn held_bytes(&self) -> usize {

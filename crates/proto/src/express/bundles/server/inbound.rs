@@ -5,68 +5,81 @@
 
 mod handoffs;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::acceptor::Session;
-use super::room::Room;
+use super::Context;
+use super::room::{SMALL_ANSWER_BYTES, Tally};
 use super::served::{Asked, Served, Way};
+use super::sessions::Session;
 use super::work::{Accepted, BundleId, Requests, Work};
 use crate::MAX_TIMEOUT;
-use crate::config::Config;
-use crate::express::Pool;
-use crate::express::bundles::MAX_BUNDLES;
-use crate::express::bundles::block::{Answer, has_requests};
-use crate::express::bundles::outbox::Outbox;
+use crate::express::bundles::block::{Answer, has_requests, requests};
 use crate::express::channel::Channel;
 use crate::express::server::duplicates::DuplicateTable;
+use crate::express::server::entries::Entries;
 use crate::express::watermarks::{Slot, Watermarks};
 use crate::failure::Verdict;
 use crate::units::{Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
 
-/// What a refused caller is told to wait.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-
 pub struct Inbound {
     pub channel: Channel,
     pub session: Arc<Session>,
-    /// When its timer fires.
-    pub due: Time,
+    /// When its two timers fire.
+    pub sweep_at: Time,
+    pub review_at: Time,
     seen: DuplicateTable,
-    /// In the order of their numbers.
-    bundles: VecDeque<Served>,
-    /// What they hold between them.
-    bundles_hold: usize,
-    /// No call from this one on has been accepted, unless it is idempotent (rule S8).
+    bundles: Entries<Served>,
+    /// The handlers that have outlived their bundles. Their requests count until they have answered (rule O7).
+    outliving: BTreeMap<Seq, Outliving>,
+    /// The sum over both.
+    tally: Tally,
+    /// No call from this one on has been accepted (rule S3).
+    accepted_end: Seq,
+    /// The same, but for calls that are idempotent (rule S8).
     watermark: Seq,
     stored: Seq,
     /// Where a successor will find the watermark.
-    slot: Option<(Arc<Watermarks>, Slot)>,
+    slot: Option<Slot>,
 }
 
-/// The time, and all outside a channel that its frames may change.
-pub struct Context<'a> {
-    pub now: Time,
-    pub config: &'a Config,
-    pub room: Room,
-    pub outbox: &'a mut Outbox,
-    pub pool: &'a mut Pool,
-    pub work: &'a mut Work,
+#[derive(Default)]
+struct Outliving {
+    calls: Mask,
+    bytes: usize,
 }
 
 impl Inbound {
-    pub fn new(channel: Channel, session: Arc<Session>, slot: Option<(Arc<Watermarks>, Slot)>) -> Self {
-        let (seen, bundles, bundles_hold, watermark, stored) = Default::default();
-        Self { channel, session, due: Time::NEVER, seen, bundles, bundles_hold, watermark, stored, slot }
+    pub fn new(channel: Channel, session: Arc<Session>, slot: Option<Slot>) -> Self {
+        let (seen, bundles, outliving, tally, accepted_end, watermark, stored) = Default::default();
+        Self {
+            channel,
+            session,
+            sweep_at: Time::NEVER,
+            review_at: Time::NEVER,
+            seen,
+            bundles,
+            outliving,
+            tally,
+            accepted_end,
+            watermark,
+            stored,
+            slot,
+        }
     }
 
-    /// All the bytes that grow with what its caller sends.
+    /// Its bytes are all those that grow with what its caller sends.
     #[inline]
-    pub fn holds(&self) -> usize {
-        self.bundles_hold + self.bundles.capacity() * size_of::<Served>() + self.seen.bytes()
+    pub fn tally(&self) -> Tally {
+        Tally { bytes: self.tally.bytes + self.bundles.root_bytes() + self.seen.bytes(), ..self.tally }
+    }
+
+    pub fn accepted_end(&self) -> Seq {
+        self.accepted_end
     }
 
     /// Takes a frame that has `waited` in the socket.
@@ -84,24 +97,17 @@ impl Inbound {
             Says::Probe(stamp) => self.tell(first, mask, asked(stamp), cx),
             Says::Cancel(stamp) => return self.cancel(first, mask, asked(stamp), cx),
             Says::Fetch(stamp, gap) => {
-                if let Ok(at) = self.find(first) {
-                    self.bundles[at].asked = asked(stamp);
-                    self.bundles[at].repeat(mask, gap, &mut way(&self.channel, cx));
+                if let Some(served) = self.bundles.get_mut(first) {
+                    served.asked = asked(stamp);
+                    served.repeat(mask, gap, &mut Way { channel: &self.channel, cx });
                 }
             }
             Says::Ack { end } => {
-                if !mask.is_empty()
-                    && let Ok(at) = self.find(first)
-                {
-                    let in_bulk = &mut self.bundles[at].in_bulk;
-                    in_bulk.stop((first, mask & in_bulk.sending), &self.channel, &mut cx.work.orders);
-                }
-                let [from, to] = [first, end].map(|seq| self.find(seq).unwrap_or_else(|at| at));
-                self.bundles_hold -= self
-                    .bundles
-                    .drain(from..to)
-                    .map(|mut served| free(&self.channel, &mut served, cx.work))
-                    .sum::<usize>();
+                self.change(first, cx, |served, way| {
+                    let calls = (first, mask & served.in_bulk.sending);
+                    served.in_bulk.stop(calls, way.channel, &mut way.cx.work.orders);
+                });
+                self.release(first..end, cx.work);
                 self.seen.record(first..end)?;
             }
             _ => return Err(Dropped::Malformed),
@@ -109,73 +115,85 @@ impl Inbound {
         Ok(())
     }
 
-    /// Accepts a bundle's unrecorded calls once their block is whole.
+    /// Accepts or refuses a bundle's unrecorded calls once their block is whole.
     #[inline]
     fn add_piece(
         &mut self,
         (first, mask): (Seq, Mask),
         asked: Asked,
-        this_try @ Try { floor, time_left, start_by, is_idempotent, .. }: Try,
+        this_try @ Try { floor, time_left, start_by, is_idempotent, is_copy, .. }: Try,
         (piece, data): (Piece, &[u8]),
         cx: &mut Context<'_>,
     ) -> Result<(), Dropped> {
         self.channel.on_round_trip(this_try.round_trip);
         if floor > self.seen.floor() {
             self.seen.raise_floor(floor);
-            while let Some(mut served) = self.bundles.pop_front_if(|served| served.first < floor) {
-                self.bundles_hold -= free(&self.channel, &mut served, cx.work);
-            }
+            self.release(Seq(0)..floor, cx.work);
         }
         let (fresh, deadline) =
             (self.unrecorded(first, mask), cx.now + time_left.saturating_sub(asked.waited));
         // A late request has been held on its way, or its caller is wrong about our clock. The status has the time (rule D4).
         if fresh.is_empty() || cx.now >= start_by.min(deadline) {
             if piece.offset == 0 {
+                cx.counters.requests_repeated += u64::from(is_copy) * (mask - fresh).len() as u64;
                 self.restate(first, this_try);
                 self.tell(first, mask, asked, cx);
             }
             return Ok(());
         }
-        let at = self.find_or_add(first, deadline, asked, cx.room)?;
-        if self.bundles[at].arriving.is_empty() {
-            if !cx.room.may_accept(self.holds()) {
-                return self.refuse(at, fresh, Verdict::Overloaded { retry_after: RETRY_AFTER }, cx);
-            }
-            self.bundles[at].holds += piece.block_bytes;
-            self.bundles_hold += piece.block_bytes;
+        let tally = self.tally();
+        if !cx.room.may_keep(tally) && self.bundles.get(first).is_none_or(|it| it.arriving.is_empty()) {
+            return self.refuse((first, fresh), (deadline, asked), cx.admission.refusal(), cx);
         }
-        let Some(block) = self.bundles[at].arriving.add(piece, data, cx.pool)? else { return Ok(()) };
+        self.keep(first, deadline, asked);
+        let block = self.change(first, cx, |served, way| {
+            let block = served.arriving.add(piece, data, way.cx.pool)?;
+            served.request_bytes = served.request_bytes.max(piece.block_bytes);
+            Ok(block)
+        });
+        let Some(block) = block.transpose()?.flatten() else { return Ok(()) };
         if !has_requests(&block, mask) {
-            return self.announce(at, (&block, mask), this_try, cx);
+            return self.announce((first, mask), &block, this_try, cx);
         }
-        self.record(first, fresh)?;
-        self.bundles[at].running |= fresh;
-        self.accept(
-            (first, fresh, Requests::Block(block)),
-            (start_by.min(deadline), deadline, is_idempotent),
-            cx,
-        );
+        let (has_room, mut taken) = (cx.room.may_accept(tally), fresh);
+        if !cx.admission.takes_all(has_room) {
+            let methods = requests(&block).flatten().map(|(method, ..)| method).enumerate();
+            taken = fresh & methods.filter(|it| cx.admission.passes(it.1, has_room)).map(|it| it.0).collect();
+            self.refuse((first, fresh - taken), (deadline, asked), cx.admission.refusal(), cx)?;
+        }
+        if !taken.is_empty() {
+            self.record(first, taken)?;
+            self.accept((first, taken, Requests::Block(block)), (start_by, is_idempotent), cx);
+        }
         Ok(())
     }
 
-    /// Hands recorded `calls` to the application.
+    /// Hands recorded `calls` of a bundle that it keeps to the application.
     #[inline]
     fn accept(
         &mut self,
         (first, calls, requests): (Seq, Mask, Requests),
-        (start_by, deadline, is_idempotent): (Time, Time, bool),
+        (start_by, is_idempotent): (Time, bool),
         cx: &mut Context<'_>,
     ) {
+        let Some(deadline) = self.change(first, cx, |served, way| {
+            (served.running, served.accepted_at) = (served.running | calls, way.cx.now);
+            served.deadline
+        }) else {
+            return;
+        };
+        let end = Seq(first.0 + calls.end() as u64);
+        self.accepted_end = self.accepted_end.max(end);
         if !is_idempotent {
-            self.watermark = self.watermark.max(Seq(first.0 + calls.end() as u64));
+            self.watermark = self.watermark.max(end);
         }
         cx.work.accepted.push(Accepted {
             id: BundleId { channel: self.channel.id, first },
             peer: self.channel.callers_address(),
-            caller: self.session.caller(),
+            caller: self.session.caller,
             key: self.channel.key,
             read_at: cx.now,
-            start_by,
+            start_by: start_by.min(deadline),
             deadline,
             calls,
             requests,
@@ -184,57 +202,57 @@ impl Inbound {
 
     /// A cancellation may overtake its request, so it records the numbers as the request would have (rule O4).
     fn cancel(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) -> Result<(), Dropped> {
-        let fresh = self.unrecorded(first, mask);
-        if !fresh.is_empty() {
-            let at = self.find_or_add(first, cx.now + MAX_TIMEOUT, asked, cx.room)?;
-            self.refuse(at, fresh, Verdict::Cancelled, cx)?;
-        }
-        // Only the application knows whether a handler has started.
-        if let Ok(at) = self.find(first) {
-            if !(self.bundles[at].in_bulk.arriving() & mask).is_empty() {
-                self.judge((at, 0), Verdict::Cancelled, cx);
+        let mut untold = mask - self.unrecorded(first, mask);
+        self.refuse((first, mask - untold), (cx.now + MAX_TIMEOUT, asked), Verdict::Cancelled, cx)?;
+        cx.counters.cancels_early += (mask - untold).len() as u64;
+        self.change(first, cx, |served, way| {
+            served.asked = asked;
+            if !(served.in_bulk.arriving() & mask).is_empty() {
+                served.judge(Mask::of(0), Verdict::Cancelled, way);
+                untold -= Mask::of(0);
             }
-            let served = &mut self.bundles[at];
-            cx.work.stop(
-                BundleId { channel: self.channel.id, first },
-                (mask & served.running) - served.stopping,
-            );
+            // Only the application knows whether a handler has started.
+            let bundle = BundleId { channel: way.channel.id, first };
+            way.cx.work.stop(bundle, (mask & served.running) - served.stopping);
             served.stopping |= mask & served.running;
-        }
-        self.tell(first, mask - fresh, asked, cx);
+        });
+        self.tell(first, untold, asked, cx);
         Ok(())
     }
 
-    /// Records `calls` of the bundle `at` that place, so that they never run, and says why.
-    fn refuse(&mut self, at: usize, calls: Mask, why: Verdict, cx: &mut Context<'_>) -> Result<(), Dropped> {
-        if !cx.room.may_keep(self.holds()) {
-            return Err(Dropped::NoRoom);
+    /// Records unrecorded `calls`, so that they never run, and says why. With no room to keep that, it says so once, and the calls
+    /// count as forgotten from then on.
+    #[cold]
+    fn refuse(
+        &mut self,
+        (first, calls): (Seq, Mask),
+        (deadline, asked): (Time, Asked),
+        why: Verdict,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Dropped> {
+        if calls.is_empty() {
+            return Ok(());
         }
-        self.record(self.bundles[at].first, calls)?;
-        self.bundles[at].running |= calls;
-        self.answer_at(at, &Vec::from_iter(calls.indexes().map(|index| (index, Answer::Verdict(why)))), cx);
+        self.record(first, calls)?;
+        cx.counters.dropped_for_room +=
+            u64::from(matches!(why, Verdict::Overloaded { .. })) * calls.len() as u64;
+        if cx.room.may_keep(self.tally()) {
+            self.keep(first, deadline, asked);
+            self.change(first, cx, |served, way| served.judge(calls, why, way));
+        } else {
+            Served::new(first, deadline, asked).judge(calls, why, &mut Way { channel: &self.channel, cx });
+        }
         Ok(())
-    }
-
-    fn answer_at(&mut self, at: usize, answers: &[(usize, Answer)], cx: &mut Context<'_>) {
-        let (may_keep, served) = (cx.room.may_keep(self.holds()), &mut self.bundles[at]);
-        self.bundles_hold -= served.holds;
-        served.answer(answers, may_keep, &mut way(&self.channel, cx));
-        self.bundles_hold += served.holds;
-        if !(served.in_bulk.arriving() - served.running).is_empty() {
-            served.in_bulk.stop((served.first, Mask::of(0)), &self.channel, &mut cx.work.orders);
-            self.end_push(at);
-        }
     }
 
     fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
-        let (unrecorded, found) = (self.unrecorded(first, mask), self.find(first));
-        let served = match found {
-            Ok(at) => &mut self.bundles[at],
-            Err(_) => &mut Served::new(first, cx.now, asked),
+        let unrecorded = self.unrecorded(first, mask);
+        let served = match self.bundles.get_mut(first) {
+            Some(served) => served,
+            None => &mut Served::new(first, cx.now, asked),
         };
         served.asked = asked;
-        served.tell(mask, unrecorded, &mut way(&self.channel, cx));
+        served.tell(mask, unrecorded, &mut Way { channel: &self.channel, cx });
     }
 
     /// Ignores the answers of calls that have been answered or given up. Takes the long responses that it sends.
@@ -244,51 +262,114 @@ impl Inbound {
         answers: &mut [(usize, Answer)],
         cx: &mut Context<'_>,
     ) {
-        if let Ok(at) = self.find(first) {
-            self.bundles[at].queued = queued;
+        if let Some(outliving) = self.outliving.get_mut(&first) {
+            outliving.calls -= answers.iter().map(|&(index, _)| index).collect();
+            if outliving.calls.is_empty() {
+                self.tally.bytes -= outliving.bytes;
+                self.outliving.remove(&first);
+            }
+        }
+        let (may_keep, is_alone) = (cx.room.may_keep(self.tally()), self.bundles.len() == 1);
+        self.change(first, cx, |served, way| {
+            let mut bytes = 0;
             for (index, answer) in &mut *answers {
                 if let Answer::Response(body) = answer
-                    && self.channel.theirs.head_bytes(body.len()) < body.len()
-                    && self.bundles[at].running.has(*index)
+                    && way.channel.theirs.head_bytes(body.len()) < body.len()
+                    && served.running.has(*index)
                 {
-                    self.respond_long((at, *index), std::mem::take(body), cx);
+                    served.respond_long((*index, std::mem::take(body), queued), (may_keep, is_alone), way);
                 }
+                bytes += answer.body_bytes();
             }
-            let longest = answers.iter().map(|(_, answer)| answer.body_bytes()).max();
-            self.channel.prepare_for(longest.unwrap_or(0) * answers.len(), cx.config);
-            self.answer_at(at, answers, cx);
-        }
+            way.channel.prepare_for(bytes, way.cx.config);
+            served.answer((answers, queued), may_keep, way);
+        });
     }
 
     /// Comes before any call that it has accepted may start (rule S8).
-    pub fn store_watermark(&mut self) {
-        if let Some((file, slot)) = self.slot.as_ref().filter(|_| self.stored < self.watermark) {
-            file.raise(*slot, self.watermark);
+    #[inline]
+    pub fn store_watermark(&mut self, file: Option<&Watermarks>) {
+        if let Some((file, slot)) = file.zip(self.slot).filter(|_| self.stored < self.watermark) {
+            file.raise(slot, self.watermark);
             self.stored = self.watermark;
         }
     }
 
-    /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Returns the next deadline.
-    pub fn sweep(&mut self, now: Time, work: &mut Work) -> Option<Time> {
-        self.bundles.retain_mut(|served| {
-            let has_expired = now >= served.deadline;
-            if has_expired {
-                self.bundles_hold -= free(&self.channel, served, work);
-            }
-            !has_expired
-        });
-        self.seen.close_old_gaps(now);
-        if self.bundles.is_empty() {
-            self.bundles.shrink_to_fit();
+    /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Unless it has become idle, returns the first
+    /// deadline of an unfinished call, or `horizon` if that is sooner.
+    pub fn sweep(&mut self, now: Time, horizon: Time, work: &mut Work) -> Option<Time> {
+        while let Some(served) = self.bundles.pop_expired(now) {
+            self.free(served, work);
         }
-        self.bundles.iter().map(|served| served.deadline).min()
+        self.bundles.shrink();
+        self.seen.close_old_gaps(now);
+        (self.bundles.len() + self.seen.bytes() > 0).then(|| self.bundles.first_unfinished_deadline(horizon))
     }
 
     /// For a channel whose session is forgotten.
-    pub fn close(mut self, work: &mut Work) {
-        self.bundles.iter_mut().for_each(|served| _ = free(&self.channel, served, work));
-        if let Some((file, slot)) = self.slot {
+    pub fn close(mut self, file: Option<&Watermarks>, work: &mut Work) {
+        self.release(Seq(0)..Seq(u64::MAX), work);
+        if let Some((file, slot)) = file.zip(self.slot) {
             file.forget(slot);
+        }
+    }
+
+    /// Frees the bundles that have ended at their caller.
+    #[inline]
+    fn release(&mut self, firsts: Range<Seq>, work: &mut Work) {
+        while let Some(served) = self.bundles.pop_within(firsts.clone()) {
+            self.free(served, work);
+        }
+    }
+
+    /// Stops whatever still works for a bundle that has been taken out.
+    #[inline]
+    fn free(&mut self, mut served: Served, work: &mut Work) {
+        self.tally -= served.tally();
+        let calls = served.running - served.in_bulk.arriving();
+        served.in_bulk.stop((served.first, Mask::ALL), &self.channel, &mut work.orders);
+        if !calls.is_empty() {
+            work.stop(BundleId { channel: self.channel.id, first: served.first }, calls - served.stopping);
+            let (bytes, outliving) = (
+                served.request_bytes + calls.len() * SMALL_ANSWER_BYTES,
+                self.outliving.entry(served.first).or_default(),
+            );
+            (outliving.calls, outliving.bytes) = (outliving.calls | calls, outliving.bytes + bytes);
+            self.tally.bytes += bytes;
+        }
+    }
+
+    /// Changes a bundle, if it is kept, and keeps the tally in step.
+    #[inline]
+    fn change<R>(
+        &mut self,
+        first: Seq,
+        cx: &mut Context<'_>,
+        act: impl FnOnce(&mut Served, &mut Way<'_, '_>) -> R,
+    ) -> Option<R> {
+        let served = self.bundles.get_mut(first)?;
+        let (old, result) = (served.tally(), act(served, &mut Way { channel: &self.channel, cx }));
+        self.tally.replace(old, served.tally());
+        Some(result)
+    }
+
+    /// Makes sure that the bundle is kept, with a deadline that is no later.
+    #[inline]
+    fn keep(&mut self, first: Seq, deadline: Time, asked: Asked) {
+        match self.bundles.get_mut(first) {
+            None => {
+                let served = Served::new(first, deadline, asked);
+                self.tally += served.tally();
+                self.bundles.insert(served);
+            }
+            Some(served) if served.deadline <= deadline => served.asked = asked,
+            // A cancellation that came first did not know the deadline.
+            Some(_) => {
+                if let Some(mut served) = self.bundles.pop_within(first..first.next()) {
+                    (served.deadline, served.asked) = (deadline, asked);
+                    self.bundles.insert(served);
+                }
+            }
         }
     }
 
@@ -309,51 +390,4 @@ impl Inbound {
         }
         calls.indexes().try_for_each(|index| self.seen.record(number(index)..number(index + 1)))
     }
-
-    /// Where the bundle is, or else where it belongs.
-    #[inline]
-    fn find(&self, first: Seq) -> Result<usize, usize> {
-        match self.bundles.back().map(|last| last.first) {
-            Some(last) if last == first => Ok(self.bundles.len() - 1),
-            Some(last) if last > first => self.bundles.binary_search_by_key(&first, |served| served.first),
-            _ => Err(self.bundles.len()),
-        }
-    }
-
-    #[inline]
-    fn find_or_add(
-        &mut self,
-        first: Seq,
-        deadline: Time,
-        asked: Asked,
-        room: Room,
-    ) -> Result<usize, Dropped> {
-        match self.find(first) {
-            Ok(at) => {
-                let served = &mut self.bundles[at];
-                // A cancellation that came first did not know the deadline.
-                (served.asked, served.deadline) = (asked, served.deadline.min(deadline));
-                Ok(at)
-            }
-            Err(_) if self.bundles.len() == MAX_BUNDLES || !room.may_keep(self.holds()) => {
-                Err(Dropped::NoRoom)
-            }
-            Err(at) => {
-                self.bundles.insert(at, Served::new(first, deadline, asked));
-                Ok(at)
-            }
-        }
-    }
-}
-
-fn way<'a>(channel: &'a Channel, cx: &'a mut Context<'_>) -> Way<'a> {
-    Way { now: cx.now, channel, outbox: cx.outbox }
-}
-
-/// Stops the calls of a bundle that is being freed, and returns what it held.
-fn free(channel: &Channel, served: &mut Served, work: &mut Work) -> usize {
-    let unstopped = served.running - served.stopping - served.in_bulk.arriving();
-    work.stop(BundleId { channel: channel.id, first: served.first }, unstopped);
-    served.in_bulk.stop((served.first, Mask::ALL), channel, &mut work.orders);
-    served.holds
 }

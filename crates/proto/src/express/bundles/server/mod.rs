@@ -3,14 +3,16 @@
 //! What must stay true: no call is handed out before its channel's watermark has been stored above it (rule S8).
 
 mod acceptor;
+mod admission;
+mod goodbyes;
 mod inbound;
 mod long;
 mod room;
 mod served;
+mod sessions;
 mod unpacking;
 mod work;
 
-use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,34 +21,45 @@ use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 pub use self::acceptor::Acceptor;
-use self::inbound::{Context, Inbound};
-use self::room::Room;
+use self::acceptor::Opening;
+use self::admission::Admission;
+use self::goodbyes::{ASK_FOR_ACKS_EVERY, Goodbyes};
+use self::inbound::Inbound;
+use self::room::{Account, Room, Tally};
 pub use self::unpacking::Unpacking;
 use self::work::Requests;
 pub use self::work::{Accepted, Announced, BundleId, Work};
 pub use super::block::Answer;
 use super::outbox::{Channels, Outbox};
-use crate::MAX_TIMEOUT;
+use crate::config::Config;
 use crate::counters::Counters;
+use crate::crypto::Keys;
 use crate::express::channel::Channel;
+use crate::express::idle::tidy_at;
 use crate::express::server::addresses::open_from_caller;
-use crate::express::{Pool, Read, Sends};
+use crate::express::{Pool, Read, Sends, Watermarks};
 use crate::handoff::{Report, ToBulk, ToExpress};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_PASS, Timers};
-use crate::units::{Priority, SessionId, Time};
+use crate::units::{Method, Priority, SessionId, Time};
 use crate::wire::bundle::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
+use crate::{CALL_LIFETIME, MAX_BATCH_BYTES};
 
-/// A channel's sweeps are at least this far apart, so a handler is told of its deadline up to so late (P14).
+/// A channel is cleared of the bundles that are past their deadline this soon after a packet, and again once they all are.
+const SWEEP_AFTER: Duration = Duration::from_millis(500);
+/// A sweep comes sooner when an unfinished call's time runs out, since a dead caller cannot cancel it (rule D3). Even then a
+/// channel's sweeps are this far apart, so a handler is told of its deadline up to so late (P14).
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Sweep(SessionId),
-    /// A session that this shard welcomed may have expired.
-    Session(SessionId),
+    /// The session of this channel may have expired. Calls do not move this timer.
+    Review(SessionId),
+    /// A session that has no channel may have.
+    Unconfirmed,
 }
 
 /// One serving shard of an endpoint.
@@ -54,15 +67,17 @@ pub struct Server {
     acceptor: Arc<Acceptor>,
     /// It is told that our callers are alive.
     pub(super) monitor: Arc<super::Monitor>,
-    index: usize,
     /// Boxed, so that little is moved when the table grows.
     channels: FxHashMap<SessionId, Box<Inbound>>,
-    /// What they may hold between them, and what they do.
-    may_hold: usize,
-    holds: usize,
-    /// When each session that this shard welcomed is next reviewed.
-    sessions: FxHashMap<SessionId, Time>,
+    /// For their watermarks, until the close.
+    file: Option<Arc<Watermarks>>,
+    account: Account,
+    admission: Admission,
+    goodbyes: Goodbyes,
+    /// How long the latest call to be answered had waited for its handler.
+    latest_queued: Duration,
     timers: Timers<Timer>,
+    unconfirmed_due: Time,
     outbox: Outbox,
     pool: Pool,
     work: Work,
@@ -71,26 +86,63 @@ pub struct Server {
     scratch: Box<[u8]>,
 }
 
+/// The time, and all outside a channel that its frames may read or change.
+pub(super) struct Context<'a> {
+    now: Time,
+    config: &'a Config,
+    admission: &'a Admission,
+    room: Room,
+    latest_queued: Duration,
+    timers: &'a mut Timers<Timer>,
+    outbox: &'a mut Outbox,
+    pool: &'a mut Pool,
+    work: &'a mut Work,
+    counters: &'a mut Counters,
+}
+
+/// A packet from a caller, its length, and its source and destination.
+type Arrival<'a> = (&'a Sealed<'a, SessionHeader>, usize, (SocketAddr, SocketAddr));
+
 impl Server {
     /// The shard with this `index` among those that share `acceptor`.
     pub fn new(acceptor: Arc<Acceptor>, index: usize) -> Self {
-        let scratch = vec![0; acceptor.config().max_mtu()].into();
-        let (channels, sessions, timers, outbox, pool, work, counters) = Default::default();
-        let may_hold = acceptor.config().held_bytes(acceptor.config().partitions);
+        let (channels, admission, goodbyes, latest_queued, timers, outbox, pool, work, counters) =
+            Default::default();
         Self {
-            acceptor,
             monitor: Arc::default(),
-            index,
             channels,
-            may_hold,
-            holds: 0,
-            sessions,
+            file: acceptor.file_of(index),
+            account: Account::new(acceptor.memory.clone()),
+            admission,
+            goodbyes,
+            latest_queued,
             timers,
+            unconfirmed_due: Time::NEVER,
             outbox,
             pool,
             work,
             counters,
-            scratch,
+            scratch: vec![0; acceptor.config().max_mtu()].into(),
+            acceptor,
+        }
+    }
+
+    /// What it shares with the other shards.
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    /// Replaces the keys, and stops all that is under way in the sessions whose key is no longer held (rule K8). Every shard must be told.
+    pub fn set_keys(&mut self, keys: Keys) {
+        self.acceptor.set_keys(keys, &mut self.counters);
+        let expelled = self.channels.iter().filter(|(_, inbound)| inbound.session.is_forgotten());
+        Vec::from_iter(expelled.map(|(&name, _)| name)).into_iter().for_each(|name| self.drop_channel(name));
+    }
+
+    /// Lets short requests for `method` in, as pings are, when a channel has no room for other calls (rule O7).
+    pub fn add_urgent_method(&mut self, method: Method) {
+        if !self.admission.urgent.contains(&method) {
+            self.admission.urgent.push(method);
         }
     }
 
@@ -104,8 +156,18 @@ impl Server {
     ) {
         self.counters.packets_received += 1;
         let handled = match packet.first().copied() {
-            Some(kind::FROM_CALLER) => self.handle_frames((now, waited), addresses, packet),
-            Some(kind::HELLO) => self.handle_hello(now, addresses, packet),
+            Some(kind::FROM_CALLER) => {
+                let mut scratch = std::mem::take(&mut self.scratch);
+                let handled = Sealed::parse(packet).and_then(|sealed| {
+                    self.handle_frames((now, waited), (&sealed, packet.len(), addresses), &mut scratch)
+                });
+                self.scratch = scratch;
+                handled
+            }
+            Some(kind::HELLO) => self
+                .acceptor
+                .welcome(now, addresses, packet, (&mut self.outbox, &mut self.counters))
+                .map(|at| self.timers.advance(Timer::Unconfirmed, &mut self.unconfirmed_due, at)),
             _ => Err(Dropped::Malformed),
         };
         if let Err(dropped) = handled {
@@ -113,106 +175,107 @@ impl Server {
         }
     }
 
-    fn handle_hello(
-        &mut self,
-        now: Time,
-        addresses: (SocketAddr, SocketAddr),
-        packet: &[u8],
-    ) -> Result<(), Dropped> {
-        if let Some(session) = self.acceptor.welcome(now, addresses, packet, &mut self.outbox)? {
-            self.counters.sessions_opened += 1;
-            self.review_session(now, session.name);
-        }
-        Ok(())
-    }
-
+    #[inline]
     fn handle_frames(
         &mut self,
         (now, waited): (Time, Duration),
-        addresses: (SocketAddr, SocketAddr),
-        bytes: &[u8],
+        arrival @ (packet, ..): Arrival<'_>,
+        scratch: &mut [u8],
     ) -> Result<(), Dropped> {
-        let Self {
-            acceptor,
-            index,
-            channels,
-            may_hold,
-            holds,
-            timers,
-            outbox,
-            pool,
-            work,
-            counters,
-            scratch,
-            ..
-        } = self;
-        let packet = Sealed::<SessionHeader>::parse(bytes)?;
         let name = SessionId(packet.header.session.get());
-        let challenge = |reply, challenge: &[u8]| _ = outbox.send_handshake(reply, &[challenge]);
-        let open = |channel: &mut Channel| {
-            open_from_caller(channel, (now, waited), addresses, (&packet, bytes.len()), scratch, challenge)
-        };
-        let opened = match channels.entry(name) {
-            Entry::Occupied(inbound) => {
-                let inbound = inbound.into_mut();
-                Some((open(&mut inbound.channel)?, inbound))
-            }
-            Entry::Vacant(place) => match acceptor.prepare(name) {
-                Some((session, mut channel)) => {
-                    let (body, slot) = (open(&mut channel)?, acceptor.open(now, name, *index)?);
-                    Some((body, place.insert(Box::new(Inbound::new(channel, session, slot)))))
+        let mut body = match self.channels.get_mut(&name) {
+            Some(inbound) => {
+                let sinks = (&mut self.outbox, &mut self.counters);
+                let body = open(&mut inbound.channel, (now, waited), arrival, scratch, sinks)?;
+                if !inbound.session.touch(now) {
+                    return self.reset(arrival);
                 }
-                None => None,
-            },
+                body
+            }
+            None => self.open_channel((now, waited), arrival, scratch)?,
         };
-        let Some((mut body, inbound)) = opened else {
-            return reset(addresses, packet.header, bytes.len(), outbox);
-        };
-        timers.advance(Timer::Sweep(name), &mut inbound.due, now + MAX_TIMEOUT);
-        if !inbound.session.touch(now) {
-            return reset(addresses, packet.header, bytes.len(), outbox);
+        self.monitor.on_packet(arrival.2.0);
+        let mut inherits = Vec::new();
+        let handled = self.with_inbound(now, name, |inbound, cx| {
+            let mut sweep_at = tidy_at(now + SWEEP_AFTER);
+            let handled = loop {
+                let (frame, data) = match Frame::read(&mut body) {
+                    Ok(Some(next)) => next,
+                    end => break end.map(drop),
+                };
+                if let Says::Requests(this_try, _) = frame.says {
+                    sweep_at =
+                        sweep_at.min(now + this_try.time_left.saturating_sub(waited).max(MIN_SWEEP_GAP));
+                }
+                if let Says::Inherit { channel, check } = frame.says {
+                    inherits.push((channel, check));
+                } else if let Err(dropped) = inbound.handle_frame(frame, (data, waited), cx) {
+                    dropped.count(cx.counters);
+                }
+            };
+            if cx.admission.awaits_acks() {
+                sweep_at = now + ASK_FOR_ACKS_EVERY;
+            }
+            cx.timers.advance(Timer::Sweep(name), &mut inbound.sweep_at, sweep_at);
+            handled
+        });
+        // A closed server has left the files to its own successor, which may yet tell.
+        for (channel, check) in inherits.into_iter().filter(|_| !self.admission.has_closed()) {
+            let says = Says::Watermark { channel, watermark: self.acceptor.inherited(channel, check) };
+            self.outbox.say(name, Priority::TOP, Frame::apart(says));
         }
-        self.monitor.on_packet(addresses.0);
-        let others_hold = *holds - inbound.holds();
-        let mut cx = Context {
-            now,
-            config: acceptor.config(),
-            room: Room(may_hold.saturating_sub(others_hold)),
-            outbox,
-            pool,
-            work,
+        handled.unwrap_or(Ok(()))
+    }
+
+    /// Takes the first packet of a channel, and returns its frames.
+    #[cold]
+    fn open_channel<'a>(
+        &mut self,
+        (now, waited): (Time, Duration),
+        arrival @ (packet, ..): Arrival<'_>,
+        scratch: &'a mut [u8],
+    ) -> Result<&'a [u8], Dropped> {
+        let name = SessionId(packet.header.session.get());
+        let Some((session, mut channel)) = self.acceptor.prepare(name) else { return self.reset(arrival) };
+        let body =
+            open(&mut channel, (now, waited), arrival, scratch, (&mut self.outbox, &mut self.counters))?;
+        session.touch(now);
+        let slot = match self.acceptor.open(now, (name, &session), self.file.as_deref())? {
+            Opening::Open(slot) => slot,
+            Opening::Closed => {
+                self.close(now);
+                self.goodbyes.owe(name);
+                None
+            }
         };
-        while let Some((frame, data)) = Frame::read(&mut body)? {
-            match frame.says {
-                Says::Inherit { channel, check } => {
-                    let says = Says::Watermark { channel, watermark: acceptor.inherited(channel, check) };
-                    cx.outbox.say(name, Priority::TOP, Frame::apart(says));
-                    continue;
-                }
-                Says::Requests(this_try, _) => {
-                    let deadline = now + this_try.time_left.saturating_sub(waited).max(MIN_SWEEP_GAP);
-                    timers.advance(Timer::Sweep(name), &mut inbound.due, deadline);
-                }
-                _ => {}
-            }
-            if let Err(dropped) = inbound.handle_frame(frame, (data, waited), &mut cx) {
-                dropped.count(counters);
-            }
-            *holds = others_hold + inbound.holds();
+        let (expires_at, mut inbound) =
+            (session.expires_at(), Box::new(Inbound::new(channel, session, slot)));
+        self.timers.set(Timer::Review(name), &mut inbound.review_at, expires_at);
+        self.channels.insert(name, inbound);
+        Ok(body)
+    }
+
+    /// Answers a packet of an unknown session, if that has so many bytes that the answer is no longer (rule K7).
+    fn reset<R>(&mut self, (packet, bytes, addresses): Arrival<'_>) -> Result<R, Dropped> {
+        if bytes >= size_of::<Reset>() {
+            let SessionHeader { number, terms, session, .. } = *packet.header;
+            let reply = Transmit::reply(addresses, Path::unpack(number.get()).0, terms);
+            self.outbox.send_handshake(reply, &[Reset::new(session).as_bytes()])?;
         }
-        Ok(())
+        Err(Dropped::Stray)
     }
 
     /// Answers calls of a bundle whose handlers had to wait so long to start. Each answer comes with its call's index, and those that
     /// are given together in the order of their indexes share a block. A call that has been answered or given up is ignored.
     /// Large responses are taken out of `answers`, so that whoever drops those frees nothing large.
     pub fn answer(&mut self, now: Time, bundle: BundleId, queued: Duration, answers: &mut [(usize, Answer)]) {
+        self.latest_queued = queued;
         self.with_inbound(now, bundle.channel, |inbound, cx| {
             inbound.answer((bundle.first, queued), answers, cx)
         });
         for (_, answer) in answers {
             if let Answer::Response(unwanted) = answer
-                && unwanted.len() > crate::MAX_BATCH_BYTES
+                && unwanted.len() > MAX_BATCH_BYTES
             {
                 self.work.orders.discard(std::mem::take(unwanted));
             }
@@ -236,21 +299,30 @@ impl Server {
         self.work.orders.drain()
     }
 
+    /// Changes a channel, if it has one of this name, and keeps the account in step.
     #[inline]
-    fn with_inbound(&mut self, now: Time, name: SessionId, act: impl FnOnce(&mut Inbound, &mut Context<'_>)) {
-        let Self { acceptor, channels, outbox, pool, work, .. } = self;
-        if let Some(inbound) = channels.get_mut(&name) {
-            let others_hold = self.holds - inbound.holds();
-            let room = Room(self.may_hold.saturating_sub(others_hold));
-            act(inbound, &mut Context { now, config: acceptor.config(), room, outbox, pool, work });
-            self.holds = others_hold + inbound.holds();
-        }
+    fn with_inbound<R>(
+        &mut self,
+        now: Time,
+        name: SessionId,
+        act: impl FnOnce(&mut Inbound, &mut Context<'_>) -> R,
+    ) -> Option<R> {
+        let Self { acceptor, channels, account, admission, timers, outbox, pool, work, counters, .. } = self;
+        let inbound = channels.get_mut(&name)?;
+        let (old, config, latest_queued) = (inbound.tally(), acceptor.config(), self.latest_queued);
+        let room = account.room_for(old);
+        let mut cx =
+            Context { now, config, admission, room, latest_queued, timers, outbox, pool, work, counters };
+        let result = act(inbound, &mut cx);
+        account.recount(old, inbound.tally());
+        Some(result)
     }
 
-    /// [Settles](Self::settle), and then [seals](Self::seal).
+    /// Fires the timers that are due, adds to `work`, and seals a pass's worth of packets into `sends`, which is empty. Returns
+    /// whether more may be waiting to be sealed.
     pub fn finish_pass(&mut self, now: Time, read: Read, work: &mut Work, sends: &mut Sends) -> bool {
         self.settle(now, read, work);
-        self.seal(sends)
+        self.seal(now, sends)
     }
 
     /// Fires the timers that are due, and adds to `work`.
@@ -261,7 +333,7 @@ impl Server {
         for accepted in self.work.accepted.drain(..) {
             // A channel that has gone has taken its watermark along, so its calls must not run.
             if let Some(inbound) = self.channels.get_mut(&accepted.id.channel) {
-                inbound.store_watermark();
+                inbound.store_watermark(self.file.as_deref());
                 self.counters.requests_dispatched += accepted.calls.len() as u64;
                 work.accepted.push(accepted);
             } else if let Requests::Long { body, .. } = accepted.requests {
@@ -273,46 +345,68 @@ impl Server {
     }
 
     /// Adds up to a pass's worth of packets to `sends`. Returns whether more may be waiting to be sealed.
-    pub fn seal(&mut self, sends: &mut Sends) -> bool {
+    pub fn seal(&mut self, now: Time, sends: &mut Sends) -> bool {
+        if self.goodbyes.are_owed() && self.outbox.is_empty() {
+            self.say_goodbyes();
+        }
+        self.outbox.now = now;
         let (packets, has_more) = self.outbox.seal(&mut self.channels, sends);
         self.counters.packets_sent += packets as u64;
-        has_more
+        has_more || self.goodbyes.are_owed()
     }
 
     fn handle_timeout(&mut self, now: Time) {
         for _ in 0..TIMERS_PER_PASS {
-            match self.timers.pop(now, due_of(&self.channels, &self.sessions)) {
+            match self.timers.pop(now, due_of(&self.channels, self.unconfirmed_due)) {
                 Some(Timer::Sweep(name)) => self.sweep(now, name),
-                Some(Timer::Session(name)) => self.review_session(now, name),
+                Some(Timer::Review(name)) => self.review(now, name),
+                Some(Timer::Unconfirmed) => {
+                    self.unconfirmed_due = Time::NEVER;
+                    let at = self.acceptor.review_unconfirmed(now, &mut self.counters);
+                    self.timers.advance(Timer::Unconfirmed, &mut self.unconfirmed_due, at);
+                }
                 None => return,
             }
         }
     }
 
+    /// Frees a channel's expired bundles, and sets its timer again unless it has become idle.
     fn sweep(&mut self, now: Time, name: SessionId) {
-        let Entry::Occupied(mut inbound) = self.channels.entry(name) else { return };
-        self.holds -= inbound.get().holds();
-        let Some(expires_at) = inbound.get().session.expires_at() else {
-            return inbound.remove().close(&mut self.work);
-        };
-        let at = inbound.get_mut().sweep(now, &mut self.work).unwrap_or(expires_at);
-        self.holds += inbound.get().holds();
-        self.timers.set(Timer::Sweep(name), &mut inbound.get_mut().due, at.max(now + MIN_SWEEP_GAP));
+        self.with_inbound(now, name, |inbound, cx| {
+            inbound.sweep_at = Time::NEVER;
+            let horizon = tidy_at(now + (CALL_LIFETIME - SWEEP_AFTER));
+            let Some(mut at) = inbound.sweep(now, horizon, cx.work) else { return };
+            if cx.admission.awaits_acks() && inbound.tally().unacknowledged > 0 {
+                cx.outbox.say(name, Priority::TOP, Frame::apart(Says::Draining));
+                at = now + ASK_FOR_ACKS_EVERY;
+            }
+            cx.timers.set(Timer::Sweep(name), &mut inbound.sweep_at, at.max(now + MIN_SWEEP_GAP));
+        });
     }
 
-    fn review_session(&mut self, now: Time, name: SessionId) {
-        match self.acceptor.review(now, name) {
-            Some(at) => self.timers.set(Timer::Session(name), self.sessions.entry(name).or_default(), at),
-            None => {
-                self.sessions.remove(&name);
-                self.counters.sessions_forgotten += 1;
-            }
+    /// Drops a channel whose session has expired.
+    fn review(&mut self, now: Time, name: SessionId) {
+        let Some(inbound) = self.channels.get_mut(&name) else { return };
+        if now >= inbound.session.expires_at() {
+            self.acceptor.review(now, &inbound.session, &mut self.counters);
+        }
+        match inbound.session.expires_at() {
+            _ if inbound.session.is_forgotten() => self.drop_channel(name),
+            at => self.timers.set(Timer::Review(name), &mut inbound.review_at, at),
+        }
+    }
+
+    /// The duplicate table goes with the channel. That is safe because its session is forgotten, and no name comes back (rule S2).
+    fn drop_channel(&mut self, name: SessionId) {
+        if let Some(inbound) = self.channels.remove(&name) {
+            self.account.recount(inbound.tally(), Tally::default());
+            inbound.close(self.file.as_deref(), &mut self.work);
         }
     }
 
     /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Time {
-        self.timers.next(due_of(&self.channels, &self.sessions))
+        self.timers.next(due_of(&self.channels, self.unconfirmed_due))
     }
 
     /// Totals so far.
@@ -320,44 +414,47 @@ impl Server {
         &self.counters
     }
 
+    /// The bytes that it holds for its callers, which rule O7 bounds.
+    pub fn holds(&self) -> usize {
+        self.account.tally().bytes
+    }
+
     /// How many channels it has.
     pub fn channels(&self) -> usize {
         self.channels.len()
     }
 
-    /// The bytes that it holds for its callers, which rule O7 bounds.
-    pub fn holds(&self) -> usize {
-        self.holds
-    }
-
     /// Whether nothing at all is remembered, as after a minute of silence.
     pub fn is_empty(&self) -> bool {
-        self.channels.is_empty() && self.sessions.is_empty() && self.holds == 0
+        self.channels.is_empty() && self.acceptor.sessions() == 0 && self.account.tally() == Tally::default()
     }
 }
 
-fn due_of<'a>(
-    channels: &'a FxHashMap<SessionId, Box<Inbound>>,
-    sessions: &'a FxHashMap<SessionId, Time>,
-) -> impl Fn(Timer) -> Option<Time> + 'a {
-    |timer| match timer {
-        Timer::Sweep(name) => Some(channels.get(&name)?.due),
-        Timer::Session(name) => sessions.get(&name).copied(),
-    }
+/// Decrypts a packet of `channel`, if its frames are to be obeyed, and challenges a source that is new.
+#[inline]
+fn open<'a>(
+    channel: &mut Channel,
+    times: (Time, Duration),
+    (packet, bytes, addresses): Arrival<'_>,
+    scratch: &'a mut [u8],
+    (outbox, counters): (&mut Outbox, &mut Counters),
+) -> Result<&'a [u8], Dropped> {
+    open_from_caller(channel, times, addresses, (packet, bytes), scratch, |reply, challenge| {
+        counters.challenges_sent += 1;
+        // A full queue loses it as the network might.
+        _ = outbox.send_handshake(reply, &[challenge]);
+    })
 }
 
-/// Answers a packet of an unknown session, if that has so many `bytes` that the answer is no longer (rule K7).
-fn reset(
-    addresses: (SocketAddr, SocketAddr),
-    header: &SessionHeader,
-    bytes: usize,
-    outbox: &mut Outbox,
-) -> Result<(), Dropped> {
-    if bytes >= size_of::<Reset>() {
-        let reply = Transmit::reply(addresses, Path::unpack(header.number.get()).0, header.terms);
-        outbox.send_handshake(reply, &[Reset::new(header.session).as_bytes()])?;
+fn due_of(
+    channels: &FxHashMap<SessionId, Box<Inbound>>,
+    unconfirmed_due: Time,
+) -> impl Fn(Timer) -> Option<Time> {
+    move |timer| match timer {
+        Timer::Sweep(name) => Some(channels.get(&name)?.sweep_at),
+        Timer::Review(name) => Some(channels.get(&name)?.review_at),
+        Timer::Unconfirmed => Some(unconfirmed_due),
     }
-    Err(Dropped::Stray)
 }
 
 impl Channels for FxHashMap<SessionId, Box<Inbound>> {

@@ -1,22 +1,116 @@
-//! How much of its shard's memory a channel may hold (rule O7): a fixed part of what is free, so some is always left for another.
+//! How much of its endpoint's memory a channel may hold (rule O7): a fixed part of what is free, so some is always left for another.
+//!
+//! All serving shards share one limit, so a caller has the same room whichever shards its channels reach.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use derive_more::{AddAssign, SubAssign};
 
 /// A channel may hold up to one part in so many of what is free.
 const PARTS_OF_FREE: usize = 3;
-/// Its new calls are refused sooner, which leaves room for their verdicts and for the answers of those that run.
+/// Its new calls are refused sooner, which leaves room for urgent calls, for verdicts and for the answers of those that run.
 const PARTS_OF_FREE_FOR_CALLS: usize = 4;
+/// Long requests are refused sooner still, so that a burst of them leaves room for short ones.
+const PARTS_OF_FREE_FOR_LONG_CALLS: usize = 5;
+/// Room for an answer of this length is set aside for each call that is accepted. Room for the longest would let in only a few
+/// thousand slow calls.
+pub const SMALL_ANSWER_BYTES: usize = 256;
+/// A shard tells the others what it holds only when that has changed by this much, so that they do not contend for the count.
+const SHARED_WITHIN_BYTES: usize = 256 << 10;
 
-/// What a shard's other channels leave to one.
-#[derive(Clone, Copy)]
-pub struct Room(pub usize);
+/// A sum over some bundles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, AddAssign, SubAssign)]
+pub struct Tally {
+    pub bytes: usize,
+    /// The calls that have been accepted, are still wanted, and are not finished.
+    pub unfinished: usize,
+    /// The bundles with an accepted call whose end the caller has yet to acknowledge.
+    pub unacknowledged: usize,
+}
 
-impl Room {
-    /// Whether a channel that `holds` so many bytes may keep a further bundle or block of answers.
-    pub fn may_keep(self, holds: usize) -> bool {
-        holds * PARTS_OF_FREE < self.0.saturating_sub(holds)
+impl Tally {
+    /// Takes the change in one of its parts.
+    #[inline]
+    pub fn replace(&mut self, old: Self, new: Self) {
+        *self += new;
+        *self -= old;
     }
 
-    /// Whether it may take further requests.
-    pub fn may_accept(self, holds: usize) -> bool {
-        holds * PARTS_OF_FREE_FOR_CALLS < self.0.saturating_sub(holds)
+    /// What is held, and what is set aside for small answers.
+    fn committed(self) -> usize {
+        self.bytes + self.unfinished * SMALL_ANSWER_BYTES
+    }
+}
+
+/// What an endpoint's serving shards may hold between them, and about what they do.
+pub struct Memory {
+    limit: usize,
+    committed: AtomicUsize,
+}
+
+impl Memory {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, committed: 0.into() })
+    }
+}
+
+/// One shard's part of the [`Memory`].
+pub struct Account {
+    memory: Arc<Memory>,
+    tally: Tally,
+    /// What the memory's count has for this shard.
+    shared: usize,
+}
+
+impl Account {
+    pub fn new(memory: Arc<Memory>) -> Self {
+        Self { memory, tally: Tally::default(), shared: 0 }
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// What all others leave to the channel with this `tally`.
+    #[inline]
+    pub fn room_for(&self, tally: Tally) -> Room {
+        let other_shards = self.memory.committed.load(Relaxed) - self.shared;
+        Room(self.memory.limit.saturating_sub(other_shards + self.tally.committed() - tally.committed()))
+    }
+
+    /// Takes the change in a channel's tally.
+    #[inline]
+    pub fn recount(&mut self, old: Tally, new: Tally) {
+        self.tally.replace(old, new);
+        let committed = self.tally.committed();
+        if committed.abs_diff(self.shared) >= SHARED_WITHIN_BYTES {
+            self.memory.committed.fetch_add(committed.wrapping_sub(self.shared), Relaxed);
+            self.shared = committed;
+        }
+    }
+}
+
+/// What all other channels leave to one.
+#[derive(Clone, Copy)]
+pub struct Room(usize);
+
+impl Room {
+    /// Whether a channel that has this `tally` may keep a further bundle or block of answers.
+    #[inline]
+    pub fn may_keep(self, tally: Tally) -> bool {
+        tally.committed() * (PARTS_OF_FREE + 1) < self.0
+    }
+
+    /// Whether it may take further calls that are not urgent.
+    #[inline]
+    pub fn may_accept(self, tally: Tally) -> bool {
+        tally.committed() * (PARTS_OF_FREE_FOR_CALLS + 1) < self.0
+    }
+
+    /// Whether it may take a further long request.
+    pub fn may_accept_long(self, tally: Tally) -> bool {
+        tally.committed() * (PARTS_OF_FREE_FOR_LONG_CALLS + 1) < self.0
     }
 }

@@ -7,11 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::long::InBulk;
-use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES};
-use crate::express::bundles::outbox::Outbox;
+use super::Context;
+use super::long::{IN_BULK_BYTES, InBulk};
+use super::room::{SMALL_ANSWER_BYTES, Tally};
+use crate::MAX_MESSAGE_BYTES;
+use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES, long_response};
 use crate::express::channel::Channel;
 use crate::express::head::CHEAP_BYTES;
+use crate::express::server::entries::{Entries, Entry};
+use crate::failure::Verdict;
+use crate::handoff::Leg;
+use crate::payload::Payload;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Echo, Frame, Mask, Says};
 use crate::wire::frame::{Gap, Stamp};
@@ -29,104 +35,190 @@ pub struct Served {
     pub deadline: Time,
     pub asked: Asked,
     pub arriving: Assembly,
+    /// The length of its block of requests.
+    pub request_bytes: usize,
+    /// When the application was given its calls, or was first told of a long request.
+    pub accepted_at: Time,
     /// The calls that the application has, and has not answered.
     pub running: Mask,
     /// Those of them that it has been asked to stop.
     pub stopping: Mask,
     pub in_bulk: InBulk,
-    /// How long its requests waited for their handlers.
-    pub queued: Duration,
-    /// The bytes of its requests, and of the answers that it keeps.
-    pub holds: usize,
     blocks: SmallVec<[Block; 1]>,
+    blocks_bytes: usize,
 }
 
 struct Block {
     calls: Mask,
     priority: Priority,
-    /// Empty if there was no room to keep it.
+    /// How long its requests waited for their handlers.
+    queued: Duration,
+    /// Empty if there was no room to keep it. The outbox shares these while a copy waits there.
     bytes: Bytes,
-    /// The pass in which it was last sent. One copy serves all that ask in a pass.
-    sent_at: Time,
 }
 
-/// Where a bundle's frames go, and when.
-pub struct Way<'a> {
-    pub now: Time,
+/// Where a bundle's frames go.
+pub struct Way<'a, 'b> {
     pub channel: &'a Channel,
-    pub outbox: &'a mut Outbox,
+    pub cx: &'a mut Context<'b>,
+}
+
+impl Entry for Served {
+    fn seq(&self) -> Seq {
+        self.first
+    }
+
+    fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    fn is_unfinished(&self) -> bool {
+        !(self.running | self.in_bulk.sending).is_empty()
+    }
 }
 
 impl Served {
     pub fn new(first: Seq, deadline: Time, asked: Asked) -> Self {
-        let (arriving, running, stopping, in_bulk, queued, holds, blocks) = Default::default();
-        Self { first, deadline, asked, arriving, running, stopping, in_bulk, queued, holds, blocks }
+        let (arriving, request_bytes, running, stopping, in_bulk, blocks, blocks_bytes) = Default::default();
+        let accepted_at = Time::NEVER;
+        Self {
+            first,
+            deadline,
+            asked,
+            arriving,
+            request_bytes,
+            accepted_at,
+            running,
+            stopping,
+            in_bulk,
+            blocks,
+            blocks_bytes,
+        }
     }
 
-    /// Saves and sends the `answers` of running calls, which are in the order of their indexes. Each priority has blocks of its own.
-    /// Unless it `may_keep` them, they are sent only this once.
-    pub fn answer(&mut self, answers: &[(usize, Answer)], may_keep: bool, way: &mut Way<'_>) {
-        let (theirs, fitting) = (way.channel.theirs, answers.iter().map(|(index, answer)| (*index, answer)));
-        let is_verdict = |answer: &Answer| matches!(answer, Answer::Verdict(_));
+    #[inline]
+    pub fn tally(&self) -> Tally {
+        let has_requests = !self.running.is_empty() || !self.arriving.is_empty();
+        Tally {
+            bytes: Entries::<Self>::ENTRY_BYTES
+                + self.blocks_bytes
+                + if has_requests { self.request_bytes } else { 0 }
+                + if self.in_bulk.push.is_some() { IN_BULK_BYTES } else { 0 },
+            unfinished: (self.running | self.in_bulk.sending).len(),
+            unacknowledged: (self.accepted_at != Time::NEVER).into(),
+        }
+    }
 
-        while let Some((_, next)) = fitting.clone().find(|&(index, _)| self.running.has(index)) {
-            let (priority, mut calls) = (theirs.priority(next.body_bytes()), Mask::NONE);
-            let mut length = 0;
-            for (index, answer) in fitting.clone() {
-                let joins = self.running.has(index)
-                    && is_verdict(answer) == is_verdict(next)
-                    && index >= calls.end()
-                    && theirs.priority(answer.body_bytes()) == priority;
+    /// Saves and sends the `answers` of running calls, which are in the order of their indexes and were `queued` so long. Each
+    /// priority has blocks of its own. Unless it `may_keep` them, those that are not small are sent only this once.
+    pub fn answer(
+        &mut self,
+        (answers, queued): (&[(usize, Answer)], Duration),
+        may_keep: bool,
+        way: &mut Way<'_, '_>,
+    ) {
+        let theirs = way.channel.theirs;
+        // Room has been set aside for a small answer. So no verdict is lost, which alone can say that its call did not run.
+        let kind = |answer: &Answer| {
+            (theirs.priority(answer.body_bytes()), may_keep || answer.bytes() <= SMALL_ANSWER_BYTES)
+        };
+        while let Some((_, next)) = answers.iter().find(|&&(index, _)| self.running.has(index)) {
+            let ((priority, is_kept), mut calls, mut length) = (kind(next), Mask::NONE, 0);
+            for &(index, ref answer) in answers {
+                let joins =
+                    self.running.has(index) && index >= calls.end() && kind(answer) == (priority, is_kept);
                 if joins && (length == 0 || length + answer.bytes() <= FULL_BYTES) {
                     length += answer.bytes();
                     calls |= Mask::of(index);
                 }
             }
             let (mut bytes, mut unwritten) = (Vec::with_capacity(length), calls);
-            for (index, answer) in fitting.clone() {
+            for &(index, ref answer) in answers {
                 if unwritten.indexes().next() == Some(index) {
                     answer.put(&mut bytes);
                     unwritten -= Mask::of(index);
                 }
             }
-            // A block of verdicts is kept whatever the room, since only it can say that its calls did not run.
-            self.send_first((calls, priority, bytes.into()), may_keep || is_verdict(next), way);
+            self.send_first((calls, priority, bytes.into()), (queued, is_kept), way);
         }
     }
 
-    /// Sends the block that answers these running `calls`, and saves it if it `may_keep` it.
+    /// Answers `calls` that are running, or have just been recorded, by a verdict.
+    pub fn judge(&mut self, calls: Mask, verdict: Verdict, way: &mut Way<'_, '_>) {
+        self.running |= calls;
+        let answers = Vec::from_iter(calls.indexes().map(|index| (index, Answer::Verdict(verdict))));
+        self.answer((&answers, Duration::ZERO), true, way);
+    }
+
+    /// Answers a running call by the head of a response that its caller does not take whole. `is_alone` if its channel has no other
+    /// bundle.
+    #[cold]
+    pub fn respond_long(
+        &mut self,
+        (index, response, queued): (usize, Payload, Duration),
+        (may_keep, is_alone): (bool, bool),
+        way: &mut Way<'_, '_>,
+    ) {
+        let (call, Way { channel, cx }) = (Mask::of(index), &mut *way);
+        let refusal = match response.len() > MAX_MESSAGE_BYTES {
+            true => Some(Verdict::ResponseTooLarge),
+            false => (!may_keep && channel.theirs.head_bytes(response.len()) > SMALL_ANSWER_BYTES)
+                .then_some(Verdict::ResponseRefused),
+        };
+        if let Some(verdict) = refusal {
+            cx.work.orders.discard(response);
+            return self.judge(call, verdict, way);
+        }
+        let is_lone = is_alone && (self.running | self.in_bulk.sending) == call;
+        let (place, terms) = ((Seq(self.first.0 + index as u64), Leg::Response), (self.deadline, is_lone));
+        let (head, extent) = cx.work.orders.send((channel, cx.config), place, terms, response);
+        self.in_bulk.sending |= call;
+        let (block, priority) = (long_response(&head, extent), channel.theirs.priority(head.len()));
+        self.send_first((call, priority, block), (queued, true), way);
+    }
+
+    /// Sends the block that answers these running `calls`, and saves it if it `is_kept`.
     #[inline]
     pub fn send_first(
         &mut self,
         (calls, priority, bytes): (Mask, Priority, Bytes),
-        may_keep: bool,
-        way: &mut Way<'_>,
+        (queued, is_kept): (Duration, bool),
+        way: &mut Way<'_, '_>,
     ) {
         self.running -= calls;
-        let mut block = Block { calls, priority, bytes, sent_at: Time::NEVER };
-        block.send((self.first, self.echo(way.now)), Gap::ALL, way);
-        if !may_keep {
+        // A verdict may come before its long request is whole.
+        self.in_bulk.stop(
+            (self.first, calls & self.in_bulk.arriving()),
+            way.channel,
+            &mut way.cx.work.orders,
+        );
+        let mut block = Block { calls, priority, queued, bytes };
+        block.send((self.first, self.asked), Gap::ALL, way);
+        if !is_kept {
             block.bytes = Bytes::new();
         }
-        self.holds += size_of::<Block>() + block.bytes.len();
+        self.blocks_bytes += size_of::<Block>() + block.bytes.len();
         self.blocks.push(block);
     }
 
     /// Says that the long response of this `call` is gone, since the bulk lane has given it up (rule A4).
-    pub fn withdraw(&mut self, call: Mask, way: &mut Way<'_>) {
-        self.blocks_of(call).for_each(|block| block.bytes = Bytes::new());
+    pub fn withdraw(&mut self, call: Mask, way: &mut Way<'_, '_>) {
+        self.blocks
+            .iter_mut()
+            .filter(|block| block.answers(call))
+            .for_each(|block| block.bytes = Bytes::new());
         self.tell(call, Mask::NONE, way);
     }
 
     /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been
     /// early, so no more than a small block is sent again.
-    pub fn tell(&mut self, mut mask: Mask, unrecorded: Mask, way: &mut Way<'_>) {
+    pub fn tell(&self, mask: Mask, unrecorded: Mask, way: &mut Way<'_, '_>) {
         let (mut working, mut answered, mut priority) = (self.running & mask, Mask::NONE, Priority::TOP);
-        let about = (self.first, self.echo(way.now));
-        for block in self.blocks_of(mask) {
+        let mut untold = mask;
+        for block in self.blocks.iter().filter(|block| block.answers(mask)) {
             if (1..=CHEAP_BYTES).contains(&block.bytes.len()) {
-                block.send(about, Gap::ALL, way);
-                mask -= block.calls;
+                block.send_again((self.first, self.asked), Gap::ALL, way);
+                untold -= block.calls;
             } else {
                 // The status must not overtake the block, or the caller would take that for lost.
                 (answered, priority) = (answered | block.calls & mask, priority.min(block.priority));
@@ -135,36 +227,51 @@ impl Served {
                 }
             }
         }
-        if !mask.is_empty() {
+        if !untold.is_empty() {
             let lacks = if unrecorded.is_empty() { Gap::NONE } else { self.arriving.gap() };
-            let says = Says::Status { echo: self.echo(way.now), lacks, working, answered };
-            way.outbox.say(way.channel.id, priority, Frame { first: self.first, mask, says });
+            // Calls start in about the order of their coming, so one that is still unanswered has waited as long as the latest to start.
+            let waits = !(self.running - self.in_bulk.arriving()).is_empty();
+            let queued =
+                if waits { way.cx.latest_queued.min(way.cx.now - self.accepted_at) } else { Duration::ZERO };
+            let says = Says::Status { echo: self.asked.echo(way.cx.now, queued), lacks, working, answered };
+            let frame = Frame { first: self.first, mask: untold, says };
+            way.cx.outbox.reply(way.channel, |outbox| outbox.say(way.channel.id, priority, frame));
         }
     }
 
     /// Sends the blocks that answer `mask` again. Of one with exactly those calls, the caller lacks only the `gap`.
-    pub fn repeat(&mut self, mask: Mask, gap: Gap, way: &mut Way<'_>) {
-        let about = (self.first, self.echo(way.now));
-        for block in self.blocks_of(mask) {
-            block.send(about, if block.calls == mask { gap } else { Gap::ALL }, way);
+    pub fn repeat(&self, mask: Mask, gap: Gap, way: &mut Way<'_, '_>) {
+        for block in self.blocks.iter().filter(|block| block.answers(mask)) {
+            block.send_again((self.first, self.asked), if block.calls == mask { gap } else { Gap::ALL }, way);
         }
     }
+}
 
-    fn blocks_of(&mut self, mask: Mask) -> impl Iterator<Item = &mut Block> {
-        self.blocks.iter_mut().filter(move |block| !(block.calls & mask).is_empty())
-    }
-
-    fn echo(&self, now: Time) -> Echo {
-        let Asked { stamp, waited, read_at } = self.asked;
-        Echo { stamp, waited, queued: self.queued, held: now - read_at, clock: now }
+impl Asked {
+    fn echo(self, now: Time, queued: Duration) -> Echo {
+        Echo { stamp: self.stamp, waited: self.waited, queued, held: now - self.read_at, clock: now }
     }
 }
 
 impl Block {
-    fn send(&mut self, (first, echo): (Seq, Echo), gap: Gap, way: &mut Way<'_>) {
-        if std::mem::replace(&mut self.sent_at, way.now) != way.now {
-            let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
-            way.outbox.send_block(way.channel.id, self.priority, (&self.bytes, gap), frame);
+    fn answers(&self, calls: Mask) -> bool {
+        !(self.calls & calls).is_empty()
+    }
+
+    /// However often a block is asked for, one copy of it waits (rule W7).
+    fn send_again(&self, about: (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
+        if self.bytes.is_unique() {
+            way.cx.counters.retransmits += 1;
+            self.send(about, gap, way);
         }
+    }
+
+    #[inline]
+    fn send(&self, (first, asked): (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
+        let echo = asked.echo(way.cx.now, self.queued);
+        let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
+        way.cx
+            .outbox
+            .reply(way.channel, |it| it.send_block(way.channel.id, self.priority, (&self.bytes, gap), frame));
     }
 }

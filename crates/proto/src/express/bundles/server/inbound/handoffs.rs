@@ -5,46 +5,45 @@
 
 use bytes::Bytes;
 
-use super::{Context, Inbound, way};
-use crate::MAX_MESSAGE_BYTES;
-use crate::express::bundles::block::{Answer, long_response, parse_long_request};
+use super::{Context, Inbound};
+use crate::express::bundles::block::parse_long_request;
 use crate::express::bundles::outbox::orders::layout;
-use crate::express::bundles::server::long::{IN_BULK_BYTES, Push};
+use crate::express::bundles::server::long::Push;
+use crate::express::bundles::server::served::Served;
 use crate::express::bundles::server::work::{Announced, BundleId, Requests};
 use crate::failure::Verdict;
 use crate::handoff::{Leg, Report};
-use crate::payload::Payload;
 use crate::units::Seq;
 use crate::wire::Dropped;
 use crate::wire::bundle::{Mask, Try};
 
-/// The head of a response is kept whatever the room if it is no longer than this, as by default.
-const SMALL_HEAD_BYTES: usize = 256;
-
 impl Inbound {
-    /// Takes the whole `block` of the bundle `at` that place, if it is the head of a long request that is not recorded.
+    /// Takes the whole `block` of a bundle that it keeps, if that is the head of a long request that is not recorded.
     #[cold]
     pub(super) fn announce(
         &mut self,
-        at: usize,
-        (block, mask): (&Bytes, Mask),
+        (first, mask): (Seq, Mask),
+        block: &Bytes,
         Try { start_by, is_idempotent, .. }: Try,
         cx: &mut Context<'_>,
     ) -> Result<(), Dropped> {
         let (method, one_way, head, extent) = parse_long_request(block)?;
-        let (layout, served) = (layout(&self.channel, head, extent)?, &self.bundles[at]);
-        let (first, deadline, asked) = (served.first, served.deadline, served.asked);
+        let (layout, Served { deadline, asked, .. }) =
+            (layout(&self.channel, head, extent)?, &self.bundles[first]);
+        let (deadline, asked) = (*deadline, *asked);
         if mask != Mask::of(0) {
             return Err(Dropped::Malformed);
+        }
+        if !cx.admission.takes_all(cx.room.may_accept_long(self.tally())) {
+            return self.refuse((first, mask), (deadline, asked), cx.admission.refusal(), cx);
         }
         // It could be whole just after so early a `start_by`, and before its caller had stated a better one (rule D4).
         if start_by - cx.now >= (deadline - cx.now) / 2 {
             self.record(first, mask)?;
-            let served = &mut self.bundles[at];
-            served.running |= mask;
-            served.in_bulk.push = Some(Push { method, one_way, is_idempotent, start_by }.into());
-            served.holds += IN_BULK_BYTES;
-            self.bundles_hold += IN_BULK_BYTES;
+            self.change(first, cx, |served, way| {
+                (served.running, served.accepted_at) = (served.running | mask, way.cx.now);
+                served.in_bulk.push = Some(Push { method, one_way, is_idempotent, start_by }.into());
+            });
             cx.work.orders.receive(self.channel.describe(first, Leg::Request, layout, deadline), head, None);
             cx.work.announced.push(Announced {
                 id: BundleId { channel: self.channel.id, first },
@@ -61,47 +60,9 @@ impl Inbound {
 
     /// Takes the deadline that a copy of a bundle's requests states, which may come from a better reading of our clock (rule D4).
     pub(super) fn restate(&mut self, first: Seq, this_try: Try) {
-        if let Ok(at) = self.find(first)
-            && let Some(push) = &mut self.bundles[at].in_bulk.push
-        {
+        if let Some(push) = self.bundles.get_mut(first).and_then(|served| served.in_bulk.push.as_mut()) {
             push.start_by = push.start_by.max(this_try.start_by);
         }
-    }
-
-    /// Comes after the call of a long request has got a verdict, or its request has become whole.
-    pub(super) fn end_push(&mut self, at: usize) {
-        self.bundles[at].holds -= IN_BULK_BYTES;
-        self.bundles_hold -= IN_BULK_BYTES;
-    }
-
-    /// Answers a running call by the head of a response that its caller does not take whole.
-    #[cold]
-    pub(super) fn respond_long(
-        &mut self,
-        (at, index): (usize, usize),
-        response: Payload,
-        cx: &mut Context<'_>,
-    ) {
-        let is_small = self.channel.theirs.head_bytes(response.len()) <= SMALL_HEAD_BYTES;
-        let refusal = match response.len() > MAX_MESSAGE_BYTES {
-            true => Some(Verdict::ResponseTooLarge),
-            false => (!is_small && !cx.room.may_keep(self.holds())).then_some(Verdict::ResponseRefused),
-        };
-        if let Some(verdict) = refusal {
-            cx.work.orders.discard(response);
-            return self.judge((at, index), verdict, cx);
-        }
-        let is_lone = self.bundles.len() == 1;
-        let served = &mut self.bundles[at];
-        let is_lone = is_lone && (served.running | served.in_bulk.sending) == Mask::of(index);
-        let (place, terms) =
-            ((Seq(served.first.0 + index as u64), Leg::Response), (served.deadline, is_lone));
-        let (head, extent) = cx.work.orders.send((&self.channel, cx.config), place, terms, response);
-        served.in_bulk.sending |= Mask::of(index);
-        let (block, priority) = (long_response(&head, extent), self.channel.theirs.priority(head.len()));
-        self.bundles_hold -= served.holds;
-        served.send_first((Mask::of(index), priority, block), true, &mut way(&self.channel, cx));
-        self.bundles_hold += served.holds;
     }
 
     /// Takes the bulk lane's report on the request or the response of the call with this number. Gives it back if it no longer matters.
@@ -110,43 +71,43 @@ impl Inbound {
             cx.outbox.relay(self.channel.id, packet);
             return None;
         }
-        let Some(at) = self.find(seq).map_or_else(|after| after.checked_sub(1), Some) else {
-            return Some(report);
+        let is_in_bulk = |&index: &usize| {
+            let served = seq.0.checked_sub(index as u64).and_then(|first| self.bundles.get(Seq(first)));
+            served.is_some_and(|served| (served.in_bulk.arriving() | served.in_bulk.sending).has(index))
         };
-        let served = &mut self.bundles[at];
-        let index = (seq.0 - served.first.0) as usize;
-        let call = if index < Mask::CALLS { Mask::of(index) } else { Mask::NONE };
-        let is_arriving = !(served.in_bulk.arriving() & call).is_empty();
+        let Some(index) = (0..Mask::CALLS).find(is_in_bulk) else { return Some(report) };
+        let (first, call) = (Seq(seq.0 - index as u64), Mask::of(index));
+        let is_arriving = self.bundles[first].in_bulk.arriving() == call;
         let verdict = match report {
             Report::Received(body) if is_arriving => {
-                let Push { method, one_way, is_idempotent, start_by } = *served.in_bulk.push.take()?;
-                let (start_by, deadline) = (start_by.min(served.deadline), served.deadline);
-                self.end_push(at);
-                if cx.now < start_by {
+                let Push { method, one_way, is_idempotent, start_by } =
+                    *self.change(first, cx, |served, _| served.in_bulk.push.take())??;
+                // The goodbye has said that it would never run.
+                let refusal = cx.admission.has_closed().then_some(Verdict::Draining);
+                let is_late = cx.now >= start_by.min(self.bundles[first].deadline);
+                let Some(verdict) = refusal.or(is_late.then_some(Verdict::Expired)) else {
                     let requests = Requests::Long { method, one_way, body };
-                    self.accept((seq, call, requests), (start_by, deadline, is_idempotent), cx);
+                    self.accept((first, call, requests), (start_by, is_idempotent), cx);
                     return None;
-                }
+                };
                 cx.work.orders.discard(body);
-                Verdict::Expired
+                verdict
             }
             Report::Refused { retry_after } if is_arriving => Verdict::Overloaded { retry_after },
             Report::Blocked if is_arriving => Verdict::Blocked,
             Report::TooLarge if is_arriving => Verdict::TooLarge,
-            Report::Sent | Report::Withdrawn { .. } if !(served.in_bulk.sending & call).is_empty() => {
-                served.in_bulk.sending -= call;
-                if matches!(report, Report::Withdrawn { .. }) {
-                    served.withdraw(call, &mut way(&self.channel, cx));
-                }
+            Report::Sent | Report::Withdrawn { .. } if !is_arriving => {
+                self.change(first, cx, |served, way| {
+                    served.in_bulk.sending -= call;
+                    if matches!(report, Report::Withdrawn { .. }) {
+                        served.withdraw(call, way);
+                    }
+                });
                 return None;
             }
             _ => return Some(report),
         };
-        self.judge((at, index), verdict, cx);
+        self.change(first, cx, |served, way| served.judge(call, verdict, way));
         None
-    }
-
-    pub(super) fn judge(&mut self, (at, index): (usize, usize), verdict: Verdict, cx: &mut Context<'_>) {
-        self.answer_at(at, &[(index, Answer::Verdict(verdict))], cx);
     }
 }
