@@ -71,7 +71,7 @@ impl From<&Failure> for Kind {
                 Refusal::Unreachable | Refusal::Blocked { .. } => Self::Unreachable,
                 Refusal::KeyMismatch => Self::KeyMismatch,
                 Refusal::UnknownAddress => Self::UnknownAddress,
-                Refusal::VersionMismatch { .. } => Self::VersionMismatch,
+                Refusal::VersionMismatch { .. } | Refusal::StreamsMismatch => Self::VersionMismatch,
                 Refusal::TooLarge => Self::RequestTooLarge,
                 Refusal::Forbidden => Self::Forbidden,
                 Refusal::UnknownMethod => Self::UnknownMethod,

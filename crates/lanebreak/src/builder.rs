@@ -78,13 +78,19 @@ impl Builder {
         if !self.methods.insert(method) {
             self.repeated.get_or_insert(method);
         }
-        self.routes.insert(Some(method), handler);
-        self
+        self.route(Some(method), handler)
     }
 
     /// Serves every method that has no handler of its own. This replaces any earlier such handler, even a cache server's.
-    pub fn handle_others(mut self, handler: Handler) -> Self {
-        self.routes.insert(None, handler);
+    pub fn handle_others(self, handler: Handler) -> Self {
+        self.route(None, handler)
+    }
+
+    fn route(mut self, method: Option<Method>, mut handler: Handler) -> Self {
+        if let Some((method, companion)) = handler.companion.take().map(|it| *it) {
+            self.routes.insert(Some(method), companion);
+        }
+        self.routes.insert(method, handler);
         self
     }
 

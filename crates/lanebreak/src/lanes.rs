@@ -52,6 +52,7 @@ impl Lanes {
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone(), clock),
             health: Health::default(),
+            layers: Default::default(),
             #[cfg(feature = "admin")]
             admin: OnceLock::new(),
             address,
@@ -110,6 +111,7 @@ impl Lanes {
             // To drop the lanes would wait for threads that are not here.
             return std::mem::forget(self.clone());
         }
+        self.layers.begin_close();
         self.receipts.finish();
         self.slow_steps.set_listener(None);
         #[cfg(feature = "admin")]

@@ -2,13 +2,13 @@
 //!
 //! | To | Use |
 //! |---|---|
-//! | Keep state with an endpoint | [`Endpoint::extension`] |
+//! | Keep state with an endpoint | [`Endpoint::extension`] and [`Host`] |
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
 //! | Count its work once, and its calls apart | [`Operation`], [`Endpoint::for_inner_calls`] and [`Handler::for_inner_calls`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
-//! | Answer while a runtime is blocked | [`Request::respond_at`] and [`Relief`] |
-//! | Start a thread that is scheduled as the endpoint's are | [`Endpoint::run_on_worker`] |
+//! | Answer while a runtime is blocked | [`Turn`] |
+//! | Start a thread that is scheduled as the endpoint's are | [`Host::run_on_worker`] |
 //! | Know when a peer last heard us | [`Call::left_at`] |
 //! | Go on by address in the role in which it began | [`Endpoint::in_role_of`] |
 //! | Pass on a refusal that came in a response | [`Endpoint::report_to_name`] and [`Choice::avoid`](crate::Choice::avoid) |
@@ -22,16 +22,16 @@
 //! | Read a key file's text as an endpoint does | [`read_afresh`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
-use std::any::Any;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 use crate::express::dialled;
 use crate::found::KeptRole;
+pub use crate::host::Host;
 #[cfg(feature = "tokio")]
 pub use crate::io_driver::this_thread_has_no_io_driver;
 pub use crate::key_paths::{is_key_file, leads_to_key_file};
@@ -41,15 +41,12 @@ pub use crate::operations::{Conclusion, Operation};
 pub use crate::paths::lasting_path;
 pub use crate::paths::read_afresh;
 use crate::roles::Way;
-pub use crate::serve::{Relief, Waiting};
+pub use crate::serve::{Quickness, Turn};
 pub use crate::slow_steps::Stopwatch;
 use crate::{Builder, Bytes, Call, Endpoint, Handler, HandlerError, Method, Peer, Request, ToPeer};
 
 /// The longest body that a handler takes as [urgent](Handler::with_urgent).
 pub const MAX_URGENT_BYTES: usize = 1 << 10;
-
-/// At most one value of each type.
-pub(crate) type Extensions = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
 
 impl Builder {
     /// What [`memory_bytes`](Self::memory_bytes) is set to.
@@ -61,18 +58,12 @@ impl Builder {
 impl Endpoint {
     /// The one `T` that all clones of this endpoint share. A `T` that held one of those would keep the endpoint open.
     pub fn extension<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        let mut extensions = self.extensions().lock().unwrap_or_else(PoisonError::into_inner);
-        let known = extensions.iter().find(|it| it.is::<T>()).and_then(|it| it.clone().downcast().ok());
-        known.unwrap_or_else(|| {
-            let new = Arc::<T>::default();
-            extensions.push(new.clone());
-            new
-        })
+        self.host().extension()
     }
 
-    /// Runs `job` on one of the threads that run blocking handlers.
-    pub fn run_on_worker(&self, job: impl FnOnce() + Send + 'static) {
-        self.lanes().workers.run(job);
+    /// What a layer shares with its own serving side.
+    pub fn host(&self) -> Host<'_> {
+        Host(self.lanes())
     }
 
     /// The same endpoint, with calls that only a handler [for streams](Handler::for_streams) takes.
@@ -176,20 +167,6 @@ impl<T> Call<T> {
 }
 
 impl Handler {
-    /// [`Handler::tokio`], with a `relief` for the requests that wait for its runtime.
-    #[cfg(feature = "tokio")]
-    pub fn tokio_with_relief<F>(
-        relief: Relief,
-        handler: impl Fn(Request) -> F + Send + Sync + 'static,
-    ) -> Self
-    where
-        F: Future<Output = Result<Bytes, HandlerError>> + Send + 'static,
-    {
-        let mut handler = crate::serve::TokioHandler::new(handler);
-        handler.relief = Some(relief);
-        Self::of(crate::serve::Kind::Tokio(Arc::new(handler)))
-    }
-
     /// The same handler, which takes the calls of [`Endpoint::for_streams`] instead of plain ones.
     #[must_use]
     pub fn for_streams(mut self) -> Self {
@@ -218,6 +195,28 @@ impl Handler {
         self
     }
 
+    /// Like [`with_urgent`](Self::with_urgent), for a [deferred](Self::deferred) handler that takes those calls itself.
+    #[must_use]
+    pub fn urgent_if(mut self, is_urgent: fn(&[u8]) -> bool) -> Self {
+        self.urgent = Some((is_urgent, self.kind.clone()));
+        self
+    }
+
+    /// Has whichever endpoint is given this handler serve `method` too, by `companion`.
+    #[must_use]
+    pub fn with_companion(mut self, method: Method, companion: Self) -> Self {
+        self.companion = Some(Box::new((method, companion)));
+        self
+    }
+
+    /// Has `runtime` read the endpoint's requests, as it would for a [`Handler::tokio`].
+    #[cfg(feature = "tokio")]
+    #[must_use]
+    pub fn read_by(mut self, runtime: tokio::runtime::Handle) -> Self {
+        self.reader = Some(runtime);
+        self
+    }
+
     /// For a handler that takes back what another call has begun. Its short calls without metadata pass a drain for as long
     /// as that call could last. `retired` is set before they stop reaching it: then, at a close, or as another takes its method.
     #[must_use]
@@ -241,22 +240,6 @@ impl Request {
     /// Until this instant the caller surely waits. Work that is passed on should not be started later.
     pub fn start_by(&self) -> Instant {
         self.clock().instant(self.bundle.start_by)
-    }
-
-    /// For a call of [`Endpoint::for_streams`]: runs `respond` on another thread at the time `due`, unless the result has been
-    /// dropped. A short response that it gives answers the call, unless the handler has.
-    #[must_use]
-    pub fn respond_at<F>(&self, due: Instant, respond: F) -> impl Send + Sync + use<F>
-    where
-        F: FnOnce() -> Option<Bytes> + Send + 'static,
-    {
-        self.is_of_stream.then(|| self.stand_in(self.clock().time(due), respond))
-    }
-
-    /// For the metrics: this call of [`Endpoint::for_streams`] opens a stream.
-    pub fn begin_stream(&self) -> Operation {
-        let begin = || self.bundle.lanes().operations.begin(Kind::ServedStream, Some(self.method()));
-        if self.is_of_stream { begin() } else { Operation::default() }
     }
 
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,

@@ -65,6 +65,8 @@ pub enum Refusal {
     UnknownAddress,
     #[error("the peer speaks wire version {theirs} and we speak {}; upgrade the older end", crate::VERSION)]
     VersionMismatch { theirs: u8 },
+    #[error("the peer's streams are of another release, which cannot talk to ours; upgrade the older end")]
+    StreamsMismatch,
     #[error("the request is larger than {MAX_MESSAGE_BYTES} bytes or the peer's memory; use a transfer")]
     TooLarge,
     #[error("the peer has no handler for this method, or one end expects a stream and the other does not")]

@@ -1,61 +1,39 @@
-//! A runtime on a thread of the library's own, for work that cannot wait for the application's.
+//! The one thread that an endpoint's streams need. It makes the calls of its links, and keeps their timers at both ends.
 //!
-//! Its first use starts the thread, which ends when the helper is dropped.
+//! So no stream depends on the application's runtime, or on its being polled. The first stream starts the thread. It ends when the
+//! endpoint closes, and drops its tasks then.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Mutex, PoisonError};
-use std::time::Duration;
-use std::{io, thread};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 
+use lanebreak::layers::Host;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// How long its first user waits for the thread.
-const STARTS_WITHIN: Duration = Duration::from_millis(500);
-
-/// The thread lasts as long as the sender.
-type Running = (Handle, oneshot::Sender<()>);
+use crate::lock;
 
 #[derive(Default)]
-pub struct Helper(Mutex<State>);
+struct Helper(OnceLock<Handle>);
 
-#[derive(Default)]
-enum State {
-    #[default]
-    Absent,
-    Starting(mpsc::Receiver<Running>),
-    Running(Running),
+pub fn runtime_of(host: &Host) -> Handle {
+    host.extension::<Helper>().0.get_or_init(|| start(host)).clone()
 }
 
-impl Helper {
-    /// `None` while there is no thread. `parent` runs what starts it, on the thread whose priority and cores it is to have.
-    pub fn runtime(&self, parent: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Option<Handle> {
-        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *state = match std::mem::take(&mut *state) {
-            State::Absent => {
-                let (tell, told) = mpsc::channel();
-                parent(Box::new(|| _ = thread::Builder::new().name("lb-helper".into()).spawn(|| run(tell))));
-                wait_for(told, STARTS_WITHIN)
-            }
-            State::Starting(told) => wait_for(told, Duration::ZERO),
-            running => running,
-        };
-        if let State::Running((runtime, _)) = &*state { Some(runtime.clone()) } else { None }
-    }
-}
-
-fn wait_for(told: mpsc::Receiver<Running>, limit: Duration) -> State {
-    match told.recv_timeout(limit) {
-        Ok(running) => State::Running(running),
-        Err(RecvTimeoutError::Timeout) => State::Starting(told),
-        Err(RecvTimeoutError::Disconnected) => State::Absent,
-    }
-}
-
-fn run(tell: mpsc::Sender<Running>) -> io::Result<()> {
-    lanebreak::layers::this_thread_has_no_io_driver();
-    let (runtime, (life, death)) = (Builder::new_current_thread().enable_time().build()?, oneshot::channel());
-    _ = tell.send((runtime.handle().clone(), life));
-    _ = runtime.block_on(death);
-    Ok(())
+fn start(host: &Host) -> Handle {
+    let runtime = Builder::new_current_thread().enable_time().build().expect("timers need no descriptor");
+    let (handle, (life, death)) = (runtime.handle().clone(), oneshot::channel::<()>());
+    let work = Arc::new(Mutex::new(Some((runtime, death))));
+    let run = move || {
+        let Some((runtime, death)) = lock(&work).take() else { return };
+        lanebreak::layers::this_thread_has_no_io_driver();
+        _ = runtime.block_on(death);
+    };
+    host.on_close(|| drop(life));
+    // A worker starts it, so that it has a worker's priority and cores. If the system has no thread to give, the worker stands in.
+    host.run_on_worker(move || {
+        if thread::Builder::new().name("lb-streams".into()).spawn(run.clone()).is_err() {
+            run();
+        }
+    });
+    handle
 }

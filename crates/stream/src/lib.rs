@@ -4,25 +4,31 @@
 //! in order, and none is repeated or skipped. Either end notices the other's silence within two seconds.
 //! `docs/streams.md` has examples.
 //!
-//! The client moves a stream with Lanebreak calls, and the server only answers. The first, `Open`, starts the handler
-//! and is never sent twice. A stream that is short and quick needs no other. Both ends run on Tokio.
+//! The client moves streams with Lanebreak calls, and the server only answers. A stream's first call, `Open`, starts the handler
+//! and is never sent twice. A stream that is short and quick needs no other. Any other joins a *link*, whose calls carry all the
+//! streams between two endpoints. Handlers run on Tokio, and a client needs no runtime.
 
 #![forbid(unsafe_code)]
 
 mod client;
 mod ends;
+mod flow;
+mod frame;
 mod helper;
-mod parts;
+mod mux;
 mod pipe;
 mod server;
-mod task;
 mod timing;
 mod wire;
 
 pub use self::client::Client;
 pub use self::ends::{Receiver, Sender, Stopped, channel};
+pub use self::frame::PIECE_BYTES;
 pub use self::server::{Exchange, NotStarted, Presence, Server};
-pub use self::wire::PIECE_BYTES;
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/streams.md")]

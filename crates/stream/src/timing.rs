@@ -1,83 +1,93 @@
-//! The clocks of a stream: its deadline, and how each end knows that the other is there.
+//! The clocks of streams: their deadlines, and how long each end of a link bears silence.
 //!
-//! While a stream lives its client is never quiet for longer than [`HOLD`] plus [`PING_AFTER`], so neither end
-//! mistakes an idle stream for a dead one. Both count [`SILENCE`] from when they last knew that both ways worked.
-//! For the client that is when it made the last call that was answered: an answer may have been on its way for any time.
-//! The server learns it from the deadline of each call, which is [`SILENCE`] after the client's last answer, and from that
-//! answer's [`Lag`](crate::wire::Lag). The deadline does not count the lag itself, or behind a long queue no call would have time for its answer.
+//! Both ends count silence from when they last knew that both ways worked. For the client that is when it made the last call that
+//! was answered. For the server it is when it sent the last answer whose [stamp](crate::wire::Contact) has come back. An idle link
+//! has one call out, which is answered after a [hold](Terms::hold). So what either end knows is at most two holds old.
 
-use std::future::pending;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-/// An end that has heard nothing for this long ends the stream: within two seconds of its peer's death.
-/// The deadline of a Lanebreak call must be able to say as much.
+/// By default, an end that has heard nothing for this long ends its streams: within two seconds of its peer's death.
 pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
-/// How long a server keeps a `Push` waiting for room, or a `Pull` or an `Open` waiting for bytes. The client's silence counts
-/// from when it made the call, so this must leave time for a pause, and for a handshake and a ping after that.
-pub const HOLD: Duration = Duration::from_millis(300);
-/// The same for a `Pull` that follows an empty one, if its client has many streams. Those then live by the pings that they share.
-/// It leaves a call's answer half a second.
-pub const IDLE_HOLD: Duration = Duration::from_millis(1_400);
-/// A client sends a `Ping` when what either end knows of the other is this old, not counting a [`HOLD`].
-pub const PING_AFTER: Duration = Duration::from_millis(400);
-/// The [`SILENCE`] of a patient stream's client. It covers a pause of 8 s, the [`HOLD`] and [`PING_AFTER`] that may come before,
-/// and a handshake after it.
-const CLIENTS_PATIENCE: Duration = Duration::from_secs(10);
-/// That of its server, which does not count its own pauses.
-pub const SERVERS_PATIENCE: Duration = Duration::from_millis(4_500);
+/// The pause that streams outlast by default.
+const PAUSE: Duration = Duration::from_millis(900);
+/// What is left for the first round trips after a pause.
+const RECOVERY: Duration = Duration::from_millis(200);
+/// The longest hold with which [`SILENCE`] covers a [`PAUSE`].
+pub const HOLD: Duration = Duration::from_millis(400);
+/// A call's deadline allows no more.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(1_600);
+/// How long an `Open` waits for the first responses, give or take a [`SWEEP`].
+pub const FIRST_HOLD: Duration = Duration::from_millis(250);
+/// How often each end looks at the streams that have yet to join a link.
+pub const SWEEP: Duration = Duration::from_millis(50);
+/// Any longer silence counts as this, which the wire can say.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
-/// For how long a client bears silence.
-pub fn clients_silence(is_patient: bool) -> Duration {
-    if is_patient { CLIENTS_PATIENCE } else { SILENCE }
+/// How long the ends of a stream bear silence. The streams of a link have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Terms {
+    /// For both ends.
+    pub silence: Duration,
+    /// For the server too, but it does not count the server's own pauses.
+    pub patience: Duration,
 }
 
-/// When the other end was last heard.
-#[derive(Debug)]
-pub struct Heard(Mutex<Instant>);
+impl Terms {
+    pub const USUAL: Self = Self { silence: SILENCE, patience: SILENCE };
+    pub const PATIENT: Self =
+        Self { silence: Duration::from_millis(9_900), patience: Duration::from_millis(4_500) };
 
-impl Heard {
-    pub fn at(instant: Instant) -> Self {
-        Self(Mutex::new(instant))
+    /// Those that outlast a `pause` of either end, or of the network.
+    pub fn outlasting(pause: Duration) -> Self {
+        let pause = pause.clamp(PAUSE, LONGEST_PAUSE);
+        let silence = pause + RECOVERY + 2 * (pause / 10).clamp(HOLD, LONGEST_HOLD);
+        Self { silence, patience: silence }
     }
 
-    pub fn when(&self) -> Instant {
-        *self.last()
+    /// How long an idle link's call is held. It inverts [`outlasting`](Self::outlasting).
+    pub fn hold(self) -> Duration {
+        (self.patience.saturating_sub(RECOVERY) / 12).clamp(HOLD, LONGEST_HOLD)
+    }
+
+    /// Whether a stream must outlast the failure of its `Open`, or the loss of that call's answer.
+    pub fn outlast_a_call(self) -> bool {
+        self.silence > SILENCE
+    }
+}
+
+/// Until when a server keeps the streams of a client that has fallen silent.
+#[derive(Clone, Copy, Debug)]
+pub struct Lease {
+    pub terms: Terms,
+    pub heard_at: Instant,
+    patient_until: Instant,
+}
+
+impl Lease {
+    pub fn new(terms: Terms, heard_at: Instant) -> Self {
+        Self { terms, heard_at, patient_until: heard_at + terms.patience }
     }
 
     /// Older news than it has changes nothing.
-    pub fn renew(&self, heard_at: Instant) {
-        let mut last = self.last();
-        *last = heard_at.max(*last);
+    pub fn renew(&mut self, heard_at: Instant) {
+        self.heard_at = self.heard_at.max(heard_at);
+        self.patient_until = self.patient_until.max(heard_at + self.terms.patience);
     }
 
-    /// Returns once nothing has been heard for `length`.
-    pub async fn not_for(&self, length: Duration) {
-        loop {
-            let due = self.when() + length;
-            if Instant::now() >= due {
-                return;
-            }
-            sleep_until(due).await;
-        }
+    /// The server itself has stood still for so long.
+    pub fn excuse(&mut self, pause: Duration) {
+        self.patient_until += pause;
     }
 
-    /// Like [`not_for`](Self::not_for), but it counts from now at the earliest, and not while this process is paused.
-    pub async fn not_while_running_for(&self, length: Duration) {
-        let mut now = Instant::now();
-        let mut due = now + length;
-        while now < due {
-            let tick = due.min(now + HOLD);
-            sleep_until(tick).await;
-            now = Instant::now();
-            due = (due + (now - tick)).max(self.when() + length);
-        }
+    /// When the client gives its streams up, unless it has heard more.
+    pub fn given_up_at(&self) -> Instant {
+        self.heard_at + self.terms.silence
     }
 
-    fn last(&self) -> MutexGuard<'_, Instant> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn ends_at(&self) -> Instant {
+        self.given_up_at().min(self.patient_until)
     }
 }
 
@@ -99,15 +109,4 @@ impl Deadline {
     pub fn time_left(self) -> Duration {
         self.0.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
     }
-
-    pub async fn passes(self) {
-        match self.0 {
-            Some(deadline) => sleep_until(deadline).await,
-            None => pending().await,
-        }
-    }
 }
-
-#[cfg(test)]
-#[path = "timing_tests.rs"]
-mod tests;

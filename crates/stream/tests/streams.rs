@@ -2,12 +2,16 @@
 
 #[path = "../../lanebreak/tests/common/address.rs"]
 mod address;
+#[path = "streams/blocked.rs"]
+mod blocked;
 #[path = "streams/cancellations.rs"]
 mod cancellations;
 #[path = "streams/closes.rs"]
 mod closes;
 #[path = "streams/endings.rs"]
 mod endings;
+#[path = "streams/forged.rs"]
+mod forged;
 #[path = "streams/forks.rs"]
 mod forks;
 #[path = "streams/lateness.rs"]
@@ -22,14 +26,14 @@ mod metrics;
 mod overloads;
 #[path = "streams/refusals.rs"]
 mod refusals;
-#[path = "streams/relief.rs"]
-mod relief;
 #[path = "streams/restarts.rs"]
 mod restarts;
 #[path = "streams/rests.rs"]
 mod rests;
 #[path = "streams/roles.rs"]
 mod roles;
+#[path = "streams/silence.rs"]
+mod silence;
 #[path = "streams/starts.rs"]
 mod starts;
 
@@ -48,13 +52,10 @@ use lanebreak::{
 use lanebreak_stream::{Client, Exchange, PIECE_BYTES, Receiver, Server, channel};
 use tokio::time::{sleep, timeout};
 
+use self::forged::{FETCH, OPEN, PUSH, TELL};
+
 /// Longer than any Lanebreak call, and than either end bears silence.
 const LONG: Duration = Duration::from_millis(2_500);
-/// The first byte of these calls.
-const OPEN: u8 = 0;
-const PUSH: u8 = 1;
-const PULL: u8 = 2;
-const PING: u8 = 3;
 
 fn builder() -> Builder {
     Endpoint::builder().keys(Key::from([7; 32]))
@@ -158,19 +159,31 @@ impl Pair {
         refuses: impl Fn(u8) -> bool + Send + Sync + 'static,
         loses: impl Fn(u8) -> bool + Send + Sync + 'static,
     ) -> Endpoint {
+        self.relay_as(move |kind| (!refuses(kind)).then(|| (Duration::ZERO, !loses(kind))))
+    }
+
+    /// One that passes every call on. By its first byte, `fate` says how much later its answer is, and whether it comes at all.
+    fn relay_with(&self, fate: impl Fn(u8) -> (Duration, bool) + Send + Sync + 'static) -> Endpoint {
+        self.relay_as(move |kind| Some(fate(kind)))
+    }
+
+    fn relay_as(&self, fate: impl Fn(u8) -> Option<(Duration, bool)> + Send + Sync + 'static) -> Endpoint {
         let (onward, server) = (self.calling.for_streams(), self.serving.address());
-        let pass_on = Handler::deferred(move |request, responder| {
-            let (kind, time_left) = (request.body()[0], request.deadline() - std::time::Instant::now());
-            let call = (!refuses(kind))
-                .then(|| onward.with_timeout(time_left).call(server, "obey", request.into_body()));
-            let lose = loses(kind);
-            std::thread::spawn(move || match call.map(|call| call.wait()) {
-                Some(Ok(answer)) if !lose => responder.respond(Ok(answer)),
-                Some(Err(error)) if error.status().is_some() => responder.respond(Err(error.into())),
+        forged::server(Handler::deferred(move |request, responder| {
+            let Some((delay, is_answered)) = fate(request.body()[0]) else { return };
+            let onward = onward.with_timeout(request.deadline() - std::time::Instant::now());
+            let call = onward.call(server, request.method(), request.into_body());
+            std::thread::spawn(move || match (call.wait(), std::thread::sleep(delay)).0 {
+                Ok(answer) if is_answered => responder.respond(Ok(answer)),
+                Err(error) if error.status().is_some() => responder.respond(Err(error.into())),
                 _ => drop(responder),
             });
-        });
-        builder().handle("obey", pass_on.for_streams()).bind(address::own_address()).unwrap()
+        }))
+    }
+
+    /// Makes a call of streams that the test has written.
+    fn forge(&self, method: &str, request: impl Into<Bytes>) -> lanebreak::Call {
+        self.calling.for_streams().call(self.serving.address(), method, request.into())
     }
 
     async fn keeps_nothing(&self) {
@@ -242,7 +255,7 @@ async fn no_item_is_repeated_or_skipped_when_calls_are_refused_and_answers_are_l
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stream_outlasts_a_long_spell_in_which_only_its_pings_get_through() {
     let (pair, began) = (Pair::new(), std::time::Instant::now());
-    let relay = pair.relay(move |kind| kind != OPEN && kind != PING && began.elapsed() < LONG, |_| false);
+    let relay = pair.relay(move |kind| kind != OPEN && kind != TELL && began.elapsed() < LONG, |_| false);
     echo(Client::new(&pair.calling, relay.address(), "obey"), 8).await;
 }
 
@@ -292,7 +305,6 @@ async fn dropping_either_half_or_a_timeout_drops_the_handler() {
     pair.keeps_nothing().await;
 }
 
-/// A slow machine cannot make the stream late: its timer and ours are in one runtime, and ours is set later.
 #[tokio::test]
 async fn both_ends_notice_a_cut_within_two_seconds() {
     let pair = Pair::new();
@@ -354,7 +366,7 @@ async fn a_plain_call_to_a_stream_is_told_so() {
 #[tokio::test]
 async fn a_plain_call_never_starts_a_stream_whatever_its_bytes() {
     let pair = Pair::new();
-    let open = [&[OPEN][..], &[1; 8], &[255; 8], &[2, 0, 0, 0, 0]].concat();
+    let open = forged::open(1, &forged::frame(0, &[forged::FINISHED]));
     for plain in [pair.calling.clone(), pair.calling.with_metadata("trace")] {
         let error = plain.call(pair.serving.address(), "obey", open.clone()).await.unwrap_err();
         assert_eq!(error.failure, Failure::NotExecuted(Refusal::UnknownMethod));
@@ -371,7 +383,7 @@ async fn a_stream_never_reaches_a_plain_handler() {
     // Its answer reads as the end of a stream.
     let plain = Handler::inline(move |_| {
         counted.fetch_add(1, SeqCst);
-        Ok(Bytes::from_static(&[2, 0, 0, 0, 0]))
+        Ok(forged::frame(0, &[forged::FINISHED]).into())
     });
     let endpoint = builder().handle("plain", plain.clone()).handle_others(plain).bind("127.0.0.1:0").unwrap();
     for (method, length) in [("plain", 0), ("plain", 50_000), ("any other", 0)] {

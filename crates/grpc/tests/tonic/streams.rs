@@ -39,18 +39,17 @@ async fn streams_side_by_side_keep_their_order_and_their_bytes() {
 /// lost, in the way that leaves a caller in doubt.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_push_or_pull_whose_answer_is_lost_is_sent_again_and_counts_once() {
-    const OPEN: u8 = 0;
     let (pair, passed) = (Pair::new(), Arc::new(AtomicU64::new(0)));
     let (onward, server, count) = (pair.calling.for_streams(), pair.serving.address(), passed.clone());
     let forgetful = Handler::deferred(move |request, responder| {
-        let lose = request.body()[0] != OPEN && count.fetch_add(1, Relaxed) % 3 == 0;
-        let call = onward.call(server, METHOD, request.into_body());
+        let lose = request.method() != METHOD && count.fetch_add(1, Relaxed) % 3 == 0;
+        let call = onward.call(server, request.method(), request.into_body());
         std::thread::spawn(move || match call.wait() {
             Ok(_) if lose => drop(responder),
             answer => responder.respond(answer.map_err(Into::into)),
         });
     });
-    let between = builder().handle(METHOD, forgetful.for_streams()).bind("127.0.0.1:0").unwrap();
+    let between = builder().handle_others(forgetful.for_streams()).bind("127.0.0.1:0").unwrap();
     converse_in_many_lengths(pair.client_of(between.address()), 1).await;
     assert!(passed.load(Relaxed) > 9);
 }

@@ -3,6 +3,7 @@
 mod accounting;
 mod bundle;
 mod dispatch;
+mod early;
 mod fair_queue;
 mod handler;
 mod handler_pool;
@@ -10,28 +11,25 @@ mod job;
 mod load;
 mod quickness;
 mod receipt;
-mod relief;
 mod request;
 mod responses;
 mod routes;
 mod service_times;
 #[cfg(feature = "tokio")]
 mod spawner;
-mod stand_in;
 #[cfg(feature = "tokio")]
 mod task;
 
 pub(crate) use self::accounting::Accounting;
 pub(crate) use self::bundle::Bundle;
 pub(crate) use self::dispatch::{Dispatcher, Jobs, Runner};
+pub use self::early::Turn;
 pub(crate) use self::fair_queue::FairQueue;
 pub use self::handler::Handler;
-#[cfg(feature = "tokio")]
-pub(crate) use self::handler::Kind;
 pub(crate) use self::handler_pool::HandlerPool;
 pub use self::job::Job;
+pub use self::quickness::Quickness;
 pub(crate) use self::receipt::Receipts;
-pub use self::relief::{Relief, Waiting};
 pub use self::request::{Request, Responder};
 pub(crate) use self::responses::Responses;
 pub(crate) use self::routes::Routes;
@@ -40,5 +38,3 @@ pub(crate) use self::service_times::ServiceTimes;
 pub(crate) use self::spawner::{Spawner, Waiter};
 #[cfg(feature = "tower")]
 pub(crate) use self::task::Ready;
-#[cfg(feature = "tokio")]
-pub(crate) use self::task::TokioHandler;

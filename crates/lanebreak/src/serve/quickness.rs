@@ -13,14 +13,16 @@ use lanebreak_proto::driver::BATCH_TIME;
 const MAX_BYTES: usize = 256 << 10;
 
 /// One handler's record. For each power of two up to [`MAX_BYTES`], it has a bit for each of the last 16 runs, set if that was quick.
-#[derive(Default)]
-pub(crate) struct Quickness([AtomicU16; MAX_BYTES.ilog2() as usize + 1]);
+#[derive(Debug, Default)]
+pub struct Quickness([AtomicU16; MAX_BYTES.ilog2() as usize + 1]);
 
 impl Quickness {
+    /// Whether a request of this length may run on the thread that reads.
     pub fn is_quick(&self, bytes: usize) -> bool {
         self.runs(bytes).is_some_and(|runs| runs.load(Relaxed) == u16::MAX)
     }
 
+    /// Notes one run, wherever it was.
     pub fn record(&self, bytes: usize, took: Duration) {
         let add = |runs: u16| Some(runs << 1 | u16::from(took < BATCH_TIME)).filter(|&new| new != runs);
         self.runs(bytes).inspect(|runs| _ = runs.fetch_update(Relaxed, Relaxed, add));

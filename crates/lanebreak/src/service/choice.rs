@@ -120,6 +120,12 @@ impl Choice {
         Some(self.service.member(&members.names[index]))
     }
 
+    /// Counts as one more open call of the member at `address`, for [`any`](Service::any), for as long as it is kept.
+    #[doc(hidden)]
+    pub fn load_at(&self, address: SocketAddr) -> Option<Arc<()>> {
+        self.service.read().all.iter().find(|member| member.is_at(address)).map(|member| member.load.clone())
+    }
+
     /// Tells the service of a failure that it has not seen itself, as when a server says in a response that it is draining.
     /// Calls avoid the error's peer for a tenth of a second, and then until it answers a ping from `endpoint`.
     pub fn avoid(&self, endpoint: &Endpoint, error: &CallError) {

@@ -1,7 +1,7 @@
 //! The streams whose `Close` came before the table had them.
 //!
-//! A `Close` is answered where it is read, so it can overtake an `Open` that waits, is held or was lost. A client sends it
-//! only once, and never uses a stream's id again. So an id needs no expiry, and only their number is bounded.
+//! A `Close` can overtake an `Open` that is long or was lost. A client never uses a stream's id again.
+//! So an id needs no expiry, and only their number is bounded.
 
 use std::collections::HashSet;
 

@@ -1,97 +1,172 @@
-//! One run of the application's handler, on a task of its own, so that calls are answered while it holds its thread.
+//! One run of the application's handler. Calls are answered elsewhere, so it may wait for its thread, or hold that.
 //!
-//! Only the handler's result ends the responses: a client that is told of success knows that the handler returned it.
+//! Only the handler's result ends the responses cleanly: a client that is told of success knows that the handler returned it.
 
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
-use lanebreak::layers::{Conclusion, Operation};
-use lanebreak::{CallError, Failure, Fault, HandlerError, Refusal};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use lanebreak::layers::{Conclusion, Operation, Turn};
+use lanebreak::{Failure, Fault, HandlerError, Refusal, Request};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
-use super::relief::Turn;
-use super::{NotStarted, Presence};
-use crate::ends::conclusion_of;
+use super::places::{Phase, Place};
+use super::table::{Key, Table};
+use super::{Exchange, NotStarted, Presence, break_off};
+use crate::ends::{LastWrite, conclusion_of, is_shutting_down};
+use crate::frame::{NO_PLACE, failing};
 use crate::pipe::Pipe;
-use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
-use crate::wire::{Chunk, NO_PLACE};
+use crate::{Receiver, Sender};
+
+/// A handler whose requests were cut short runs for this long more, to read that they were.
+pub const LAST_WORD: Duration = Duration::from_millis(50);
 
 pub type Handling = BoxFuture<'static, Result<(), HandlerError>>;
+pub type Start = Arc<dyn Fn(Exchange) -> Handling + Send + Sync>;
 
+/// However this is dropped, as when its runtime shuts down, the responses have an end.
 pub struct Run {
-    pub handler: Handling,
+    pub table: Arc<Table>,
+    pub key: Key,
+    pub requests: Pipe,
     pub responses: Pipe,
-    /// What the handler's sender wrote with its trailer.
-    pub last: oneshot::Receiver<Chunk>,
-    /// Until this its client surely waits.
-    pub start_by: Deadline,
     pub client: Presence,
+    pub timeout: Option<Duration>,
+    /// Never sooner than its client gives the stream up, which then knows the reason.
+    pub ends_at: Deadline,
     /// A handler counts as a stream in progress for as long as it runs.
-    pub place: Arc<OwnedSemaphorePermit>,
+    pub place: Option<Arc<Place>>,
     /// It counts as cancelled unless the handler's result ends the responses.
     pub operation: Operation,
+    pub has_started: bool,
+    pub has_answered: bool,
 }
 
 impl Run {
-    /// Also gives a future that is ready once there are responses. That is only between two polls of the handler, so that
-    /// an item and the end that follows it at once can travel together. It runs in its `turn`, or else on this runtime.
-    pub fn spawn(self, turn: Option<Turn>) -> (Task<()>, impl Future) {
-        let (no_responses, has_responses) = oneshot::channel::<()>();
-        let responses = self.responses.clone();
-        let run = async move {
-            // The runtime may be late.
-            if self.start_by.time_left().is_zero() || self.responses.is_closed() {
-                return;
-            }
-            if self.client.is_lost() {
-                self.operation.conclude(Conclusion::NotExecuted);
-                // The stream needs an end, since its client could yet return, or show another key.
-                return self.responses.write(Chunk::failing(Failure::NotExecuted(NO_PLACE)));
-            }
-            let (responses, mut running) = (self.responses.clone(), pin!(self.complete()));
-            tokio::select! {
-                biased;
-                () = &mut running => return,
-                () = responses.written() => drop(no_responses),
-            }
-            running.await
+    /// `forgotten` is ready once the server no longer keeps the stream, and says whether the handler's requests were cut short by that.
+    pub async fn complete(
+        mut self,
+        start: Start,
+        call: Request,
+        turn: Turn,
+        forgotten: oneshot::Receiver<bool>,
+    ) {
+        // The runtime may be late. Until `start_by` the client surely waits.
+        let start_by = Deadline::of_stream(self.timeout, call.start_by().into());
+        if !turn.take() || start_by.time_left().is_zero() || self.responses.is_closed() {
+            return self.responses.fail(Failure::Executed(Fault::Interrupted));
+        }
+        if self.client.is_lost() {
+            self.operation.conclude(Conclusion::NotExecuted);
+            // The stream needs an end, since its client could yet return, or show another key.
+            return self.responses.fail(Failure::NotExecuted(NO_PLACE));
+        }
+        if self.client.places().phase() == Phase::Ending {
+            return;
+        }
+        self.has_started = true;
+        let (last_write, last) = oneshot::channel();
+        let handler = start(self.exchange(call, last_write));
+        let Self { table, key, requests, responses, client, ends_at, place, operation, has_answered, .. } =
+            &mut self;
+        let mut running = pin!(run(handler, last, responses, place.take(), operation));
+        // It is polled after the handler, so that an item and the end that follows it at once travel together.
+        let answering = async {
+            responses.readable().await;
+            *has_answered = true;
+            table.answer_open(*key);
+            std::future::pending().await
         };
-        let task = if let Some(turn) = turn { turn.spawn(run, responses) } else { Task::spawn(run) };
-        (task, has_responses)
+        let sleep_until = |at| (table.helper.enter(), sleep_until(at)).1;
+        let timing_out = async {
+            match ends_at.0 {
+                Some(at) => sleep_until(at).await,
+                None => std::future::pending().await,
+            }
+        };
+        let was_reading = tokio::select! {
+            biased;
+            () = &mut running => return,
+            () = answering => false,
+            was_reading = forgotten => was_reading == Ok(true),
+            () = timing_out => break_off(requests, responses, None),
+            () = client.places().reaches(Phase::Ending) => break_off(requests, responses, None),
+        };
+        if was_reading {
+            tokio::select! {
+                () = running => {}
+                () = sleep_until(Instant::now() + LAST_WORD) => {}
+            }
+        }
     }
 
-    async fn complete(self) {
-        let Self { handler, responses, mut last, place, operation, .. } = self;
-        // An error's text is the application's code too.
-        let mut handler = AssertUnwindSafe(handler.map_err(failure_of)).catch_unwind();
-        let (result, Chunk { pieces, end }) = tokio::select! {
-            biased;
-            result = &mut handler => (result, last.try_recv().unwrap_or_default()),
-            Ok(Chunk { pieces, end }) = &mut last => {
-                // The handler goes on, and may be waiting for what its client makes of these.
-                responses.add(pieces, None);
-                (handler.await, Chunk { pieces: Vec::new(), end })
-            }
-        };
-        let failed = |fault| Err(CallError::new(None, Failure::Executed(fault)));
-        let end = match result {
-            Ok(Ok(())) if is_shutting_down() => failed(Fault::Interrupted),
-            Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),
-            Ok(Err(failure)) => Err(CallError::new(None, failure)),
-            Err(_) => failed(Fault::Panicked),
-        };
-        drop(place);
-        let was_broken_off = responses.end().is_some();
-        responses.add(pieces, Some(end));
-        // The pipe may have made a failure of this end.
-        let delivered = responses.end().filter(|_| !was_broken_off);
-        operation.conclude(delivered.map_or(Conclusion::Cancelled, |(end, _)| conclusion_of(&end)));
+    fn exchange(&self, call: Request, last_write: oneshot::Sender<LastWrite>) -> Exchange {
+        let mut requests = Receiver::new(self.requests.clone());
+        requests.peer = Some(call.peer());
+        Exchange {
+            peer: call.peer(),
+            access: call.access().clone(),
+            method: call.method(),
+            metadata: Bytes::copy_from_slice(call.metadata()),
+            deadline: Deadline::of_stream(self.timeout, call.deadline().into()).0.map(Instant::into_std),
+            requests,
+            responses: Sender::of_handler(self.responses.clone(), last_write),
+            client: self.client.clone(),
+            operation: self.operation.clone(),
+        }
     }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.place = None;
+        self.responses.fail(match self.has_started {
+            true => Failure::Executed(Fault::Interrupted),
+            false => Failure::NotExecuted(Refusal::Draining),
+        });
+        if !self.has_answered {
+            self.table.answer_open(self.key);
+        }
+    }
+}
+
+/// Ends the responses with the handler's result.
+async fn run(
+    handler: Handling,
+    mut last: oneshot::Receiver<LastWrite>,
+    responses: &Pipe,
+    place: Option<Arc<Place>>,
+    operation: &Operation,
+) {
+    // An error's text is the application's code too.
+    let mut handler = AssertUnwindSafe(handler.map_err(failure_of)).catch_unwind();
+    let (result, (pieces, end)) = tokio::select! {
+        biased;
+        result = &mut handler => (result, last.try_recv().unwrap_or_default()),
+        Ok((pieces, end)) = &mut last => {
+            // The handler goes on, and may be waiting for what its client makes of these.
+            responses.add(pieces, None);
+            (handler.await, (Vec::new(), end))
+        }
+    };
+    let end = match result {
+        Ok(Ok(())) if is_shutting_down() => failing(Failure::Executed(Fault::Interrupted)),
+        Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),
+        Ok(Err(failure)) => failing(failure),
+        Err(_) => failing(Failure::Executed(Fault::Panicked)),
+    };
+    drop(place);
+    let was_broken_off = responses.end().is_some();
+    responses.add(pieces, Some(end));
+    // The pipe may have made a failure of this end.
+    let delivered = responses.end().filter(|_| !was_broken_off);
+    operation.conclude(delivered.map_or(Conclusion::Cancelled, |(end, _)| conclusion_of(&end)));
 }
 
 fn failure_of(error: HandlerError) -> Failure {

@@ -3,16 +3,14 @@
 use lanebreak::Service;
 use tokio::sync::mpsc;
 
+use crate::forged::{CLOSE, FINISHED, JOIN, LINK};
 use crate::*;
-
-const CLOSE: u8 = 4;
 
 /// An endpoint that answers no call, and passes each on to the test.
 fn recorder(calls: mpsc::UnboundedSender<(usize, Bytes, lanebreak::Responder)>, nth: usize) -> Endpoint {
-    let record = move |request: lanebreak::Request, responder| {
-        drop(calls.send((nth, request.into_body(), responder)));
-    };
-    builder().handle("obey", Handler::deferred(record).for_streams()).bind("127.0.0.1:0").unwrap()
+    forged::server(Handler::deferred(move |request, responder| {
+        drop(calls.send((nth, request.into_body(), responder)))
+    }))
 }
 
 /// The `Open` and the `Close` of a stream that is cancelled before it has an answer.
@@ -32,32 +30,21 @@ async fn open_and_close(is_patient: bool) -> [Bytes; 2] {
 async fn a_stream_whose_close_overtook_its_open_never_runs() {
     for is_patient in [false, true] {
         let (pair, [open, close]) = (Pair::new(), open_and_close(is_patient).await);
-        let call = |request| pair.calling.for_streams().call(pair.serving.address(), "obey", request);
-        let _ = call(close).await;
-        call(open).await.unwrap();
+        pair.forge(LINK, close).await.unwrap();
+        pair.forge("obey", open).await.unwrap();
         assert_eq!((pair.server.open_streams(), pair.counts.begun.load(SeqCst)), (0, 0));
     }
 }
 
-/// Pings keep the stream from ending by silence, so only the `Close` can end it.
+/// It is patient, so only the `Close` can end it this soon.
 #[tokio::test]
 async fn a_stream_that_is_closed_while_its_open_is_held_ends() {
-    let (pair, [open, close]) = (Pair::new(), open_and_close(false).await);
-    let call = |request| pair.calling.for_streams().call(pair.serving.address(), "obey", request);
-    let (opening, ping) = (call(open), Bytes::from([&[PING], &close[1..]].concat()));
+    let (pair, [open, close]) = (Pair::new(), open_and_close(true).await);
+    let _opening = pair.forge("obey", open);
     eventually(|| pair.counts.begun.load(SeqCst) == 1).await;
-    let _ = call(close).await;
-    opening.await.unwrap();
-    let pinging = async {
-        loop {
-            let _ = call(ping.clone()).await;
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::select! {
-        () = pair.keeps_nothing() => {}
-        () = pinging => {}
-    }
+    pair.forge(LINK, close).await.unwrap();
+    assert_eq!(pair.server.open_streams(), 0);
+    pair.keeps_nothing().await;
 }
 
 #[tokio::test]
@@ -66,12 +53,45 @@ async fn the_close_of_an_unanswered_stream_goes_to_the_member_that_has_its_open(
     let members = [0, 1, 2, 3].map(|nth| recorder(calls.clone(), nth));
     let service = Service::new(members.iter().map(Endpoint::address)).unwrap();
     let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), service.any(), "obey");
+    let mut unanswered = Vec::new();
     for _ in 0..20 {
-        let (opened_at, open, _unanswered) = tokio::select! {
+        let (opened_at, open, responder) = tokio::select! {
             _ = client.stream("") => panic!("it was answered"),
             open = recorded.recv() => open.unwrap(),
         };
         let (closed_at, close, _) = recorded.recv().await.unwrap();
-        assert_eq!((open[0], close[0], closed_at), (OPEN, CLOSE, opened_at));
+        assert_eq!(close[25..], forged::tell(CLOSE, forged::stream_of(&open))[25..]);
+        assert_eq!(closed_at, opened_at);
+        unanswered.push(responder);
+    }
+}
+
+/// As when the answer to its `Open` and its `Close` are both lost.
+#[tokio::test]
+async fn a_live_link_keeps_no_stream_that_its_client_has_not_named() {
+    let pair = Pair::new();
+    let _live = pair.client().stream("hang").await.unwrap();
+    pair.forge("obey", forged::open(1, &forged::frame(0, &[(0, b"hang"), FINISHED]))).await.unwrap();
+    eventually(|| pair.counts.ended.load(SeqCst) == 1).await;
+    assert_eq!(pair.server.open_streams(), 1);
+    let absent = pair.forge(LINK, forged::tell(JOIN, 1)).await.unwrap();
+    assert_eq!(absent[16..], 1_u64.to_be_bytes());
+}
+
+/// Their silence is far longer than the test waits.
+#[tokio::test]
+async fn an_endpoint_that_closes_or_is_dropped_tells_its_servers() {
+    let pair = Pair::new();
+    for closes in [true, false] {
+        let calling = builder().bind("127.0.0.1:0").unwrap();
+        let client = Client::new(&calling, pair.serving.address(), "obey").with_silence(100 * LONG);
+        let mut responses = client.stream("count").await.unwrap();
+        while responses.recv().await.unwrap().unwrap().len() < PIECE_BYTES {}
+        if closes {
+            calling.close();
+        } else {
+            drop((responses, client, calling));
+        }
+        pair.keeps_nothing().await;
     }
 }

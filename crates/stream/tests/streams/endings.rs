@@ -8,6 +8,9 @@ use tokio::sync::Notify;
 
 use crate::*;
 
+/// The start of an item.
+const HALF: &[u8] = &[7; forged::GRANULE];
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_handler_that_has_finished_its_responses_runs_to_its_end_before_its_client_is_told() {
     let stored = Arc::<AtomicU64>::default();
@@ -81,20 +84,27 @@ async fn an_item_stays_whole_when_its_receiver_is_passed_on_after_a_recv_was_dro
     // The first answer has the start of an item, and the next its rest and the end.
     let may_go_on = Arc::<std::sync::atomic::AtomicBool>::default();
     let gate = may_go_on.clone();
-    let halves = Handler::inline(move |call| {
-        Ok(Bytes::from_static(match call.body()[0] {
-            OPEN => b"\x01\0\0\0\0\x80\0\0\x04half",
-            PULL if gate.load(SeqCst) => b"\0\0\0\x0d\x02\0\0\0\0\0\0\0\x04 way",
-            _ => b"",
-        }))
-    });
-    let source = builder().handle("talk", halves.for_streams()).bind("127.0.0.1:0").unwrap();
+    let stream = AtomicU64::new(0);
+    let source = forged::server(Handler::inline(move |call| {
+        Ok(match call.body()[0] {
+            OPEN => {
+                stream.store(forged::stream_of(call.body()), SeqCst);
+                forged::frame(0, &[(forged::CONTINUES, HALF)]).into()
+            }
+            FETCH if gate.load(SeqCst) => {
+                let rest = forged::frame(HALF.len(), &[(0, b" way"), forged::FINISHED]);
+                forged::fetched(&forged::batch(stream.load(SeqCst), &rest))
+            }
+            FETCH => forged::fetched(&[]),
+            _ => forged::answer(&[]),
+        })
+    }));
     let (_sink, sink) = serve(repeat);
     let mut items = Client::new(&source, source.address(), "talk").stream("").await.unwrap();
     // As a `timeout` or a `select!` does, when only the first piece is here.
     assert!(items.recv().now_or_never().is_none());
     may_go_on.store(true, SeqCst);
-    assert_eq!(sink.open(items).await.unwrap().recv().await.unwrap().unwrap(), "half way");
+    assert_eq!(sink.open(items).await.unwrap().recv().await.unwrap().unwrap(), [HALF, b" way"].concat());
 }
 
 #[tokio::test]
@@ -108,13 +118,13 @@ async fn the_rest_of_an_item_that_was_too_long_is_not_passed_on() {
 
 #[tokio::test]
 async fn a_direction_that_ends_in_the_middle_of_an_item_ends_with_an_error() {
-    const CUT_CHUNK: &[u8] = b"\x02\0\0\0\0\x80\0\0\x04half";
-    let (endpoint, _) = serve(repeat);
-    let open = [&[OPEN][..], &[1; 8], &[255; 8], CUT_CHUNK].concat();
+    let (cut, (endpoint, _)) =
+        (forged::frame(0, &[(forged::CONTINUES, HALF), forged::FINISHED]), serve(repeat));
+    let open = forged::open(1, &cut);
     let answer = endpoint.for_streams().call(endpoint.address(), "talk", open).await.unwrap();
     assert!(String::from_utf8_lossy(&answer).contains("malformed"), "the handler read a clean end");
 
-    let broken = Handler::inline(|_| Ok(CUT_CHUNK.into())).for_streams();
+    let broken = Handler::inline(move |_| Ok(cut.clone().into())).for_streams();
     let endpoint = builder().handle("talk", broken).bind("127.0.0.1:0").unwrap();
     let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
     assert!(responses.recv().await.is_err() && responses.trailer().is_none());

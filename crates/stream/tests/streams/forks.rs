@@ -8,7 +8,8 @@ use crate::*;
 
 /// Opens a stream to a server that answers with the number that it was given.
 fn number_of_a_new_stream() -> Bytes {
-    let telling = Handler::inline(|call| Ok([b"\x02\0\0\0\0\0\0\0\x08", &call.body()[1..9]].concat().into()));
+    let telling =
+        Handler::inline(|call| Ok(forged::frame(0, &[(0, &call.body()[1..9]), forged::FINISHED]).into()));
     let endpoint = builder().handle("tell", telling.for_streams()).bind("127.0.0.1:0").unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(Client::new(&endpoint, endpoint.address(), "tell").call("")).unwrap()

@@ -96,53 +96,16 @@ async fn a_handlers_deadline_counts_the_time_that_its_stream_has_waited() {
     assert!(expected.contains(&begun.try_recv().unwrap()));
 }
 
-/// From the cut on no call reaches the server, and the answer that it owes takes 0.6 s longer, as after a short pause of
-/// either end. A slow machine cannot make the stream late: its timer and ours are in one runtime, and ours is set later.
-#[tokio::test]
-async fn a_late_answer_does_not_hide_a_cut() {
-    let (cuts, mut cut) = tokio::sync::mpsc::unbounded_channel();
-    let is_cut = std::sync::atomic::AtomicBool::new(false);
-    let server = Handler::tokio(move |call| {
-        let (kind, cuts) = (call.body()[0], cuts.clone());
-        let is_lost = is_cut.fetch_or(kind == PULL, SeqCst);
-        async move {
-            if is_lost {
-                std::future::pending().await
-            } else if kind == PULL {
-                cuts.send(()).unwrap();
-                sleep(Duration::from_millis(300 + 600)).await;
-            }
-            Ok(Bytes::from_static(if kind == OPEN { &[1, 0, 0, 0, 0] } else { &[] }))
-        }
-    });
-    let endpoint = builder().handle("talk", server.for_streams()).bind("127.0.0.1:0").unwrap();
-    let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
-    cut.recv().await;
-    sleep(Duration::from_secs(2)).await;
-    sleep(Duration::from_millis(1)).await;
-    responses.recv().now_or_never().expect("the stream has ended").unwrap_err();
-}
-
-/// The server's runtime answers the `Open`, and is then held up before it has come to the handler.
+/// The server's runtime never comes to the handler.
 #[tokio::test]
 async fn a_stream_that_is_cancelled_before_its_handler_has_begun_is_not_said_to_have_run() {
-    let late = tokio::runtime::Builder::new_current_thread().global_queue_interval(1).enable_all().build();
-    let (late, begun) = (late.unwrap(), Arc::<AtomicU64>::default());
-    let counted = begun.clone();
-    let server = Server::new(move |_| std::future::ready(Ok(_ = counted.fetch_add(1, SeqCst))));
-    let endpoint = builder().handle("talk", server.handler_on(late.handle().clone())).bind("127.0.0.1:0");
-    let (endpoint, queue) = (endpoint.unwrap(), late.metrics());
+    let (late, endpoint, begun) = late_server();
     let (client, (sender, requests)) = (Client::new(&endpoint, endpoint.address(), "talk"), channel());
-    let opening = tokio::spawn(async move { client.open(requests).await });
-    eventually(|| queue.global_queue_depth() > 0).await;
-    let (_holding, held) = std::sync::mpsc::channel::<()>();
-    let holder = late.spawn(async move { held.recv() });
-    std::thread::spawn(move || late.block_on(holder));
-
-    let mut responses = opening.await.unwrap().unwrap();
+    let mut responses = client.open(requests).await.unwrap();
     drop(sender);
     let outcome = responses.recv().await.unwrap_err().outcome();
-    assert_eq!((outcome, begun.load(SeqCst)), (Outcome::Unknown, 0));
+    assert_eq!((outcome, begun.try_recv().ok()), (Outcome::Unknown, None));
+    late.shutdown_background();
 }
 
 /// As when the server's runtime shuts down between the two.
@@ -218,5 +181,25 @@ fn a_stream_that_waits_for_its_servers_runtime_does_not_start_after_a_close() {
     let _open = clients.as_ref().unwrap().block_on(client.stream("")).unwrap();
     serving.close();
     own.block_on(async { sleep(Duration::from_millis(100)).await });
+    assert_eq!(begun.load(SeqCst), 0);
+}
+
+/// The `Open` is in time. The stream's handler would start after its client's deadline, but before one that is counted from the
+/// `Open`'s arrival.
+#[tokio::test]
+async fn a_handler_does_not_start_late_if_its_open_was_held_on_its_way() {
+    let late = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let begun = Arc::<AtomicU64>::default();
+    let counted = begun.clone();
+    let server = Server::new(move |_| std::future::ready(Ok(_ = counted.fetch_add(1, SeqCst))));
+    let relay = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let alias = relay.local_addr().unwrap();
+    let serving = builder().alias(alias).handle("talk", server.handler_on(late.handle().clone()));
+    let endpoint = serving.bind("127.0.0.1:0").unwrap();
+    lanebreak_test_support::hold_a_request(relay, endpoint.address(), Duration::from_millis(300));
+    let client = Client::new(&endpoint, alias, "talk").with_timeout(Duration::from_millis(500));
+    client.call(vec![0; lanebreak_test_support::HELD_BYTES]).await.unwrap_err();
+    sleep(Duration::from_millis(150)).await;
+    run_briefly(late);
     assert_eq!(begun.load(SeqCst), 0);
 }

@@ -9,6 +9,7 @@ use crate::*;
 type Hoard = Arc<Mutex<Vec<Box<dyn Send>>>>;
 
 /// A stream outlasts `length`, for which the server's handler "hoard" keeps a request of `bytes`.
+/// Short batches need memory, but no place in the queue.
 async fn outlast(server: Builder, hoarder: fn(Hoard) -> Handler, bytes: usize, length: Duration) {
     let hoard = Hoard::default();
     let serving =
@@ -21,10 +22,14 @@ async fn outlast(server: Builder, hoarder: fn(Hoard) -> Handler, bytes: usize, l
     let hoarding = async || calling.call(serving.address(), "hoard", vec![1; bytes]).await.unwrap_err();
     while hoarding().await.outcome() == Outcome::NotExecuted {}
     sender.send(item(7)).await.unwrap();
+    if bytes == 0 {
+        expect(&mut responses, 7..8).await;
+    }
     let early = timeout(length, responses.recv()).await;
     assert!(early.is_err(), "during the overload the stream gave {:?}", early.unwrap().map(drop));
 
     hoard.lock().unwrap().clear();
+    sender.send(item(7)).await.unwrap();
     expect(&mut responses, 7..8).await;
 }
 
@@ -41,8 +46,7 @@ async fn a_stream_waits_out_half_a_minute_in_which_its_server_has_no_memory_or_a
     );
 }
 
-/// Each idle stream keeps a `Pull` running. Slow calls stand in for those here, since thousands of real streams keep a core
-/// busy, and the result would depend on the machine. The streams that are watched are not read, and so only ping.
+/// The streams that are watched are not read.
 #[tokio::test]
 async fn idle_streams_live_beside_thousands_of_running_calls_from_their_thread() {
     const CALLS: u32 = 8_000;

@@ -58,5 +58,5 @@ async fn a_stream_whose_open_its_server_cannot_read_is_not_executed() {
     let older = Handler::inline(move |_| Err(status.clone().into())).for_streams();
     let older = builder().handle("work", older).bind("127.0.0.1:0").unwrap();
     let error = Client::new(&server, older.address(), "work").patient().call("").await.unwrap_err();
-    assert_eq!(error.failure, Failure::NotExecuted(Refusal::UnknownMethod));
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::StreamsMismatch));
 }

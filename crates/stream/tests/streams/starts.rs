@@ -27,7 +27,6 @@ async fn a_stream_that_has_opened_never_ends_not_executed() {
 #[tokio::test]
 async fn a_long_call_is_not_executed_whenever_its_handler_says_so() {
     let (_server, client) = serve(async |_| Err(NotStarted::Draining.into()));
-    // The answer to a patient stream's first call never has its end.
     for client in [client.clone(), client.patient()] {
         assert_eq!(client.call("").await.unwrap_err().failure, Failure::NotExecuted(Refusal::Draining));
     }

@@ -1,0 +1,190 @@
+//! An endpoint's links to its servers, and the streams that it is opening.
+//!
+//! It has one link for each server, role and [`Terms`], for as long as that has streams. Each is a task of the [helper's](crate::helper).
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, WeakShared};
+use lanebreak::layers::{Host, RoleId};
+use lanebreak::{CallError, Endpoint};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use super::link::{Joining, Link};
+use crate::timing::{SWEEP, Terms};
+use crate::wire::{Header, LINK_METHOD, Numbers, StreamId};
+use crate::{helper, lock};
+
+type Route = (SocketAddr, Option<RoleId>, Terms);
+type Opening = BoxFuture<'static, Result<Option<SocketAddr>, CallError>>;
+
+pub struct Links {
+    pub numbers: Numbers,
+    helper: Handle,
+    by_route: Mutex<HashMap<Route, Arc<Mailbox>>>,
+    /// `None` while no task sweeps them.
+    openings: Mutex<Option<Vec<WeakShared<Opening>>>>,
+}
+
+/// What a link's task is told.
+pub enum News {
+    Opened(Box<Joining>),
+    /// The answer to its `Open` was its last, and the server keeps that until it is told. There is no hurry.
+    Received(StreamId),
+    /// The application has written, read or let go.
+    Changed(StreamId),
+}
+
+/// A link, as others see it.
+pub struct Mailbox {
+    /// It does not keep the endpoint open.
+    pub endpoint: Endpoint,
+    pub server: SocketAddr,
+    pub terms: Terms,
+    inbox: Mutex<Inbox>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    news: Vec<News>,
+    task: Option<Waker>,
+    /// The task will wake soon by itself.
+    is_expected: bool,
+}
+
+impl Links {
+    pub fn of(host: &Host) -> Arc<Self> {
+        let make = || {
+            let (numbers, by_route, openings) = Default::default();
+            let links = Arc::new(Self { numbers, helper: helper::runtime_of(host), by_route, openings });
+            let closing = links.clone();
+            host.on_close(move || closing.say_goodbye());
+            links
+        };
+        host.extension::<OnceLock<_>>().get_or_init(make).clone()
+    }
+
+    /// Gives `opening` back. If it takes long the helper polls it too, so its stream lives whether or not the result is polled.
+    pub fn see_through(
+        self: &Arc<Self>,
+        opening: impl Future<Output = <Opening as Future>::Output> + Send + 'static,
+    ) -> Shared<Opening> {
+        let (opening, mut openings) = (opening.boxed().shared(), lock(&self.openings));
+        let is_first = openings.is_none();
+        openings.get_or_insert_default().extend(opening.downgrade());
+        drop(openings);
+        is_first.then(|| self.helper.spawn(self.clone().sweep_while_needed()));
+        opening
+    }
+
+    async fn sweep_while_needed(self: Arc<Self>) {
+        let mut older = Vec::new();
+        loop {
+            sleep(SWEEP).await;
+            older.retain(|it: &WeakShared<_>| {
+                it.upgrade().is_some_and(|it| tokio::task::coop::unconstrained(it).now_or_never().is_none())
+            });
+            let mut openings = lock(&self.openings);
+            older.append(openings.get_or_insert_default());
+            if older.is_empty() {
+                return *openings = None;
+            }
+        }
+    }
+
+    /// Gives `news` to the link with `server`, and starts one if there is none. `endpoint` has the role.
+    pub fn post(self: &Arc<Self>, endpoint: &Endpoint, server: SocketAddr, terms: Terms, news: News) {
+        let (route, mut by_route) = ((server, endpoint.kept_role(), terms), lock(&self.by_route));
+        if let Some(mailbox) = by_route.get(&route) {
+            let task = mailbox.put(news);
+            drop(by_route);
+            return task.into_iter().for_each(Waker::wake);
+        }
+        let endpoint = endpoint.with_metadata("").with_timeout(lanebreak::MAX_TIMEOUT);
+        let inbox = Inbox { news: vec![news], ..Inbox::default() }.into();
+        let mailbox = Arc::new(Mailbox { endpoint, server, terms, inbox });
+        by_route.insert(route, mailbox.clone());
+        drop(by_route);
+        self.helper.spawn(Registered { links: self.clone(), route, mailbox }.run());
+    }
+
+    /// So that the servers drop their handlers now, and not after a silence.
+    fn say_goodbye(&self) {
+        let mailboxes = Vec::from_iter(lock(&self.by_route).values().cloned());
+        for Mailbox { endpoint, server, .. } in mailboxes.iter().map(Arc::as_ref) {
+            endpoint.urgent().call(server, LINK_METHOD, Header::default().goodbye().finish()).detached();
+        }
+    }
+}
+
+/// A link's entry among its endpoint's. If the helper drops its task, the streams in its mailbox end too.
+struct Registered {
+    links: Arc<Links>,
+    route: Route,
+    mailbox: Arc<Mailbox>,
+}
+
+impl Registered {
+    async fn run(self) {
+        loop {
+            Link::new(self.mailbox.clone(), self.links.numbers.next()).run().await;
+            let mut by_route = lock(&self.links.by_route);
+            if lock(&self.mailbox.inbox).news.iter().all(|news| matches!(news, News::Changed(_))) {
+                return drop(by_route.remove(&self.route));
+            }
+        }
+    }
+}
+
+impl Drop for Registered {
+    fn drop(&mut self) {
+        let mut by_route = lock(&self.links.by_route);
+        if by_route.get(&self.route).is_some_and(|known| Arc::ptr_eq(known, &self.mailbox)) {
+            by_route.remove(&self.route);
+        }
+        drop(by_route);
+        let _news = std::mem::take(&mut lock(&self.mailbox.inbox).news);
+    }
+}
+
+impl Mailbox {
+    /// Gives the task, if that has to be woken.
+    pub fn put(&self, news: News) -> Option<Waker> {
+        let mut inbox = lock(&self.inbox);
+        let can_wait = inbox.is_expected && matches!(news, News::Received(_));
+        inbox.news.push(news);
+        inbox.task.take_if(|_| !can_wait)
+    }
+
+    /// For the task, which says whether it `wakes_soon` in any case.
+    pub fn poll_news(&self, context: &Context<'_>, wakes_soon: bool) -> Poll<()> {
+        let mut inbox = lock(&self.inbox);
+        (inbox.task, inbox.is_expected) = (Some(context.waker().clone()), wakes_soon);
+        if inbox.news.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    pub fn take_news(&self) -> Vec<News> {
+        std::mem::take(&mut lock(&self.inbox).news)
+    }
+
+    /// What tells the task that a stream has changed.
+    pub fn watcher(self: &Arc<Self>, id: StreamId) -> Waker {
+        struct Watcher(std::sync::Weak<Mailbox>, StreamId);
+
+        impl Wake for Watcher {
+            fn wake(self: Arc<Self>) {
+                self.0
+                    .upgrade()
+                    .and_then(|it| it.put(News::Changed(self.1)))
+                    .into_iter()
+                    .for_each(Waker::wake);
+            }
+        }
+
+        Arc::new(Watcher(Arc::downgrade(self), id)).into()
+    }
+}

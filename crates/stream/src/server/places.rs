@@ -1,0 +1,93 @@
+//! How many streams a server has, and whether it takes more.
+
+use std::sync::Arc;
+
+use lanebreak::Refusal;
+use tokio::sync::watch;
+
+use crate::frame::NO_PLACE;
+
+/// A stream that has ended is kept without a place until its client says that it has the end. So many may be, beside one for each place.
+const ENDED_STREAMS: usize = 4_096;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    #[default]
+    Serving,
+    Draining,
+    /// The drain's time is up.
+    Ending,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
+    phase: Phase,
+    in_progress: usize,
+    kept: usize,
+}
+
+/// Its waiters are woken only by a new phase, and by the last stream's end in a drain.
+#[derive(Clone, Debug, Default)]
+pub struct Places(watch::Sender<Counts>);
+
+/// Held while a stream's handler runs, or it has something to deliver.
+pub struct Place(Places);
+
+/// Held while a stream is in its endpoint's table or in a link.
+pub struct Kept(Places);
+
+impl Places {
+    pub fn take(&self, most: usize) -> Result<(Arc<Place>, Kept), Refusal> {
+        let mut refusal = None;
+        self.0.send_if_modified(|counts| {
+            if counts.phase != Phase::Serving {
+                refusal = Some(Refusal::Draining);
+            } else if counts.in_progress >= most || counts.kept >= 2 * most + ENDED_STREAMS {
+                refusal = Some(NO_PLACE);
+            } else {
+                (counts.in_progress, counts.kept) = (counts.in_progress + 1, counts.kept + 1);
+            }
+            false
+        });
+        refusal.map_or_else(|| Ok((Place(self.clone()).into(), Kept(self.clone()))), Err)
+    }
+
+    pub fn kept(&self) -> usize {
+        self.0.borrow().kept
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.0.borrow().phase
+    }
+
+    pub fn begin(&self, phase: Phase) {
+        self.0.send_modify(|counts| counts.phase = phase.max(counts.phase));
+    }
+
+    pub async fn reaches(&self, phase: Phase) {
+        let _ = self.0.subscribe().wait_for(|counts| counts.phase >= phase).await;
+    }
+
+    pub async fn emptied(&self) {
+        let _ = self.0.subscribe().wait_for(|counts| counts.in_progress + counts.kept == 0).await;
+    }
+
+    fn release(&self, count: fn(&mut Counts) -> &mut usize) {
+        self.0.send_if_modified(|counts| {
+            *count(counts) -= 1;
+            counts.phase != Phase::Serving && counts.in_progress + counts.kept == 0
+        });
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.release(|counts| &mut counts.in_progress);
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.0.release(|counts| &mut counts.kept);
+    }
+}

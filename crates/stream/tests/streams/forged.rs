@@ -1,0 +1,80 @@
+//! The messages of streams, written by hand, for peers that misbehave.
+
+use bytes::BufMut;
+
+use crate::*;
+
+pub const LINK: &str = "lanebreak.stream.link";
+/// The first byte of these calls.
+pub const OPEN: u8 = 16;
+pub const TELL: u8 = 17;
+pub const FETCH: u8 = 18;
+pub const PUSH: u8 = 19;
+/// Chores.
+pub const JOIN: u8 = 0;
+pub const CLOSE: u8 = 2;
+/// A piece's flags.
+pub const CONTINUES: usize = 1;
+pub const OF_END: usize = 2;
+/// The end of a direction that is whole.
+pub const FINISHED: (usize, &[u8]) = (OF_END, &[2]);
+/// What an item weighs beside its bytes.
+pub const GRANULE: usize = 128;
+
+fn put_varint(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+pub fn frame(position: usize, pieces: &[(usize, &[u8])]) -> Vec<u8> {
+    let mut out = vec![0];
+    put_varint(&mut out, position);
+    put_varint(&mut out, pieces.len());
+    for (flags, bytes) in pieces {
+        put_varint(&mut out, bytes.len() << 2 | flags);
+        out.put_slice(bytes);
+    }
+    out
+}
+
+/// With no timeout, and the usual silence.
+pub fn open(stream: u64, frame: &[u8]) -> Vec<u8> {
+    let silence = 1_900_u32.to_be_bytes();
+    [&[OPEN][..], &stream.to_be_bytes(), &[255; 8], &silence, &silence, frame].concat()
+}
+
+/// A request on link 1, from a client that has heard `contact`.
+pub fn request(kind: u8, contact: &[u8], rest: &[u8]) -> Vec<u8> {
+    [&[kind][..], &1_u64.to_be_bytes(), &contact[..16], rest].concat()
+}
+
+pub fn tell(chore: u8, stream: u64) -> Vec<u8> {
+    request(TELL, &[0; 16], &[&[chore][..], &stream.to_be_bytes()].concat())
+}
+
+pub fn batch(stream: u64, frame: &[u8]) -> Vec<u8> {
+    [&stream.to_be_bytes()[..], frame].concat()
+}
+
+/// The number of the stream that an `Open` is for.
+pub fn stream_of(open: &[u8]) -> u64 {
+    u64::from_be_bytes(open[1..9].try_into().unwrap())
+}
+
+/// A server's answer on a link.
+pub fn answer(rest: &[u8]) -> Bytes {
+    [&1_u64.to_be_bytes()[..], &[0; 8], rest].concat().into()
+}
+
+/// The answer to a `Fetch`.
+pub fn fetched(batch: &[u8]) -> Bytes {
+    answer(&[batch, &[0]].concat())
+}
+
+/// An endpoint that gives `handler` every call of streams.
+pub fn server(handler: Handler) -> Endpoint {
+    builder().handle_others(handler.for_streams()).bind(address::own_address()).unwrap()
+}

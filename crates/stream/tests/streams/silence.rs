@@ -1,0 +1,151 @@
+//! How each end knows that the other is there: a real client and server, with a relay that delays or loses their calls.
+
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+
+use futures_util::FutureExt;
+use tokio::sync::mpsc;
+
+use crate::*;
+
+/// The promise, and a tick of the timer.
+const TWO_SECONDS: Duration = Duration::from_millis(2_001);
+
+fn client_through(relay: &Endpoint) -> Client {
+    Client::new(&builder().bind("127.0.0.1:0").unwrap(), relay.address(), "obey")
+}
+
+#[tokio::test]
+async fn a_client_that_cannot_hear_does_not_keep_its_handler_alive_by_sending() {
+    let (pair, is_deaf) = (Pair::new(), Arc::<AtomicBool>::default());
+    let deafness = is_deaf.clone();
+    let relay = pair.relay_with(move |_| (Duration::ZERO, !deafness.load(SeqCst)));
+    let (mut sender, requests) = channel();
+    sender.write(["echo".into(), item(0)], None);
+    let mut responses = client_through(&relay).open(requests).await.unwrap();
+    expect(&mut responses, 0..1).await;
+    is_deaf.store(true, SeqCst);
+    let sending = async {
+        while sender.send("a note").await.is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::join!(sending, sleep(TWO_SECONDS));
+    assert_eq!(pair.server.open_streams(), 0);
+}
+
+/// The last answer before the cut takes 0.6 s longer, as after a short pause of either end. No other answer comes after it.
+#[tokio::test]
+async fn a_late_answer_hides_a_cut_from_neither_end() {
+    let (pair, is_cut, (cuts, mut cut)) = (Pair::new(), AtomicBool::new(false), mpsc::unbounded_channel());
+    let relay = pair.relay_with(move |kind| match is_cut.fetch_or(kind == FETCH, SeqCst) {
+        true => (Duration::ZERO, false),
+        false if kind == FETCH => (cuts.send(()).map(|()| Duration::from_millis(600)).unwrap(), true),
+        false => (Duration::ZERO, true),
+    });
+    let mut responses = client_through(&relay).stream("hang").await.unwrap();
+    cut.recv().await;
+    sleep(TWO_SECONDS).await;
+    responses.recv().now_or_never().expect("the stream has ended").unwrap_err();
+    // For the server the cut begins when that answer leaves, after its hold.
+    sleep(Duration::from_millis(400)).await;
+    assert_eq!(pair.server.open_streams(), 0);
+}
+
+/// Every call takes two round trips, as the first do on either side of a pause, since a handshake goes before them.
+#[tokio::test]
+async fn a_pause_as_a_hold_ends_is_ridden_out_on_a_long_path() {
+    const PAUSE: Duration = Duration::from_millis(880);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    let ride_out = async |paused| {
+        let (pair, has_paused) = (Pair::new(), AtomicBool::new(false));
+        let relay = pair.relay_with(move |kind| {
+            let pauses = kind == paused && !has_paused.swap(true, SeqCst);
+            (2 * ROUND_TRIP + if pauses { PAUSE } else { Duration::ZERO }, true)
+        });
+        client_through(&relay).call("slow").await.expect("both ends lived");
+    };
+    join_all([OPEN, TELL, FETCH].map(ride_out)).await;
+}
+
+#[tokio::test]
+async fn a_stream_outlasts_the_silence_that_it_was_given_and_no_more() {
+    const SILENCE: Duration = Duration::from_secs(3);
+    let (pair, is_cut) = (Pair::new(), Arc::<AtomicBool>::default());
+    let [refusing, losing] = [is_cut.clone(), is_cut.clone()];
+    let relay = pair.relay(move |_| refusing.load(SeqCst), move |_| losing.load(SeqCst));
+    let (mut sender, requests) = channel();
+    sender.write(["echo".into(), item(0)], None);
+    let mut responses = client_through(&relay).with_silence(SILENCE).open(requests).await.unwrap();
+    let mut hasty = client_through(&relay).stream("hang").await.unwrap();
+    expect(&mut responses, 0..1).await;
+
+    is_cut.store(true, SeqCst);
+    sender.send(item(1)).await.unwrap();
+    sleep(SILENCE).await;
+    is_cut.store(false, SeqCst);
+    expect(&mut responses, 1..2).await;
+    assert_eq!(hasty.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+
+    is_cut.store(true, SeqCst);
+    assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    pair.keeps_nothing().await;
+}
+
+#[tokio::test]
+async fn a_patient_stream_outlasts_the_loss_of_its_first_answer_and_runs_once() {
+    let pair = Pair::new();
+    let relay = pair.relay_with(|kind| (if kind == OPEN { LONG } else { Duration::ZERO }, true));
+    let results: Vec<_> = client_through(&relay).patient().stream("fail").await.unwrap().collect().await;
+    let [Ok(first), Err(error)] = &results[..] else { panic!("{results:?}") };
+    assert_eq!((&first[..], error.outcome()), (&b"first"[..], Outcome::Executed));
+    pair.keeps_nothing().await;
+    assert_eq!(pair.counts.begun.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn quick_patient_streams_take_a_call_each_and_keep_no_place() {
+    let pair = Pair::at(address::own_address(), |server| server.max_streams(1));
+    let fetches = Arc::<AtomicU64>::default();
+    let counted = fetches.clone();
+    let relay = pair.relay_with(move |kind| {
+        (counted.fetch_add((kind == FETCH).into(), SeqCst), (Duration::ZERO, true)).1
+    });
+    let client = client_through(&relay).patient();
+    for _ in 0..20 {
+        client.call("echo").await.unwrap();
+    }
+    pair.server.drain().await;
+    assert_eq!(fetches.load(SeqCst), 0);
+}
+
+/// Whatever their methods.
+#[tokio::test]
+async fn idle_streams_share_the_calls_of_one() {
+    let (pair, calls) = (Pair::new(), Arc::<AtomicU64>::default());
+    pair.serving.handle("hang", Server::new(|_| std::future::pending()).handler());
+    let counted = calls.clone();
+    let relay = pair.relay_with(move |kind| {
+        (counted.fetch_add((kind == FETCH).into(), SeqCst), (Duration::ZERO, true)).1
+    });
+    let client = client_through(&relay);
+    let clients = [client.clone(), client.with_method("hang")];
+    let mut streams = join_all(clients.iter().cycle().take(200).map(|client| client.stream("hang"))).await;
+    let (began, before) = (Instant::now(), calls.load(SeqCst));
+    sleep(LONG).await;
+    assert!(calls.load(SeqCst) - before <= 2 + began.elapsed().as_millis() as u64 / 350);
+    assert!(streams.iter_mut().all(|stream| stream.as_mut().unwrap().recv().now_or_never().is_none()));
+}
+
+/// The successor's link has the same name, and must not pass for the first one's.
+#[tokio::test]
+async fn a_new_stream_to_a_successor_lives_and_keeps_no_old_one_waiting() {
+    let pair = Pair::new();
+    let client = pair.client().with_silence(100 * LONG);
+    let mut old = client.stream("count").await.unwrap();
+    expect(&mut old, 0..10).await;
+    pair.serving.close();
+    let _successor = Pair::at(pair.serving.address(), |server| server);
+    echo(client, 10).await;
+    assert_eq!(expect_until_broken(&mut old, 10).await.failure, Failure::Unknown(Doubt::SessionLost));
+}
