@@ -129,6 +129,12 @@ impl Steering {
         self.settled
     }
 
+    /// Whether an answer would change nothing.
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        self.timeouts == 0 && self.trial.is_none()
+    }
+
     pub fn current(&self) -> Path {
         self.current
     }

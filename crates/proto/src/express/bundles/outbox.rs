@@ -47,6 +47,8 @@ pub struct Outbox {
     /// At a server, the time of the next seal. An echo that has waited here says so.
     pub now: Time,
     seals: u64,
+    /// How many blocks have been sent again, in whole or in part, since this was last taken.
+    pub copies: u64,
     frames: Vec<Waiting>,
     /// The sum of their costs.
     reply_bytes: usize,

@@ -11,12 +11,12 @@ use crate::units::Time;
 const FIRST_GAP: Duration = Duration::from_millis(25);
 const MAX_GAP: Duration = Duration::from_millis(400);
 /// Congestion explains a wait of up to this long.
-pub(super) const MAX_EXPLAINED: Duration = MAX_GAP.saturating_mul(2);
+pub(in crate::express) const MAX_EXPLAINED: Duration = MAX_GAP.saturating_mul(2);
 /// A test that finds a fault lifts the limit for this long. As long without a test restores `FIRST_GAP`.
 const MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Doubts {
+pub(in crate::express) struct Doubts {
     next_at: Time,
     next_ahead_at: Time,
     gap: Duration,

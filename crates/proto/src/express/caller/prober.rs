@@ -24,7 +24,7 @@ const STEP_BYTES: u16 = 12;
 
 /// One packet to send, or whose answer has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Probe {
+pub(in crate::express) enum Probe {
     Control,
     Size(u16),
     /// Small and ECN-capable, at the top priority or the next.
@@ -54,7 +54,7 @@ enum Phase {
 }
 
 #[derive(Debug)]
-pub(super) struct Prober {
+pub(in crate::express) struct Prober {
     phase: Phase,
     /// Names the latest round, and the first of this phase.
     pub round: u16,

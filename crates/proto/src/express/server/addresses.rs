@@ -1,15 +1,21 @@
-//! Follows a caller to each address that it proves to be its own, and challenges any other (rules V1 and V2).
+//! Follows a caller to each address that it proves to be its own, and challenges any other (rules V1 and V2). It also mirrors
+//! the tests of a path (rule T3).
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
+use crate::config::Config;
 use crate::express::channel::{Addressing, Channel};
 use crate::path::Path;
 use crate::units::Time;
 use crate::wire::challenge::{CHALLENGE_BYTES, Challenge, Sighting};
+use crate::wire::terms::Test;
 use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
+
+/// A server that leaves a test in its socket for this long is behind. That explains the stuck calls, so it ignores the control.
+const STALE_TEST_AFTER: Duration = Duration::from_millis(50);
 
 /// Decrypts a packet of so many `bytes` into `scratch`, if its frames are to be obeyed. A challenge goes to `send`.
 pub(in crate::express) fn open_from_caller<'a>(
@@ -73,4 +79,30 @@ fn follow_caller(
         let reply = Transmit::reply((from, to), path, header.terms);
         send(reply, &channel.secret.sign(challenge.as_bytes()));
     }
+}
+
+/// Mirrors a `test` that has `waited` in the socket, if its `packet` is authentic.
+pub(in crate::express) fn answer_test(
+    (channel, config): (&Channel, &Config),
+    (from, to, waited): (SocketAddr, SocketAddr, Duration),
+    (test, packet): (&Test, &[u8]),
+    mut send: impl FnMut(Transmit, &[u8]) -> Result<(), Dropped>,
+) -> Result<(), Dropped> {
+    if !channel.secret.verify(&packet[..Test::BYTES]) {
+        return Err(Dropped::Unauthentic);
+    }
+    let fits = || channel.is_validated() && packet.len() <= channel.consult_route(config).into();
+    if waited > STALE_TEST_AFTER && test.is_control() || packet.len() > Test::BYTES && !fits() {
+        return Ok(());
+    }
+    let answer = channel.secret.sign(Test { kind: kind::TESTED, ..*test }.as_bytes());
+    let mut send = |from, to| send(test.transmit(from, to), &answer);
+    if !channel.is_validated() {
+        return send(Some(to.ip()), from);
+    }
+    // The validated port may have gone, and only this answer can lead to terms on which another is validated.
+    if from != channel.destination() && from.ip() == channel.destination().ip() {
+        send(channel.local, from)?;
+    }
+    send(channel.local, channel.destination())
 }

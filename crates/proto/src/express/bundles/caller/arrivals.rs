@@ -1,10 +1,14 @@
 //! What a server's frames do to a shard's bundles.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::admission::Heard;
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
+use super::terms::Awaited;
+use crate::express::bundles::FIRST_PUSH_WINDOW;
 use crate::express::bundles::block::{Answer, parse_long_response, take_answer};
 use crate::express::caller::budget::Earning;
 use crate::failure::{Failure, Fault, Status, Verdict};
@@ -31,14 +35,17 @@ impl<T> Caller<T> {
         let peer = self.peers.of_channel(SessionId(packet.header.session.get()))?;
         let link = self.peers.all[peer].link.as_mut().ok_or(Dropped::Stray)?;
         let mut body = link.channel.open(&packet, scratch)?;
-        link.channel.on_servers_packet(now, Path::FIRST);
+        let path = Path::unpack(packet.header.number.get()).0;
+        link.channel.on_servers_packet(now, path);
+        self.network.on_packet(now, path);
         link.heard_at = now;
         let losses = link.channel.take_losses();
+        link.has_lost = losses.lost > 0;
         self.counters.packets_lost += u64::from(losses.lost);
         self.peers.all[peer].path.count(losses);
         self.peers.monitor().on_packet(self.peers.all[peer].address);
         while let Some((frame, data)) = Frame::read(&mut body)? {
-            self.handle_frame((now, arrived_at), peer, frame, data)?;
+            self.handle_frame((now, arrived_at), (peer, path), frame, data)?;
         }
         Ok(())
     }
@@ -47,13 +54,17 @@ impl<T> Caller<T> {
     fn handle_frame(
         &mut self,
         (now, arrived_at): (Time, Time),
-        peer: PeerKey,
+        (peer, path): (PeerKey, Path),
         Frame { first, mask, says }: Frame,
         data: &[u8],
     ) -> Result<(), Dropped> {
         let echo = match says {
             Says::Answers(echo, _) | Says::Status { echo, .. } => echo,
             Says::PushWindow(pushes) => {
+                self.peers.all[peer]
+                    .link
+                    .iter_mut()
+                    .for_each(|link| link.is_crowded = pushes < FIRST_PUSH_WINDOW);
                 self.pushes.set_limit(peer, pushes);
                 return Ok(());
             }
@@ -87,13 +98,17 @@ impl<T> Caller<T> {
         link.channel.on_round_trip(
             (arrived_at - asked_at).saturating_sub(echo.held - echo.held / DRIFT_PARTS + echo.waited),
         );
-        let is_push = flight.is_push();
+        let (is_push, age) = (flight.is_push(), now - flight.left_at);
         // The time until a later try counts as the server's only if that has said that it was working.
         let since = if flight.is_working() { flight.left_at } else { asked_at };
         bundle.timing.served = (asked_at - since) + echo.held;
         let heard = Heard { echo, waited: now - arrived_at, left_at: flight.left_at };
         match says {
-            Says::Answers(..) if flight.hears_head_again(now, mask) => Ok(()),
+            Says::Answers(..) if flight.hears_head_again(now, mask) => {
+                self.keep_course(peer, path, Earning::StillWorking);
+                self.review_terms(now, peer, (age, Awaited::LongResponse));
+                Ok(())
+            }
             Says::Answers(_, piece) => {
                 let Some(block) = flight.on_piece(now, (mask, piece), data, &mut self.pool)? else {
                     return Ok(());
@@ -106,15 +121,38 @@ impl<T> Caller<T> {
                     Some(_) => link.response_time = now - flight.left_at,
                     None => self.rto.on_needless_retry(now, link.channel.id, now - flight.left_at),
                 }
-                self.budget.earn(flight.earning(asked_at).unwrap_or(Earning::FirstTry));
+                let earning = flight.earning(asked_at).unwrap_or(Earning::FirstTry);
+                let head = parse_long_response(&block);
+                if link.trust_terms(now, [flight.block.len(), block.len()]) || head.is_some() {
+                    let awaited = if head.is_some() { Awaited::LongResponse } else { Awaited::Nothing };
+                    self.review_terms(now, peer, (Duration::ZERO, awaited));
+                }
+                self.budget.earn(earning);
+                self.keep_course(peer, path, earning);
                 self.sample(now, asked_at, echo);
                 self.sample_gates(now, key, heard, true);
-                match parse_long_response(&block) {
+                match head {
                     Some(head) => self.take_head(key, mask, head),
                     None => self.take_answers(key, (mask, &block), address),
                 }
             }
             Says::Status { lacks, working, answered, .. } => {
+                let awaited = flight.awaited((lacks, answered & bundle.open), bundle.class.priority);
+                // A retry is a probe that found a loss, or a copy that has got through.
+                let was_copied = flight.earning(asked_at) == Some(Earning::Repair) && link.has_lost;
+                let finds_loss = lacks != Gap::NONE || !answered.is_empty();
+                self.keep_course(
+                    peer,
+                    path,
+                    if finds_loss {
+                        Earning::LossFound
+                    } else if was_copied {
+                        Earning::Repair
+                    } else {
+                        Earning::StillWorking
+                    },
+                );
+                self.review_terms(now, peer, (age, awaited));
                 self.sample(now, asked_at, echo);
                 self.sample_gates(now, key, heard, false);
                 let gone = working & answered;

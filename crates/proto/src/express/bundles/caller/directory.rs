@@ -13,11 +13,12 @@ use std::time::Duration;
 use super::Recipient;
 use super::goodbyes::Goodbye;
 use super::monitor::Monitor;
+use super::network::Findings;
 use super::server_clock::ServerClock;
 use crate::crypto::{Credential, RoleId, Secret, expand};
 use crate::express::Incarnation;
 use crate::own_addresses::OwnAddresses;
-use crate::units::{SessionId, Time, Token};
+use crate::units::{SessionId, Time};
 use crate::wire::Parameters;
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
@@ -65,7 +66,7 @@ pub struct Session {
     pub prompt_rtt: Option<Duration>,
     pub secret: Secret,
     pub theirs: Parameters,
-    pub token: Token,
+    pub findings: Findings,
     pub clock: ServerClock,
     pub trust: Trust,
     /// A bit for each channel that has been opened.

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::link::Link;
+use super::terms::Awaited;
 use crate::express::Pool;
 use crate::express::bundles::block::Assembly;
 use crate::express::bundles::outbox::Outbox;
 use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::{MAX_BACKOFF, Rto};
-use crate::express::head::CHEAP_BYTES;
+use crate::express::head::{CHEAP_BYTES, STARVED_AFTER};
 use crate::units::{Grid, Priority, Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
@@ -104,20 +105,16 @@ impl Flight {
     /// When the next probe falls due, if nothing is heard from now on.
     #[inline]
     pub fn probe_at(&self, rto: &Rto, link: &Link, timeout: Duration) -> Time {
+        let is_in_bulk = self.is_working() && (self.only_receives || self.request == Request::Sending);
         let wait = match self.progress {
-            Progress::Working if self.unanswered == 0 => rto.timeout().max(MAX_BACKOFF),
+            Progress::Working if self.unanswered == 0 && !is_in_bulk => rto.timeout().max(MAX_BACKOFF),
             _ => rto.timeout_for(link.response_time),
         };
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
-        let is_in_bulk = self.only_receives || self.request == Request::Sending;
-        if is_in_bulk && self.progress == Progress::Working {
-            due.max(self.poll_at(link, timeout))
-        } else {
-            due
-        }
+        if is_in_bulk { due.max(self.poll_at(link, timeout)) } else { due }
     }
 
     /// When to poll calls that are in the bulk lane. A channel's polls fall on one grid, and so share packets.
@@ -172,11 +169,33 @@ impl Flight {
         self.progress == Progress::Working
     }
 
+    /// Whether its silence is more than the pause between two polls.
+    pub fn has_missed_answer(&self) -> bool {
+        !self.is_working() || self.is_silent()
+    }
+
+    /// What it waits for, now that its server says that it `lacks` this of the requests, and has `answered` those calls.
+    pub fn awaited(&self, (lacks, answered): (Gap, Mask), priority: Priority) -> Awaited {
+        if lacks != Gap::NONE && self.block.len() > CHEAP_BYTES {
+            Awaited::Block { is_response: false, is_top: priority == Priority::TOP }
+        } else if !(answered - self.receiving).is_empty() && self.repaired_at.is_some() {
+            // A response that is lost only once says nothing of its path.
+            Awaited::Block { is_response: true, is_top: true }
+        } else if !self.receiving.is_empty() {
+            Awaited::LongResponse
+        } else if self.request == Request::Sending && lacks == Gap::NONE {
+            Awaited::LongRequest
+        } else {
+            Awaited::Nothing
+        }
+    }
+
     pub fn is_silent(&self) -> bool {
         self.unanswered >= 2
     }
 
     pub fn probe(&mut self, sender: &mut Sender<'_>) {
+        self.raise_if_starved(sender);
         let (stamp, wanted) = (Stamp::of(sender.now), sender.open - sender.cancelled);
         // One head is enough to show that the server still has the bundle.
         let wanted = (wanted - self.receiving) | self.receiving.indexes().take(1).collect();
@@ -215,6 +234,7 @@ impl Flight {
             return Earning::StillWorking;
         }
         if self.repaired_at.is_none_or(|at| asked_at >= at) {
+            self.raise_if_starved(sender);
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Retried);
             self.repaired_at = Some(sender.now + Duration::from_nanos(1));
             self.send_requests(lacks, true, sender);
@@ -261,6 +281,13 @@ impl Flight {
         }
     }
 
+    /// A copy, or a frame that can lead to one, has the top priority only once the first try is old (rule M3).
+    fn raise_if_starved(&self, sender: &mut Sender<'_>) {
+        if sender.now >= self.left_at + STARVED_AFTER.min((sender.deadline - self.left_at) / 4) {
+            sender.priority = Priority::TOP;
+        }
+    }
+
     fn send_requests(&self, gap: Gap, is_copy: bool, sender: &mut Sender<'_>) {
         let Sender { now, link, priority, deadline, is_idempotent, .. } = *sender;
         let (stamp, floor, start_by) = (Stamp::of(now), link.floor(), link.session.clock.at(deadline));
@@ -276,6 +303,8 @@ impl Flight {
         let mask = sender.open - sender.cancelled;
         if !mask.is_empty() {
             let frame = |piece| Frame { first: self.first, mask, says: Says::Requests(this_try, piece) };
+            sender.outbox.copies +=
+                u64::from(is_copy && gap != Gap::NONE && self.progress != Progress::Working);
             sender.outbox.send_block(link.channel.id, priority, (&self.block, gap), frame);
         }
     }

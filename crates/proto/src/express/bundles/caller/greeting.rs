@@ -18,8 +18,9 @@ use crate::express::caller::rto::MAX_BACKOFF;
 use crate::express::idle::expire_at;
 use crate::failure::Refusal;
 use crate::units::{SessionId, Time};
+use crate::wire::bundle::Welcome;
 use crate::wire::handshake::{Reject, Reset};
-use crate::wire::{Dropped, kind};
+use crate::wire::{Dropped, Sealed, kind};
 use crate::{MAX_TIMEOUT, VERSION};
 
 /// A shard that waits for another's welcome first looks after this long, which is about a handshake on a near network.
@@ -63,8 +64,9 @@ impl<T> Caller<T> {
     }
 
     pub(super) fn send_hello(&mut self, now: Time, key: PeerKey) {
-        let hellos = self.peers.send_hello(now, key, &mut self.outbox).hellos;
-        self.counters.hellos_sent += 1;
+        let marks = self.plan_hello(now, key);
+        let hellos = self.peers.send_hello(now, key, &marks, &mut self.outbox).hellos;
+        self.counters.hellos_sent += marks.len() as u64;
         let (peer, at) = (&mut self.peers.all[key], self.rto.due(self.rto.timeout(), now, hellos));
         peer.defers_since = Time::NEVER;
         self.timers.set(Timer::Peer(key), &mut peer.due, at);
@@ -139,10 +141,19 @@ impl<T> Caller<T> {
         Some(Time::NEVER)
     }
 
-    pub(super) fn handle_welcome(&mut self, now: Time, packet: &[u8]) -> Result<(), Dropped> {
+    pub(super) fn handle_welcome(&mut self, now: Time, to: SocketAddr, packet: &[u8]) -> Result<(), Dropped> {
+        let (welcome, key) = (Sealed::<Welcome>::parse(packet)?.header, self.peers.of_welcome(packet)?);
+        self.peers.monitor().on_packet(self.peers.all[key].address);
+        if let Some(until) = self.doubts_welcome(now, key, (welcome, to)) {
+            let peer = &mut self.peers.all[key];
+            peer.handshake.iter_mut().for_each(|handshake| handshake.await_better_welcome());
+            self.timers.set(Timer::Peer(key), &mut peer.due, until.min(now + MAX_BACKOFF));
+            self.hello_budget.earn(Earning::StillWorking);
+            return Ok(());
+        }
         let Welcomed { peer, sent_at, began, session } =
-            self.peers.on_welcome(now, packet, &mut self.outbox)?;
-        self.peers.monitor().on_packet(self.peers.all[peer].address);
+            self.peers.on_welcome(now, (key, welcome), &mut self.outbox)?;
+        self.learn_from_welcome((now, sent_at), peer, (welcome, to));
         self.rto.sample(now, now - sent_at);
         self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
         match session {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::directory::{Directory, Session};
+use super::network::Findings;
 use super::server_clock::ServerClock;
 use crate::VERSION;
 use crate::config::Config;
@@ -22,7 +23,7 @@ use crate::units::{SessionId, Time, WireAddress};
 use crate::wire::bundle::{BUNDLES, Welcome, offered};
 use crate::wire::handshake::{Hello, Preamble};
 use crate::wire::terms::{RawTerms, Terms};
-use crate::wire::{Dropped, Sealed, Transmit, kind};
+use crate::wire::{Dropped, Transmit, kind};
 
 /// Whoever forges a reject cannot hold back the true welcome. So a reject is believed once this many hellos have drawn one, which
 /// is more than chance would lose, and the call has waited for the longest timeout (rule F3).
@@ -83,31 +84,41 @@ impl Handshake {
         now: Time,
         peer: SocketAddr,
         (config, directory): (&Config, &Directory),
+        (path, marks): (Path, &[bool]),
         outbox: &mut Outbox,
     ) {
-        let hello = Hello {
-            preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: self.nonce },
-            key: self.credential.id.0.into(),
-            sent_at: Path::FIRST.pack(now.0).into(),
-            previous: self.previous.as_ref().map_or(0, |session| session.name.0).into(),
-            parameters: config.parameters_for(peer),
-            server: peer.into(),
-            features: offered(config.features),
-            ports: config.ports.map(Into::into),
-            terms: RawTerms::new(Terms { packet_bytes: 0, is_marked: true }, false),
-            caller: expand::<8>(&directory.identity, &[WireAddress::from(peer).as_bytes()]).into(),
-            previous_check: 0.into(),
-        };
-        let (transmit, trailer) =
-            (Transmit::control(None, peer, Path::FIRST, 0), self.credential.sign(hello.as_bytes()));
-        // A full queue loses the hello as the network might.
-        _ = outbox.send_handshake(transmit, &[hello.as_bytes(), &trailer]);
+        for &is_marked in marks {
+            let hello = Hello {
+                preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: self.nonce },
+                key: self.credential.id.0.into(),
+                sent_at: path.pack(now.0).into(),
+                previous: self.previous.as_ref().map_or(0, |session| session.name.0).into(),
+                parameters: config.parameters_for(peer),
+                server: peer.into(),
+                features: offered(config.features),
+                ports: config.ports.map(Into::into),
+                terms: RawTerms::new(Terms { packet_bytes: 0, is_marked }, false),
+                caller: expand::<8>(&directory.identity, &[WireAddress::from(peer).as_bytes()]).into(),
+                previous_check: 0.into(),
+            };
+            let (transmit, trailer) = (
+                Transmit::control(None, peer, path, 0).marked(is_marked),
+                self.credential.sign(hello.as_bytes()),
+            );
+            // A full queue loses the hello as the network might.
+            _ = outbox.send_handshake(transmit, &[hello.as_bytes(), &trailer]);
+        }
         self.hellos = if self.stage == Stage::Dormant { 1 } else { self.hellos + 1 };
         (self.sent_at, self.stage, self.since_reject) = (now, Stage::Out, self.since_reject + 1);
         if self.since_reject > HELLOS_TO_DISPROVE {
             // Whoever sent the rejects has fallen silent too.
             (self.trouble, self.rejected) = (Refusal::Unreachable, 0);
         }
+    }
+
+    /// A welcome has come that we do not believe yet. So the hellos have not been lost, and the next need not back off (rule V3).
+    pub fn await_better_welcome(&mut self) {
+        (self.stage, self.hellos) = (Stage::Overdue, 0);
     }
 
     /// Returns whether the reject has brought us nearer to believing it.
@@ -127,18 +138,14 @@ impl Handshake {
         self.rejected == HELLOS_TO_DISPROVE && self.trouble != Refusal::TlsUnfinished
     }
 
-    /// The session that a welcome names, which may be the previous one, and when its hello left. The server of the previous one was
+    /// The session that an authentic welcome names, which may be the previous one, and when its hello left. The server of the previous one was
     /// last heard at `heard_at`.
     pub fn on_welcome(
         &self,
         now: Time,
         (peer, heard_at): (SocketAddr, Time),
-        packet: &[u8],
+        welcome: &Welcome,
     ) -> Result<(Arc<Session>, Time), Dropped> {
-        let welcome = Sealed::<Welcome>::parse(packet)?.header;
-        if !self.credential.verify(packet) {
-            return Err(Dropped::Unauthentic);
-        }
         let name = SessionId(welcome.session.get());
         if welcome.features.common(BUNDLES) != BUNDLES || name.0 == 0 {
             return Err(Dropped::Malformed);
@@ -167,7 +174,7 @@ impl Handshake {
                     .secret(peer.into(), &self.nonce, &welcome.incarnation, name.0)
                     .with(welcome.features.data_width()),
                 theirs: welcome.parameters,
-                token: welcome.sighting.token,
+                findings: Findings::new(welcome),
                 clock: ServerClock::new(now, welcome.clock.into()),
                 trust: Default::default(),
                 opened: 0.into(),

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
+use super::terms::Checks;
 
 use crate::config::Config;
 use crate::express::bundles::outbox::Outbox;
 use crate::express::bundles::{MAX_BUNDLES, channel_of};
 use crate::express::channel::{Addressing, Channel};
 use crate::express::tokens::Tokens;
-use crate::path::Path;
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Frame, Mask, Says};
@@ -41,6 +41,11 @@ pub struct Link {
     pub is_doubted: bool,
     /// It has tried to move to a later session, and could not.
     pub stays: bool,
+    /// The server has asked for fewer pushes than one with time and room takes.
+    pub is_crowded: bool,
+    pub checks: Checks,
+    /// The latest packet has shown that one was lost, either way.
+    pub has_lost: bool,
     next: Seq,
     /// In the order of their numbers.
     open: VecDeque<(Seq, BundleKey)>,
@@ -60,11 +65,9 @@ impl Link {
     ) -> Option<Self> {
         session.take_channel(config.partition).then_some(())?;
         let (name, secret) = channel_of(session.name, &session.secret, config.partition);
-        let mut tokens = Tokens::new(now, directory.own_addresses.clone());
-        tokens.by_path[Path::FIRST.index()] = session.token;
-        tokens.keeps_ports = true;
+        let tokens = Tokens::new(now, directory.own_addresses.clone());
         let (addressing, ours) = (Addressing::Caller(tokens), config.parameters_for(peer));
-        let channel = Channel::new(
+        let mut channel = Channel::new(
             addressing,
             name,
             (None, peer),
@@ -72,6 +75,7 @@ impl Link {
             ours,
             session.theirs,
         );
+        session.findings.apply(&mut channel);
         let (response_time, is_doubted, stays, next, open, unacknowledged) = Default::default();
         Some(Self {
             channel,
@@ -82,6 +86,9 @@ impl Link {
             stated_wait: Duration::ZERO,
             is_doubted,
             stays,
+            checks: Checks::default(),
+            has_lost: false,
+            is_crowded: false,
             next,
             open,
             unacknowledged,

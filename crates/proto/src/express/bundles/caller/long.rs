@@ -33,6 +33,8 @@ use crate::wire::bundle::{Frame, Mask, Says};
 /// An unfinished request is withdrawn when one part in so many of its time is left. It can hardly succeed by then, and the
 /// server's verdict lets it end "not executed" rather than in doubt (rule D1).
 const LAST_CHANCE_PARTS: u32 = 128;
+/// The same at a crowded server. Threads that lack cores would miss so brief a chance.
+const CROWDED_LAST_CHANCE_PARTS: u32 = 16;
 
 const INTERRUPTED: Failure = Failure::Executed(Fault::Interrupted);
 
@@ -185,9 +187,10 @@ impl Bundle {
 
     /// When to withdraw its request, if that is still being sent.
     #[inline]
-    pub fn last_chance(&self) -> Time {
+    pub fn last_chance(&self, link: &Link) -> Time {
+        let parts = if link.is_crowded { CROWDED_LAST_CHANCE_PARTS } else { LAST_CHANCE_PARTS };
         match &self.long {
-            Some(long) if long.is_sending() => self.class.deadline - self.class.timeout / LAST_CHANCE_PARTS,
+            Some(long) if long.is_sending() => self.class.deadline - self.class.timeout / parts,
             _ => Time::NEVER,
         }
     }

@@ -21,10 +21,12 @@ mod inquiries;
 mod link;
 mod long;
 mod monitor;
+mod network;
 mod peers;
 mod pushes;
 mod server_clock;
 mod silence;
+mod terms;
 mod timeouts;
 
 use std::net::SocketAddr;
@@ -44,6 +46,7 @@ pub use self::inquiries::Recipient;
 use self::link::Link;
 pub use self::monitor::Monitor;
 use self::monitor::Patience;
+use self::network::Network;
 use self::peers::Peers;
 use self::pushes::Pushes;
 use super::outbox::Outbox;
@@ -101,6 +104,7 @@ pub struct Caller<T> {
     outbox: Outbox,
     orders: Orders,
     pushes: Pushes,
+    network: Network,
     pool: Pool,
     counters: Counters,
     /// What this endpoint allows, which stands in for a peer's until that has welcomed it.
@@ -117,6 +121,7 @@ impl<T> Caller<T> {
         let (ours, scratch) = (config.parameters_for(([0; 4], 0).into()), vec![0; config.max_mtu()].into());
         let (calls, ready, welcomed, timers, budget, hello_budget, outbox, pool, counters) =
             Default::default();
+        let network = Network::new(&config);
         let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
         Self {
             calls,
@@ -135,6 +140,7 @@ impl<T> Caller<T> {
             outbox,
             orders: Orders::default(),
             pushes: Pushes::default(),
+            network,
             pool,
             counters,
             ours,
@@ -241,8 +247,8 @@ impl<T> Caller<T> {
         Some(&self.calls.open.get(call)?.token)
     }
 
-    /// Takes a UDP payload that reached the host at `arrived_at`, for its address `_to`.
-    pub fn handle_packet(&mut self, (now, arrived_at): (Time, Time), _to: SocketAddr, packet: &[u8]) {
+    /// Takes a UDP payload that reached the host at `arrived_at`, for its address `to`.
+    pub fn handle_packet(&mut self, (now, arrived_at): (Time, Time), to: SocketAddr, packet: &[u8]) {
         self.counters.packets_received += 1;
         self.socket_wait = self.socket_wait.max(now - arrived_at);
         let handled = match packet.first().copied() {
@@ -252,7 +258,9 @@ impl<T> Caller<T> {
                 self.scratch = scratch;
                 handled
             }
-            Some(kind::WELCOME) => self.handle_welcome(now, packet),
+            Some(kind::WELCOME) => self.handle_welcome(now, to, packet),
+            Some(kind::CHALLENGE) => self.handle_challenge(now, to, packet),
+            Some(kind::TESTED) => self.handle_tested(now, packet),
             Some(kind::REJECT | kind::MISDIRECTED) => self.handle_reject(packet),
             Some(kind::RESET) => self.handle_reset(now, packet),
             _ => Err(Dropped::Malformed),
@@ -306,6 +314,7 @@ impl<T> Caller<T> {
     /// Adds up to a pass's worth of packets to `sends`. Returns whether another pass may have more.
     pub fn seal(&mut self, sends: &mut Sends) -> bool {
         let (packets, has_more) = self.outbox.seal(&mut self.peers, sends);
+        self.counters.retransmits += std::mem::take(&mut self.outbox.copies);
         self.counters.packets_sent += packets as u64;
         has_more || !self.ready.is_empty() || self.pushes.has_room()
     }

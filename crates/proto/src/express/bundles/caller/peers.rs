@@ -26,9 +26,11 @@ use crate::express::bundles::channel_of;
 use crate::express::bundles::outbox::{Channels, Outbox};
 use crate::express::channel::Channel;
 use crate::failure::Refusal;
+use crate::path::{Path, Steering};
 use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::Dropped;
+use crate::wire::bundle::Welcome;
 use crate::wire::handshake::Preamble;
 
 pub struct Peer {
@@ -51,10 +53,11 @@ pub struct Peer {
     /// Since when it has waited for another shard's welcome, or [`Time::NEVER`].
     pub defers_since: Time,
     pub is_retired: bool,
+    pub steering: Steering,
 }
 
 impl Peer {
-    fn new(Callee { address, role }: Callee) -> Self {
+    fn new(Callee { address, role }: Callee, path: Path) -> Self {
         Self {
             address,
             role,
@@ -67,6 +70,7 @@ impl Peer {
             timed_out_at: Time(0),
             defers_since: Time::NEVER,
             is_retired: false,
+            steering: Steering::new(path),
             gate: Gate::default(),
             path: PathState::default(),
         }
@@ -136,7 +140,9 @@ impl Peers {
 
     #[inline]
     pub fn find_or_add(&mut self, callee: Callee) -> PeerKey {
-        *self.by_callee.entry(callee).or_insert_with(|| self.all.insert(Peer::new(callee)))
+        *self.by_callee.entry(callee).or_insert_with(|| {
+            self.all.insert(Peer::new(callee, self.config.tuning.fixed_path.unwrap_or_default()))
+        })
     }
 
     pub fn find(&self, callee: Callee) -> Option<PeerKey> {
@@ -205,30 +211,48 @@ impl Peers {
     }
 
     /// Sends a hello. It begins a handshake for it, unless there is one under the key that the peer is now to be called with.
-    pub fn send_hello(&mut self, now: Time, key: PeerKey, outbox: &mut Outbox) -> &Handshake {
+    pub fn send_hello(&mut self, now: Time, key: PeerKey, marks: &[bool], outbox: &mut Outbox) -> &Handshake {
         let credential = self.keys.to_call(self.all[key].role, self.all[key].address);
         if self.all[key].handshake.as_ref().is_some_and(|it| it.credential.id != credential.id) {
             self.end_handshake(key);
         }
-        let Peer { address, link, handshake, .. } = &mut self.all[key];
+        let Peer { address, link, handshake, steering, .. } = &mut self.all[key];
         let handshake = handshake.get_or_insert_with(|| {
             let nonce = Route::new(self.config.partition, 0).nonce(self.nonces.nonce());
             self.by_nonce.insert(nonce, key);
             Box::new(Handshake::new(now, nonce, credential, link.as_ref().map(|link| link.session.clone())))
         });
-        handshake.send_hello(now, *address, (&self.config, &self.directory), outbox);
+        handshake.send_hello(
+            now,
+            *address,
+            (&self.config, &self.directory),
+            (steering.current(), marks),
+            outbox,
+        );
         handshake
     }
 
-    pub fn on_welcome(&mut self, now: Time, packet: &[u8], outbox: &mut Outbox) -> Result<Welcomed, Dropped> {
+    /// The peer whose hello an authentic welcome answers.
+    pub fn of_welcome(&self, packet: &[u8]) -> Result<PeerKey, Dropped> {
         let key = self.of_handshake(packet)?;
+        let handshake = self.all[key].handshake.as_ref().ok_or(Dropped::Stray)?;
+        handshake.credential.verify(packet).then_some(key).ok_or(Dropped::Unauthentic)
+    }
+
+    /// Takes an authentic welcome for that peer.
+    pub fn on_welcome(
+        &mut self,
+        now: Time,
+        (key, welcome): (PeerKey, &Welcome),
+        outbox: &mut Outbox,
+    ) -> Result<Welcomed, Dropped> {
         let peer = &mut self.all[key];
         let (callee, has_flights) = (peer.callee(), peer.has_flights());
         let handshake =
             peer.handshake.as_ref().filter(|it| self.keys.is_held(&it.credential)).ok_or(Dropped::Stray)?;
         let heard_at = peer.link.as_ref().map_or(now, |link| link.heard_at);
         let ((session, sent_at), began) =
-            (handshake.on_welcome(now, (callee.address, heard_at), packet)?, handshake.began);
+            (handshake.on_welcome(now, (callee.address, heard_at), welcome)?, handshake.began);
         let is_beside =
             |it: &Session| it.incarnation == session.incarnation && it.credential.id != session.credential.id;
         let named = match &mut peer.link {
@@ -285,8 +309,9 @@ impl Peers {
         if self.by_channel.contains_key(&name) {
             return Err(Dropped::Malformed);
         }
-        let link = Link::open(now, self.all[key].address, session, (&self.config, &self.directory))
+        let mut link = Link::open(now, self.all[key].address, session, (&self.config, &self.directory))
             .ok_or(Dropped::Stray)?;
+        link.channel.path = self.all[key].steering.current();
         let replaced = self.take_link(key, outbox);
         self.by_channel.insert(name, key);
         self.all[key].link = Some(Box::new(link));

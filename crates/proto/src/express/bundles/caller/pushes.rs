@@ -16,9 +16,12 @@ use crate::express::SHED;
 use crate::express::bundles::{FIRST_PUSH_WINDOW, LEAST_PUSH_WINDOW};
 use crate::units::Time;
 
-/// A push that has waited for so much of its time is shed. A load that fits is done by then, and a later start would most
-/// likely only waste the server's time.
-const SHED_AFTER: f32 = 0.6;
+/// A waiting push is shed unless it would have this part of its time left, if it took as long as the latest. A load that fits leaves
+/// more, and with less any delay at the server would waste all the pushes that are out.
+const SPARE: f32 = 0.3;
+
+/// Each kind may have one part in so many of the window, whatever the others have.
+const OWN_PARTS: usize = 16;
 
 /// Of the peers that have pushes out or waiting.
 #[derive(Default)]
@@ -51,6 +54,13 @@ struct Queue {
 /// A push's place in a window.
 pub struct Slot(PeerKey, Kind);
 
+impl Queue {
+    /// Whether another may leave, while so many of all kinds are `out`.
+    fn has_room(&self, out: usize, limit: usize) -> bool {
+        out < limit || self.out < LEAST_PUSH_WINDOW.max(limit / OWN_PARTS)
+    }
+}
+
 impl Kind {
     fn of(bytes: usize, timeout: Duration) -> Self {
         Self(bytes.ilog2() as u8, timeout.as_millis().max(1).ilog2() as u8)
@@ -63,7 +73,7 @@ impl Pushes {
         let new = || Window { limit: FIRST_PUSH_WINDOW, out: 0, queues: BTreeMap::new() };
         let window = self.windows.entry(peer).or_insert_with(new);
         let queue = window.queues.entry(kind).or_default();
-        if !queue.waiting.is_empty() || window.out >= window.limit && queue.out >= LEAST_PUSH_WINDOW {
+        if !queue.waiting.is_empty() || !queue.has_room(window.out, window.limit) {
             queue.waiting.push_back(bundle);
             return None;
         }
@@ -87,11 +97,6 @@ impl Pushes {
         if self.windows.get_mut(&peer).is_some_and(|it| std::mem::replace(&mut it.limit, limit) < limit) {
             self.open(peer);
         }
-    }
-
-    /// Whether the peer has asked for fewer pushes than a server with time and room takes.
-    pub fn is_crowded(&self, peer: PeerKey) -> bool {
-        self.windows.get(&peer).is_some_and(|window| window.limit < FIRST_PUSH_WINDOW)
     }
 
     /// Whether the next pass may have pushes to release.
@@ -125,21 +130,18 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Lets waiting pushes go on where there is room, shortest kind first, and sheds those that have waited too long, or have
-    /// less time left than the latest took.
+    /// Lets waiting pushes go on where there is room, shortest kind first, and sheds those that have waited too long.
     pub(super) fn release_pushes(&mut self, now: Time) {
         while let Some(peer) = self.pushes.opened.pop() {
             let Some(Window { limit, out, queues }) = self.pushes.windows.get_mut(&peer) else { continue };
             let mut late = Vec::new();
             for (&kind, queue) in &mut *queues {
-                let needed = queue.left_at.take().map_or(Duration::ZERO, |at| (now - at) * 5 / 4);
-                while (out < limit || queue.out < LEAST_PUSH_WINDOW)
+                let needed = queue.left_at.take().map_or(Duration::ZERO, |at| now - at);
+                while queue.has_room(*out, *limit)
                     && let Some(key) = queue.waiting.pop_front()
                 {
                     let Some(bundle) = self.bundles.get_mut(key) else { continue };
-                    if bundle.class.deadline - now
-                        < needed.max(bundle.class.timeout.mul_f32(1.0 - SHED_AFTER))
-                    {
+                    if bundle.class.deadline - now < needed + bundle.class.timeout.mul_f32(SPARE) {
                         late.push(key);
                         continue;
                     }

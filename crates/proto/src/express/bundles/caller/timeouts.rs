@@ -38,10 +38,12 @@ impl<T> Caller<T> {
                 return self.fail(key, open, &Failure::NotExecuted(refusal));
             }
             (Stage::Sent(_), _) if now >= bundle.last_deadline => {
+                self.on_expiry(now, key);
                 self.explain_deadline(now, key);
                 return self.fail(key, open, &Failure::Unknown(Doubt::TimedOut));
             }
-            (Stage::Sent(_), _) if now >= bundle.last_chance() => {
+            (Stage::Sent(_), Some(link)) if now >= bundle.last_chance(link) => {
+                self.on_expiry(now, key);
                 return self.withdraw(now, key, Refusal::Expired);
             }
             (Stage::Lost { .. }, _) if now >= bundle.last_deadline => return self.fail(key, open, &LOST),
@@ -56,10 +58,15 @@ impl<T> Caller<T> {
                 if now >= flight.probe_at(&self.rto, link, bundle.class.timeout) =>
             {
                 if !flight.polls() {
-                    let ready_at = self.budget.ready_at(flight.is_silent());
+                    let (peer, is_silent, tried_at, age) =
+                        (bundle.peer, flight.is_silent(), flight.active_at, now - flight.left_at);
+                    if is_silent {
+                        self.knock(now, peer, age);
+                    }
+                    let (bundle, ready_at) = (&mut self.bundles[key], self.budget.ready_at(is_silent));
                     if now < ready_at {
                         // Every overdue bundle would otherwise wake for each token.
-                        let at = ready_at.max(now + (now - flight.left_at).min(MAX_BACKOFF));
+                        let at = ready_at.max(now + age.min(MAX_BACKOFF));
                         return self.timers.set(
                             Timer::Bundle(key),
                             &mut bundle.due,
@@ -68,6 +75,7 @@ impl<T> Caller<T> {
                     }
                     self.budget.spend(now);
                     self.counters.retries_sent += 1;
+                    self.steer(now, peer, tried_at);
                 }
                 self.counters.probes_sent += 1;
                 self.with_flight(now, key, |flight, sender| flight.probe(sender));
@@ -84,7 +92,7 @@ impl<T> Caller<T> {
         let at = match (&bundle.stage, &self.peers.all[bundle.peer].link) {
             (Stage::Forming(..) | Stage::Returned(_), _) => bundle.leave_by(),
             (Stage::Sent(flight), Some(link)) => {
-                flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance())
+                flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance(link))
             }
             _ => now + self.rto.timeout().max(MAX_BACKOFF),
         };

@@ -126,7 +126,7 @@ impl<T> Lane<T> {
     }
 
     pub fn other_paths_seem_closed(&self) -> bool {
-        false
+        self.caller.other_paths_seem_closed()
     }
 
     pub fn suspects(&self) -> Vec<SocketAddr> {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
+use super::crowd::Member;
 use super::room::{SMALL_ANSWER_BYTES, Tally};
 use super::served::{Asked, Served, Way};
 use super::sessions::Session;
@@ -45,6 +46,7 @@ pub struct Inbound {
     stored: Seq,
     /// Where a successor will find the watermark.
     slot: Option<Slot>,
+    member: Member,
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ impl Inbound {
             watermark,
             stored,
             slot,
+            member: Member::default(),
         }
     }
 
@@ -136,7 +139,7 @@ impl Inbound {
         if fresh.is_empty() || cx.now >= start_by.min(deadline) {
             if piece.offset == 0 {
                 cx.counters.requests_repeated += u64::from(is_copy) * (mask - fresh).len() as u64;
-                self.restate(first, this_try);
+                self.restate(first, (this_try, asked), cx);
                 self.tell(first, mask, asked, cx);
             }
             return Ok(());
@@ -247,6 +250,7 @@ impl Inbound {
 
     fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
         let unrecorded = self.unrecorded(first, mask);
+        self.channel.has_chunks = self.channel.gets_chunks(cx.now);
         let served = match self.bundles.get_mut(first) {
             Some(served) => served,
             None => &mut Served::new(first, cx.now, asked),

@@ -2,6 +2,7 @@
 //!
 //! What must stay true: whatever the bulk lane has been asked to do is finished or called off when the bundle is freed.
 
+use super::crowd::Ticket;
 use crate::express::bundles::outbox::orders::Orders;
 use crate::express::channel::Channel;
 use crate::handoff::{Leg, Order};
@@ -18,6 +19,7 @@ pub struct Push {
     pub is_idempotent: bool,
     /// The latest that its caller has stated (rule D2).
     pub start_by: Time,
+    pub _ticket: Ticket,
 }
 
 #[derive(Default)]

@@ -4,12 +4,14 @@
 
 mod acceptor;
 mod admission;
+mod crowd;
 mod goodbyes;
 mod inbound;
 mod long;
 mod room;
 mod served;
 mod sessions;
+mod terms;
 mod unpacking;
 mod work;
 
@@ -23,6 +25,7 @@ use zerocopy::IntoBytes;
 pub use self::acceptor::Acceptor;
 use self::acceptor::Opening;
 use self::admission::Admission;
+use self::crowd::Crowd;
 use self::goodbyes::{ASK_FOR_ACKS_EVERY, Goodbyes};
 use self::inbound::Inbound;
 use self::room::{Account, Room, Tally};
@@ -81,6 +84,7 @@ pub struct Server {
     outbox: Outbox,
     pool: Pool,
     work: Work,
+    crowd: Crowd,
     counters: Counters,
     /// Where a packet's frames are decrypted.
     scratch: Box<[u8]>,
@@ -97,6 +101,7 @@ pub(super) struct Context<'a> {
     outbox: &'a mut Outbox,
     pool: &'a mut Pool,
     work: &'a mut Work,
+    crowd: &'a mut Crowd,
     counters: &'a mut Counters,
 }
 
@@ -121,6 +126,7 @@ impl Server {
             outbox,
             pool,
             work,
+            crowd: Crowd::default(),
             counters,
             scratch: vec![0; acceptor.config().max_mtu()].into(),
             acceptor,
@@ -164,6 +170,7 @@ impl Server {
                 self.scratch = scratch;
                 handled
             }
+            Some(kind::TEST) => self.handle_test(waited, addresses, packet),
             Some(kind::HELLO) => self
                 .acceptor
                 .welcome(now, addresses, packet, (&mut self.outbox, &mut self.counters))
@@ -311,8 +318,19 @@ impl Server {
         let inbound = channels.get_mut(&name)?;
         let (old, config, latest_queued) = (inbound.tally(), acceptor.config(), self.latest_queued);
         let room = account.room_for(old);
-        let mut cx =
-            Context { now, config, admission, room, latest_queued, timers, outbox, pool, work, counters };
+        let mut cx = Context {
+            now,
+            config,
+            admission,
+            room,
+            latest_queued,
+            timers,
+            outbox,
+            pool,
+            work,
+            crowd: &mut self.crowd,
+            counters,
+        };
         let result = act(inbound, &mut cx);
         account.recount(old, inbound.tally());
         Some(result)

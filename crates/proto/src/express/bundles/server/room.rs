@@ -8,12 +8,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use derive_more::{AddAssign, SubAssign};
 
+use super::long::IN_BULK_BYTES;
+use crate::express::bundles::MAX_BUNDLES;
+
 /// A channel may hold up to one part in so many of what is free.
 const PARTS_OF_FREE: usize = 3;
 /// Its new calls are refused sooner, which leaves room for urgent calls, for verdicts and for the answers of those that run.
 const PARTS_OF_FREE_FOR_CALLS: usize = 4;
 /// Long requests are refused sooner still, so that a burst of them leaves room for short ones.
 const PARTS_OF_FREE_FOR_LONG_CALLS: usize = 5;
+/// Long requests leave a quarter of the bundles that a caller opens to short ones.
+const MAX_PUSH_WINDOW: usize = MAX_BUNDLES / 2 * 3 / 4;
 /// Room for an answer of this length is set aside for each call that is accepted. Room for the longest would let in only a few
 /// thousand slow calls.
 pub const SMALL_ANSWER_BYTES: usize = 256;
@@ -107,6 +112,11 @@ impl Room {
     #[inline]
     pub fn may_accept(self, tally: Tally) -> bool {
         tally.committed() * (PARTS_OF_FREE_FOR_CALLS + 1) < self.0
+    }
+
+    /// How many long requests it has room for, with some to spare for their entries and answers.
+    pub fn push_window(self) -> usize {
+        (self.0 / (PARTS_OF_FREE_FOR_LONG_CALLS + 1) / (IN_BULK_BYTES * 3 / 2)).min(MAX_PUSH_WINDOW)
     }
 
     /// Whether it may take a further long request.

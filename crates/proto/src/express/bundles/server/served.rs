@@ -13,7 +13,7 @@ use super::room::{SMALL_ANSWER_BYTES, Tally};
 use crate::MAX_MESSAGE_BYTES;
 use crate::express::bundles::block::{Answer, Assembly, FULL_BYTES, long_response};
 use crate::express::channel::Channel;
-use crate::express::head::CHEAP_BYTES;
+use crate::express::head::{CHEAP_BYTES, STARVED_AFTER};
 use crate::express::server::entries::{Entries, Entry};
 use crate::failure::Verdict;
 use crate::handoff::Leg;
@@ -51,6 +51,8 @@ pub struct Served {
 struct Block {
     calls: Mask,
     priority: Priority,
+    /// From then on its copies have the top priority (rule M3).
+    starved_at: Time,
     /// How long its requests waited for their handlers.
     queued: Duration,
     /// Empty if there was no room to keep it. The outbox shares these while a copy waits there.
@@ -192,7 +194,8 @@ impl Served {
             way.channel,
             &mut way.cx.work.orders,
         );
-        let mut block = Block { calls, priority, queued, bytes };
+        let starved_at = way.cx.now + STARVED_AFTER.min((self.deadline - way.cx.now) / 4);
+        let mut block = Block { calls, priority, starved_at, queued, bytes };
         block.send((self.first, self.asked), Gap::ALL, way);
         if !is_kept {
             block.bytes = Bytes::new();
@@ -221,7 +224,8 @@ impl Served {
                 untold -= block.calls;
             } else {
                 // The status must not overtake the block, or the caller would take that for lost.
-                (answered, priority) = (answered | block.calls & mask, priority.min(block.priority));
+                (answered, priority) =
+                    (answered | block.calls & mask, priority.min(block.priority(way.cx.now)));
                 if block.bytes.is_empty() {
                     working |= block.calls & mask;
                 }
@@ -258,6 +262,11 @@ impl Block {
         !(self.calls & calls).is_empty()
     }
 
+    #[inline]
+    fn priority(&self, now: Time) -> Priority {
+        if now > self.starved_at { Priority::TOP } else { self.priority }
+    }
+
     /// However often a block is asked for, one copy of it waits (rule W7).
     fn send_again(&self, about: (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
         if self.bytes.is_unique() {
@@ -268,10 +277,10 @@ impl Block {
 
     #[inline]
     fn send(&self, (first, asked): (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
-        let echo = asked.echo(way.cx.now, self.queued);
+        let (echo, priority) = (asked.echo(way.cx.now, self.queued), self.priority(way.cx.now));
         let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
         way.cx
             .outbox
-            .reply(way.channel, |it| it.send_block(way.channel.id, self.priority, (&self.bytes, gap), frame));
+            .reply(way.channel, |it| it.send_block(way.channel.id, priority, (&self.bytes, gap), frame));
     }
 }

@@ -9,13 +9,13 @@ use super::{Context, Inbound};
 use crate::express::bundles::block::parse_long_request;
 use crate::express::bundles::outbox::orders::layout;
 use crate::express::bundles::server::long::Push;
-use crate::express::bundles::server::served::Served;
+use crate::express::bundles::server::served::{Asked, Served};
 use crate::express::bundles::server::work::{Announced, BundleId, Requests};
 use crate::failure::Verdict;
 use crate::handoff::{Leg, Report};
-use crate::units::Seq;
+use crate::units::{Priority, Seq};
 use crate::wire::Dropped;
-use crate::wire::bundle::{Mask, Try};
+use crate::wire::bundle::{Frame, Mask, Says, Try};
 
 impl Inbound {
     /// Takes the whole `block` of a bundle that it keeps, if that is the head of a long request that is not recorded.
@@ -40,11 +40,14 @@ impl Inbound {
         // It could be whole just after so early a `start_by`, and before its caller had stated a better one (rule D4).
         if start_by - cx.now >= (deadline - cx.now) / 2 {
             self.record(first, mask)?;
+            let message = self.channel.describe(first, Leg::Request, layout, deadline);
+            let _ticket = cx.crowd.enter(&mut self.member);
+            self.state_window(asked, cx);
             self.change(first, cx, |served, way| {
                 (served.running, served.accepted_at) = (served.running | mask, way.cx.now);
-                served.in_bulk.push = Some(Push { method, one_way, is_idempotent, start_by }.into());
+                served.in_bulk.push = Some(Push { method, one_way, is_idempotent, start_by, _ticket }.into());
             });
-            cx.work.orders.receive(self.channel.describe(first, Leg::Request, layout, deadline), head, None);
+            cx.work.orders.receive(message, head, None);
             cx.work.announced.push(Announced {
                 id: BundleId { channel: self.channel.id, first },
                 peer: self.channel.callers_address(),
@@ -59,10 +62,18 @@ impl Inbound {
     }
 
     /// Takes the deadline that a copy of a bundle's requests states, which may come from a better reading of our clock (rule D4).
-    pub(super) fn restate(&mut self, first: Seq, this_try: Try) {
+    pub(super) fn restate(&mut self, first: Seq, (this_try, asked): (Try, Asked), cx: &mut Context<'_>) {
         if let Some(push) = self.bundles.get_mut(first).and_then(|served| served.in_bulk.push.as_mut()) {
             push.start_by = push.start_by.max(this_try.start_by);
+            self.state_window(asked, cx);
         }
+    }
+
+    /// Answers the head of a long request by how many the channel may have announced (rule R8).
+    fn state_window(&self, asked: Asked, cx: &mut Context<'_>) {
+        let share = self.channel.flows.get().and_then(|flows| cx.crowd.on_head(cx.now, asked.waited, flows));
+        let window = Frame::apart(Says::PushWindow(cx.room.push_window().min(share.unwrap_or(usize::MAX))));
+        cx.outbox.reply(&self.channel, |outbox| outbox.say(self.channel.id, Priority::TOP, window));
     }
 
     /// Takes the bulk lane's report on the request or the response of the call with this number. Gives it back if it no longer matters.
@@ -80,8 +91,9 @@ impl Inbound {
         let is_arriving = self.bundles[first].in_bulk.arriving() == call;
         let verdict = match report {
             Report::Received(body) if is_arriving => {
-                let Push { method, one_way, is_idempotent, start_by } =
+                let Push { method, one_way, is_idempotent, start_by, .. } =
                     *self.change(first, cx, |served, _| served.in_bulk.push.take())??;
+                cx.crowd.on_received(cx.now);
                 // The goodbye has said that it would never run.
                 let refusal = cx.admission.has_closed().then_some(Verdict::Draining);
                 let is_late = cx.now >= start_by.min(self.bundles[first].deadline);
