@@ -37,7 +37,7 @@ const CHANNELS: u8 = 1 << Route::BITS;
 const MAX_BUNDLES: usize = 16_384;
 
 /// A channel may have so many long requests announced until its server has stated a window. The least memory has room for them.
-const FIRST_PUSH_WINDOW: usize = 1_024;
+const FIRST_PUSH_WINDOW: usize = 2_048;
 /// It may always have so many of each kind. The least windows of all its callers add up at a server.
 const LEAST_PUSH_WINDOW: usize = 8;
 
