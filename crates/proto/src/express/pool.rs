@@ -28,6 +28,11 @@ pub struct Pool {
 impl Pool {
     /// An empty buffer with room for `bytes`, which is not zero. Fill it, and freeze it.
     pub fn take(&mut self, bytes: usize) -> BytesMut {
+        if bytes > MAX_CUT_BYTES { BytesMut::with_capacity(bytes) } else { self.take_block(bytes) }
+    }
+
+    /// The same for several messages together. These get a slab even if they leave much of it unused.
+    pub(crate) fn take_block(&mut self, bytes: usize) -> BytesMut {
         let Some(slab) = self.slab_for(bytes) else { return BytesMut::with_capacity(bytes) };
         // Splitting counts a reference with an atomic instruction. Done after the buffer is filled, that
         // would have to wait until every byte had been stored.
@@ -46,7 +51,7 @@ impl Pool {
     }
 
     fn slab_for(&mut self, bytes: usize) -> Option<&mut BytesMut> {
-        if bytes > MAX_CUT_BYTES {
+        if bytes > SLAB_BYTES {
             return None;
         }
         if !self.slabs.back_mut().is_some_and(|slab| reclaim(slab) || slab.capacity() >= bytes) {

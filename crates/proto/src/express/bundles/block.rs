@@ -25,6 +25,7 @@ const MAX_HOLES: usize = 128;
 const HAS_METHOD: u8 = 1;
 const ONE_WAY: u8 = 2;
 const IS_LONG: u8 = 4;
+const IS_URGENT: u8 = 32;
 
 const RESPONSE: u8 = 0;
 const ERROR: u8 = 1;
@@ -63,8 +64,9 @@ pub struct Request {
 }
 
 /// Appends a request. `method` is `None` if the request before it has the same.
-pub fn put_request(block: &mut BytesMut, method: Option<Method>, one_way: bool, body: &Payload) {
-    block.put_u8(if method.is_some() { HAS_METHOD } else { 0 } | if one_way { ONE_WAY } else { 0 });
+pub fn put_request(block: &mut BytesMut, method: Option<Method>, (one_way, is_urgent): (bool, bool), body: &Payload) {
+    let flag = |is_set: bool, flag| u8::from(is_set) * flag;
+    block.put_u8(flag(method.is_some(), HAS_METHOD) | flag(one_way, ONE_WAY) | flag(is_urgent, IS_URGENT));
     block.put_u16(body.len() as u16);
     if let Some(Method(method)) = method {
         block.put_u64(method);
@@ -130,9 +132,16 @@ pub fn take_request<'a>(
         *method = Some(Method(take::<U64>(block)?.get()));
     }
     let body = block.split_off(..length.get().into());
-    let is_known = flags & !(HAS_METHOD | ONE_WAY) == 0;
+    let is_known = flags & !(HAS_METHOD | ONE_WAY | IS_URGENT) == 0;
     let (method, body) = method.zip(body).filter(|_| is_known).ok_or(Dropped::Malformed)?;
     Ok((method, flags & ONE_WAY != 0, body))
+}
+
+/// The requests of a block that their caller has marked as urgent.
+pub fn urgent_requests(mut block: &[u8]) -> Mask {
+    let mut method = None;
+    let flags = std::iter::from_fn(|| block.first().copied().filter(|_| take_request(&mut block, &mut method).is_ok()));
+    (0..Mask::CALLS).zip(flags).filter(|&(_, flags)| flags & IS_URGENT != 0).map(|(index, _)| index).collect()
 }
 
 /// What became of a request. `B` is how it holds its bytes.
@@ -159,7 +168,7 @@ impl Answer {
         size_of::<u8>() + size_of::<U16>() + self.body_bytes()
     }
 
-    pub(super) fn put(&self, block: &mut Vec<u8>) {
+    pub(super) fn put(&self, block: &mut impl BufMut) {
         block.put_u8(match self {
             Self::Response(_) => RESPONSE,
             Self::Error(_) => ERROR,
@@ -193,6 +202,13 @@ pub fn has_requests(block: &[u8], mask: Mask) -> bool {
     count.is_ok_and(|count| (mask.end()..=Mask::CALLS).contains(&count))
 }
 
+/// Whether a message of so many bytes is to be copied out of its block, since whoever keeps a slice keeps the whole block alive. A
+/// [`Pool`] bounds that for the blocks in its slabs. Any other block `is_own`, as [`Bytes::is_unique`] shows while it is whole.
+#[inline]
+pub fn must_copy(message_bytes: usize, (block_bytes, is_own): (usize, bool)) -> bool {
+    is_own && 2 * (MAX_PREFIX_BYTES + message_bytes) < block_bytes
+}
+
 /// A block that is arriving.
 #[derive(Debug, Default)]
 pub struct Assembly {
@@ -206,7 +222,7 @@ impl Assembly {
     #[inline]
     pub fn add(&mut self, piece: Piece, data: &[u8], pool: &mut Pool) -> Result<Option<Bytes>, Dropped> {
         if self.block_bytes == 0 && piece.block_bytes <= MAX_HEAD_BYTES + MAX_PREFIX_BYTES {
-            (self.bytes, self.block_bytes) = (pool.take(piece.block_bytes), piece.block_bytes);
+            (self.bytes, self.block_bytes) = (pool.take_block(piece.block_bytes), piece.block_bytes);
         }
         if piece.block_bytes != self.block_bytes || self.arrived.pieces() > MAX_HOLES {
             return Err(Dropped::Malformed);

@@ -47,6 +47,8 @@ pub struct Outbox {
     /// At a server, the time of the next seal. An echo that has waited here says so.
     pub now: Time,
     seals: u64,
+    /// No frame that waits has fewer.
+    least_seals: u64,
     /// How many blocks have been sent again, in whole or in part, since this was last taken.
     pub copies: u64,
     frames: Vec<Waiting>,
@@ -82,6 +84,24 @@ impl Outbox {
             channel.queued_bytes.set(queued_bytes + waiting.cost);
             self.reply_bytes += waiting.cost;
         }
+    }
+
+    /// Marks the frames that are queued before the next seal.
+    #[inline]
+    pub fn mark(&self) -> u64 {
+        self.seals
+    }
+
+    /// Whether a server's frame for this `channel` may still be waiting, which was queued at this [`mark`](Self::mark).
+    pub fn may_have(&self, channel: &Channel, mark: u64) -> bool {
+        channel.queued_bytes.get() > 0 && mark >= self.least_seals
+    }
+
+    /// Queues a frame that has no data, behind all others of this pass and in another packet than theirs.
+    pub fn say_apart(&mut self, channel: SessionId, priority: Priority, frame: Frame) {
+        self.seals += 1;
+        self.say(channel, priority, frame);
+        self.seals -= 1;
     }
 
     /// Queues a frame that has no data.
@@ -164,6 +184,7 @@ impl Outbox {
         let (frames_left, handshakes_left) = (frames.len(), handshakes.len());
         self.reply_bytes -=
             self.frames.drain(..self.frames.len() - frames_left).map(|it| it.cost).sum::<usize>();
+        self.least_seals = self.frames.iter().map(|it| it.seals).min().unwrap_or(self.seals);
         self.handshakes.drain(..self.handshakes.len() - handshakes_left);
         (packets, has_more)
     }
@@ -171,10 +192,10 @@ impl Outbox {
 
 /// Takes frames of one channel and priority off the front of `frames`, and seals them into packets that lie back to back.
 fn write_send(now: Time, channel: &mut Channel, frames: &mut &mut [Waiting], buffer: &mut [u8]) -> Transmit {
-    let (priority, packet_bytes) = (frames[0].priority, channel.packet_bytes());
+    let (priority, seals, packet_bytes) = (frames[0].priority, frames[0].seals, channel.packet_bytes());
     let (mut start, mut end, mut has_head) = (0, size_of::<SessionHeader>(), false);
     while end <= FULL_BYTES
-        && frames.first().is_some_and(|next| (next.priority, next.channel) == (priority, channel.id))
+        && frames.first().is_some_and(|next| (next.priority, next.seals, next.channel) == (priority, seals, channel.id))
         && let Some(Waiting { frame, block, end: piece_end, cost, .. }) = frames.split_off_first_mut()
     {
         *channel.queued_bytes.get_mut() -= *cost;

@@ -9,7 +9,7 @@ use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
 use super::terms::Awaited;
 use crate::express::bundles::FIRST_PUSH_WINDOW;
-use crate::express::bundles::block::{Answer, parse_long_response, take_answer};
+use crate::express::bundles::block::{Answer, must_copy, parse_long_response, take_answer};
 use crate::express::caller::budget::Earning;
 use crate::failure::{Failure, Fault, Status, Verdict};
 use crate::handoff::Order;
@@ -184,8 +184,10 @@ impl<T> Caller<T> {
         peer: std::net::SocketAddr,
     ) -> Result<(), Dropped> {
         let (bundle, mut rest) = (&mut self.bundles[key], &block[..]);
+        let whole = (block.len(), block.is_unique());
         let taken = calls.indexes().try_for_each(|index| {
             let result = match take_answer(&mut rest)? {
+                Answer::Response(body) if must_copy(body.len(), whole) => Ok(Bytes::copy_from_slice(body)),
                 Answer::Response(body) => Ok(block.slice_ref(body)),
                 Answer::Error(status) => Err(Failure::Executed(Fault::Handler(Status::from_bytes(status)))),
                 Answer::Verdict(verdict) => Err(Failure::of_verdict(verdict, peer)),

@@ -123,7 +123,7 @@ impl Bundle {
             self.hold_long_request(call);
         } else {
             let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
-            put_request(block, method, call.one_way, &call.body);
+            put_request(block, method, (call.one_way, call.is_urgent()), &call.body);
         }
         self.class.deadline = self.class.deadline.min(class.deadline);
         self.class.timeout = self.class.timeout.min(class.timeout);

@@ -144,7 +144,7 @@ impl Long {
         if channel.theirs.head_bytes(message.len()) == message.len() {
             *is_whole = true;
             let mut block = Default::default();
-            put_request(&mut block, Some(*method), *one_way, &message);
+            put_request(&mut block, Some(*method), (*one_way, false), &message);
             return Some(block.freeze());
         }
         *request = Request::Sending(message.downgrade(), channel.message(seq, Leg::Request));

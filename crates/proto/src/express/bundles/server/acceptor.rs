@@ -249,7 +249,7 @@ impl Acceptor {
     pub(super) fn lingers_until(&self) -> Option<Time> {
         let state = self.state();
         let closed_at = state.closed_at?;
-        state.sessions.has_unconfirmed_since(closed_at - CALL_LIFETIME).then_some(closed_at + LINGER)
+        state.sessions.has_unconfirmed(CALL_LIFETIME, closed_at).then_some(closed_at + LINGER)
     }
 
     /// How many sessions it has.

@@ -17,7 +17,7 @@ use super::served::{Asked, Served, Way};
 use super::sessions::Session;
 use super::work::{Accepted, BundleId, Requests, Work};
 use crate::MAX_TIMEOUT;
-use crate::express::bundles::block::{Answer, has_requests, requests};
+use crate::express::bundles::block::{Answer, has_requests, requests, urgent_requests};
 use crate::express::channel::Channel;
 use crate::express::server::duplicates::DuplicateTable;
 use crate::express::server::entries::Entries;
@@ -97,7 +97,7 @@ impl Inbound {
             Says::Requests(this_try, piece) => {
                 return self.add_piece((first, mask), asked(this_try.stamp), this_try, (piece, data), cx);
             }
-            Says::Probe(stamp) => self.tell(first, mask, asked(stamp), cx),
+            Says::Probe(stamp) => self.answer_retry(first, mask, asked(stamp), cx),
             Says::Cancel(stamp) => return self.cancel(first, mask, asked(stamp), cx),
             Says::Fetch(stamp, gap) => {
                 if let Some(served) = self.bundles.get_mut(first) {
@@ -140,7 +140,7 @@ impl Inbound {
             if piece.offset == 0 {
                 cx.counters.requests_repeated += u64::from(is_copy) * (mask - fresh).len() as u64;
                 self.restate(first, (this_try, asked), cx);
-                self.tell(first, mask, asked, cx);
+                self.answer_retry(first, mask, asked, cx);
             }
             return Ok(());
         }
@@ -160,8 +160,10 @@ impl Inbound {
         }
         let (has_room, mut taken) = (cx.room.may_accept(tally), fresh);
         if !cx.admission.takes_all(has_room) {
+            // A backlog must not make a live peer seem dead. So an urgent call may use the room that is kept for answers.
+            let roomy = if has_room { Mask::ALL } else { urgent_requests(&block) };
             let methods = requests(&block).flatten().map(|(method, ..)| method).enumerate();
-            taken = fresh & methods.filter(|it| cx.admission.passes(it.1, has_room)).map(|it| it.0).collect();
+            taken = fresh & methods.filter(|it| cx.admission.passes(it.1, roomy.has(it.0))).map(|it| it.0).collect();
             self.refuse((first, fresh - taken), (deadline, asked), cx.admission.refusal(), cx)?;
         }
         if !taken.is_empty() {
@@ -181,6 +183,7 @@ impl Inbound {
     ) {
         let Some(deadline) = self.change(first, cx, |served, way| {
             (served.running, served.accepted_at) = (served.running | calls, way.cx.now);
+            served.has_said_working = false;
             served.deadline
         }) else {
             return;
@@ -248,6 +251,13 @@ impl Inbound {
         Ok(())
     }
 
+    fn answer_retry(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
+        let is_crossed = self.bundles.get(first).is_some_and(|served| served.is_crossed_by(asked));
+        if !is_crossed || !self.unrecorded(first, mask).is_empty() {
+            self.tell(first, mask, asked, cx);
+        }
+    }
+
     fn tell(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
         let unrecorded = self.unrecorded(first, mask);
         self.channel.has_chunks = self.channel.gets_chunks(cx.now);
@@ -275,7 +285,7 @@ impl Inbound {
         }
         let (may_keep, is_alone) = (cx.room.may_keep(self.tally()), self.bundles.len() == 1);
         self.change(first, cx, |served, way| {
-            let mut bytes = 0;
+            let (running, mut bytes) = (served.running, 0);
             for (index, answer) in &mut *answers {
                 if let Answer::Response(body) = answer
                     && way.channel.theirs.head_bytes(body.len()) < body.len()
@@ -287,6 +297,7 @@ impl Inbound {
             }
             way.channel.prepare_for(bytes, way.cx.config);
             served.answer((answers, queued), may_keep, way);
+            served.notify(running - served.running, way);
         });
     }
 

@@ -44,7 +44,7 @@ use crate::express::{Pool, Read, Sends, Watermarks};
 use crate::handoff::{Report, ToBulk, ToExpress};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_PASS, Timers};
-use crate::units::{Method, Priority, SessionId, Time};
+use crate::units::{Priority, SessionId, Time};
 use crate::wire::bundle::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader, Transmit, kind};
@@ -83,6 +83,8 @@ pub struct Server {
     unconfirmed_due: Time,
     outbox: Outbox,
     pool: Pool,
+    /// Apart, since a quiet caller's answers are kept for seconds.
+    answers_pool: Pool,
     work: Work,
     crowd: Crowd,
     counters: Counters,
@@ -100,6 +102,7 @@ pub(super) struct Context<'a> {
     timers: &'a mut Timers<Timer>,
     outbox: &'a mut Outbox,
     pool: &'a mut Pool,
+    answers_pool: &'a mut Pool,
     work: &'a mut Work,
     crowd: &'a mut Crowd,
     counters: &'a mut Counters,
@@ -126,6 +129,7 @@ impl Server {
             outbox,
             pool,
             work,
+            answers_pool: Pool::default(),
             crowd: Crowd::default(),
             counters,
             scratch: vec![0; acceptor.config().max_mtu()].into(),
@@ -143,13 +147,6 @@ impl Server {
         self.acceptor.set_keys(keys, &mut self.counters);
         let expelled = self.channels.iter().filter(|(_, inbound)| inbound.session.is_forgotten());
         Vec::from_iter(expelled.map(|(&name, _)| name)).into_iter().for_each(|name| self.drop_channel(name));
-    }
-
-    /// Lets short requests for `method` in, as pings are, when a channel has no room for other calls (rule O7).
-    pub fn add_urgent_method(&mut self, method: Method) {
-        if !self.admission.urgent.contains(&method) {
-            self.admission.urgent.push(method);
-        }
     }
 
     /// Takes a UDP payload with these source and destination `addresses`, which has `waited` in the socket.
@@ -328,6 +325,7 @@ impl Server {
             outbox,
             pool,
             work,
+            answers_pool: &mut self.answers_pool,
             crowd: &mut self.crowd,
             counters,
         };

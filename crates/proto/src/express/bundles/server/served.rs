@@ -2,6 +2,7 @@
 //!
 //! What must stay true: a call is put in one block of answers at most, and that block is kept as it was first sent.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,11 @@ use crate::payload::Payload;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Echo, Frame, Mask, Says};
 use crate::wire::frame::{Gap, Stamp};
+
+/// A server is behind if a frame has lain in its socket for this long, which is more than a thread waits for a core.
+const BEHIND_AFTER: Duration = Duration::from_millis(10);
+/// A caller polls a bundle at least twice in this time, even if its server is behind.
+const TWO_POLLS: Duration = Duration::from_millis(640);
 
 /// The caller's latest frame about a bundle, which the server's frames echo.
 #[derive(Clone, Copy)]
@@ -43,6 +49,8 @@ pub struct Served {
     pub running: Mask,
     /// Those of them that it has been asked to stop.
     pub stopping: Mask,
+    /// The caller has been told so, and will not notice soon if an answer is lost.
+    pub has_said_working: bool,
     pub in_bulk: InBulk,
     blocks: SmallVec<[Block; 1]>,
     blocks_bytes: usize,
@@ -55,8 +63,10 @@ struct Block {
     starved_at: Time,
     /// How long its requests waited for their handlers.
     queued: Duration,
-    /// Empty if there was no room to keep it. The outbox shares these while a copy waits there.
+    /// Empty if there was no room to keep it.
     bytes: Bytes,
+    /// The outbox's mark when it was last put there.
+    mark: Cell<u64>,
 }
 
 /// Where a bundle's frames go.
@@ -92,6 +102,7 @@ impl Served {
             accepted_at,
             running,
             stopping,
+            has_said_working: false,
             in_bulk,
             blocks,
             blocks_bytes,
@@ -134,14 +145,14 @@ impl Served {
                     calls |= Mask::of(index);
                 }
             }
-            let (mut bytes, mut unwritten) = (Vec::with_capacity(length), calls);
+            let (mut bytes, mut unwritten) = (way.cx.answers_pool.take_block(length), calls);
             for &(index, ref answer) in answers {
                 if unwritten.indexes().next() == Some(index) {
                     answer.put(&mut bytes);
                     unwritten -= Mask::of(index);
                 }
             }
-            self.send_first((calls, priority, bytes.into()), (queued, is_kept), way);
+            self.send_first((calls, priority, bytes.freeze()), (queued, is_kept), way);
         }
     }
 
@@ -195,13 +206,35 @@ impl Served {
             &mut way.cx.work.orders,
         );
         let starved_at = way.cx.now + STARVED_AFTER.min((self.deadline - way.cx.now) / 4);
-        let mut block = Block { calls, priority, starved_at, queued, bytes };
+        let mut block = Block { calls, priority, starved_at, queued, bytes, mark: Cell::new(0) };
         block.send((self.first, self.asked), Gap::ALL, way);
         if !is_kept {
             block.bytes = Bytes::new();
         }
         self.blocks_bytes += size_of::<Block>() + block.bytes.len();
         self.blocks.push(block);
+    }
+
+    /// Follows the answers of these `calls` by a notice in another packet, if their caller seldom polls. One that gets only the notice
+    /// knows of a loss (rule R3). But a server that is behind has said that it is working on nearly every bundle, and a further packet
+    /// for each would keep it behind.
+    #[inline]
+    pub fn notify(&self, calls: Mask, way: &mut Way<'_, '_>) {
+        if !self.has_said_working || self.asked.waited >= BEHIND_AFTER && self.deadline - self.accepted_at >= TWO_POLLS {
+            return;
+        }
+        for block in self.blocks.iter().filter(|block| block.answers(calls) && !block.bytes.is_empty()) {
+            let echo = self.asked.echo(way.cx.now, block.queued);
+            let says = Says::Status { echo, lacks: Gap::NONE, working: Mask::NONE, answered: block.calls };
+            let frame = Frame { first: self.first, mask: block.calls, says };
+            way.cx.outbox.reply(way.channel, |outbox| outbox.say_apart(way.channel.id, block.priority, frame));
+        }
+    }
+
+    /// Whether a retry lay in the socket together with the last frame about this bundle. It then crossed whatever that frame brought
+    /// about, and to answer it would only put a server that is behind further behind (rule R3).
+    pub fn is_crossed_by(&self, asked: Asked) -> bool {
+        asked.waited >= BEHIND_AFTER && asked.read_at - asked.waited < self.asked.read_at
     }
 
     /// Says that the long response of this `call` is gone, since the bulk lane has given it up (rule A4).
@@ -215,9 +248,10 @@ impl Served {
 
     /// Tells how the calls in `mask` stand, of which the `unrecorded` have yet to arrive (rule R3). A probe may only have been
     /// early, so no more than a small block is sent again.
-    pub fn tell(&self, mask: Mask, unrecorded: Mask, way: &mut Way<'_, '_>) {
+    pub fn tell(&mut self, mask: Mask, unrecorded: Mask, way: &mut Way<'_, '_>) {
         let (mut working, mut answered, mut priority) = (self.running & mask, Mask::NONE, Priority::TOP);
         let mut untold = mask;
+        self.has_said_working |= !working.is_empty();
         for block in self.blocks.iter().filter(|block| block.answers(mask)) {
             if (1..=CHEAP_BYTES).contains(&block.bytes.len()) {
                 block.send_again((self.first, self.asked), Gap::ALL, way);
@@ -269,7 +303,7 @@ impl Block {
 
     /// However often a block is asked for, one copy of it waits (rule W7).
     fn send_again(&self, about: (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
-        if self.bytes.is_unique() {
+        if !self.bytes.is_empty() && !way.cx.outbox.may_have(way.channel, self.mark.get()) {
             way.cx.counters.retransmits += 1;
             self.send(about, gap, way);
         }
@@ -278,6 +312,7 @@ impl Block {
     #[inline]
     fn send(&self, (first, asked): (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
         let (echo, priority) = (asked.echo(way.cx.now, self.queued), self.priority(way.cx.now));
+        self.mark.set(way.cx.outbox.mark());
         let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
         way.cx
             .outbox

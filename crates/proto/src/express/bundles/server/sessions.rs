@@ -221,10 +221,10 @@ impl Sessions {
         None
     }
 
-    /// Whether any session that was welcomed after `time` is unconfirmed.
-    pub fn has_unconfirmed_since(&self, time: Time) -> bool {
+    /// Whether any session that was welcomed `within` so long before `time` is unconfirmed.
+    pub fn has_unconfirmed(&self, within: Duration, time: Time) -> bool {
         let entries = self.newcomers.iter().rev().filter_map(|name| self.all.get(name));
-        entries.filter(|entry| entry.opened == 0).take(1).any(|entry| entry.session.heard_at() >= time)
+        entries.filter(|entry| entry.opened == 0).take(1).any(|entry| entry.session.heard_at() + within > time)
     }
 
     /// Forgets the sessions whose key is not `held` (rule K8).

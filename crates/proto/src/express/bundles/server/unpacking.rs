@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 
-use crate::express::bundles::block::{Request, take_request};
+use crate::express::bundles::block::{Request, must_copy, take_request};
 use crate::units::Method;
 use crate::wire::bundle::Mask;
 
@@ -17,17 +17,20 @@ pub struct Unpacking {
     /// That of the request before.
     method: Option<Method>,
     bytes: Bytes,
+    /// The whole block's length, and whether it has an allocation of its own.
+    whole: (u16, bool),
 }
 
 impl Unpacking {
     /// These `calls` of a well-formed block.
     pub(super) fn of_block(calls: Mask, block: Bytes) -> Self {
-        Self { left: calls, index: 0, alone: None, method: None, bytes: block }
+        let whole = (block.len() as u16, block.is_unique());
+        Self { left: calls, index: 0, alone: None, method: None, bytes: block, whole }
     }
 
     /// A bundle's only call, which is in no block.
     pub(super) fn alone(method: Method, one_way: bool, body: Bytes) -> Self {
-        Self { left: Mask::of(0), index: 0, alone: Some(one_way), method: Some(method), bytes: body }
+        Self { left: Mask::of(0), index: 0, alone: Some(one_way), method: Some(method), bytes: body, whole: (0, false) }
     }
 
     /// Those that have not been taken.
@@ -64,7 +67,11 @@ impl Iterator for Unpacking {
         let length = body.len();
         self.bytes.advance(self.bytes.len() - rest.len() - length);
         // The last body takes the block's own reference.
-        Some(Request { index: wanted, method, one_way, body: self.bytes.split_to(length) })
+        let mut body = self.bytes.split_to(length);
+        if must_copy(length, (self.whole.0.into(), self.whole.1)) {
+            body = Bytes::copy_from_slice(&body);
+        }
+        Some(Request { index: wanted, method, one_way, body })
     }
 
     #[inline]

@@ -182,7 +182,7 @@ impl Member {
                     put_request(
                         &mut block,
                         Some(Method(response_bytes)),
-                        self.rng.bool(),
+                        (self.rng.bool(), self.rng.bool()),
                         &vec![7; 5].into(),
                     );
                 }
