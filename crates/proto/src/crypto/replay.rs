@@ -15,6 +15,13 @@ pub(crate) struct ReplayWindow {
     seen: Option<Box<[u64; WORDS]>>,
 }
 
+impl From<u64> for ReplayWindow {
+    /// One that has seen every number below `end`.
+    fn from(end: u64) -> Self {
+        Self { end, seen: None }
+    }
+}
+
 impl ReplayWindow {
     pub fn end(&self) -> u64 {
         self.end

@@ -64,7 +64,12 @@ pub struct Request {
 }
 
 /// Appends a request. `method` is `None` if the request before it has the same.
-pub fn put_request(block: &mut BytesMut, method: Option<Method>, (one_way, is_urgent): (bool, bool), body: &Payload) {
+pub fn put_request(
+    block: &mut BytesMut,
+    method: Option<Method>,
+    (one_way, is_urgent): (bool, bool),
+    body: &Payload,
+) {
     let flag = |is_set: bool, flag| u8::from(is_set) * flag;
     block.put_u8(flag(method.is_some(), HAS_METHOD) | flag(one_way, ONE_WAY) | flag(is_urgent, IS_URGENT));
     block.put_u16(body.len() as u16);
@@ -140,7 +145,9 @@ pub fn take_request<'a>(
 /// The requests of a block that their caller has marked as urgent.
 pub fn urgent_requests(mut block: &[u8]) -> Mask {
     let mut method = None;
-    let flags = std::iter::from_fn(|| block.first().copied().filter(|_| take_request(&mut block, &mut method).is_ok()));
+    let flags = std::iter::from_fn(|| {
+        block.first().copied().filter(|_| take_request(&mut block, &mut method).is_ok())
+    });
     (0..Mask::CALLS).zip(flags).filter(|&(_, flags)| flags & IS_URGENT != 0).map(|(index, _)| index).collect()
 }
 

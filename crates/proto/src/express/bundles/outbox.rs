@@ -195,7 +195,9 @@ fn write_send(now: Time, channel: &mut Channel, frames: &mut &mut [Waiting], buf
     let (priority, seals, packet_bytes) = (frames[0].priority, frames[0].seals, channel.packet_bytes());
     let (mut start, mut end, mut has_head) = (0, size_of::<SessionHeader>(), false);
     while end <= FULL_BYTES
-        && frames.first().is_some_and(|next| (next.priority, next.seals, next.channel) == (priority, seals, channel.id))
+        && frames
+            .first()
+            .is_some_and(|next| (next.priority, next.seals, next.channel) == (priority, seals, channel.id))
         && let Some(Waiting { frame, block, end: piece_end, cost, .. }) = frames.split_off_first_mut()
     {
         *channel.queued_bytes.get_mut() -= *cost;

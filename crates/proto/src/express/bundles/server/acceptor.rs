@@ -170,7 +170,13 @@ impl Acceptor {
     /// [opened](Self::open), so that a forged packet uses nothing up.
     pub(super) fn prepare(&self, name: SessionId) -> Option<(Arc<Session>, Channel)> {
         let session = self.state().sessions.of_channel(name)?.clone();
-        let (true_name, secret) = channel_of(session.name, &session.secret, index_of(name));
+        let channel = self.channel(&session, name);
+        (channel.id == name).then_some((session, channel))
+    }
+
+    /// The channel of `session` that has the index in `name`, as it would begin.
+    pub(super) fn channel(&self, session: &Session, name: SessionId) -> Channel {
+        let (name, secret) = channel_of(session.name, &session.secret, index_of(name));
         let Session { key, theirs, ports: [express_port, bulk_port], path, addresses: (from, to), .. } =
             *session;
         let back = ReturnAddress::new(self.tokens.clone(), from, path);
@@ -179,8 +185,7 @@ impl Acceptor {
         let mut peer = from;
         peer.set_port(if express_port == 0 { from.port() } else { express_port });
         let ours = self.config.parameters_for(from);
-        let channel = Channel::new(addressing, name, (Some(to.ip()), peer), (key, secret), ours, theirs);
-        (true_name == name).then_some((session, channel))
+        Channel::new(addressing, name, (Some(to.ip()), peer), (key, secret), ours, theirs)
     }
 
     /// The file for the watermarks of a shard's channels.

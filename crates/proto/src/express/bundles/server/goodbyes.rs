@@ -48,6 +48,7 @@ impl Server {
         // This makes "never" true, both for the goodbyes and for the successor that takes the watermarks.
         self.admission.close();
         self.acceptor.close(now);
+        Vec::from_iter(self.dormant.keys().copied()).into_iter().for_each(|name| _ = self.wake(now, name));
         let file = self.file.take();
         for (&name, inbound) in &mut self.channels {
             inbound.store_watermark(file.as_deref());

@@ -3,6 +3,7 @@
 //! What must stay true: a call's number is recorded before the call is accepted or refused (rule O2), and only a call whose
 //! number was unrecorded is accepted. Bundles come and go, and records stay.
 
+mod dormant;
 mod handoffs;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::dormant::Dormant;
 use super::Context;
 use super::crowd::Member;
 use super::room::{SMALL_ANSWER_BYTES, Tally};
@@ -163,7 +165,8 @@ impl Inbound {
             // A backlog must not make a live peer seem dead. So an urgent call may use the room that is kept for answers.
             let roomy = if has_room { Mask::ALL } else { urgent_requests(&block) };
             let methods = requests(&block).flatten().map(|(method, ..)| method).enumerate();
-            taken = fresh & methods.filter(|it| cx.admission.passes(it.1, roomy.has(it.0))).map(|it| it.0).collect();
+            taken = fresh
+                & methods.filter(|it| cx.admission.passes(it.1, roomy.has(it.0))).map(|it| it.0).collect();
             self.refuse((first, fresh - taken), (deadline, asked), cx.admission.refusal(), cx)?;
         }
         if !taken.is_empty() {
@@ -310,15 +313,15 @@ impl Inbound {
         }
     }
 
-    /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Unless it has become idle, returns the first
-    /// deadline of an unfinished call, or `horizon` if that is sooner.
-    pub fn sweep(&mut self, now: Time, horizon: Time, work: &mut Work) -> Option<Time> {
+    /// Frees the bundles whose deadline has come, and stops their calls (rule D3). Returns the first deadline of an unfinished
+    /// call, or `horizon` if that is sooner.
+    pub fn sweep(&mut self, now: Time, horizon: Time, work: &mut Work) -> Time {
         while let Some(served) = self.bundles.pop_expired(now) {
             self.free(served, work);
         }
         self.bundles.shrink();
         self.seen.close_old_gaps(now);
-        (self.bundles.len() + self.seen.bytes() > 0).then(|| self.bundles.first_unfinished_deadline(horizon))
+        self.bundles.first_unfinished_deadline(horizon)
     }
 
     /// For a channel whose session is forgotten.

@@ -27,7 +27,7 @@ use self::acceptor::Opening;
 use self::admission::Admission;
 use self::crowd::Crowd;
 use self::goodbyes::{ASK_FOR_ACKS_EVERY, Goodbyes};
-use self::inbound::Inbound;
+use self::inbound::{Dormant, Inbound};
 use self::room::{Account, Room, Tally};
 pub use self::unpacking::Unpacking;
 use self::work::Requests;
@@ -72,6 +72,8 @@ pub struct Server {
     pub(super) monitor: Arc<super::Monitor>,
     /// Boxed, so that little is moved when the table grows.
     channels: FxHashMap<SessionId, Box<Inbound>>,
+    /// The channels that are idle. No name is in both tables.
+    dormant: FxHashMap<SessionId, Box<Dormant>>,
     /// For their watermarks, until the close.
     file: Option<Arc<Watermarks>>,
     account: Account,
@@ -119,6 +121,7 @@ impl Server {
         Self {
             monitor: Arc::default(),
             channels,
+            dormant: FxHashMap::default(),
             file: acceptor.file_of(index),
             account: Account::new(acceptor.memory.clone()),
             admission,
@@ -145,7 +148,9 @@ impl Server {
     /// Replaces the keys, and stops all that is under way in the sessions whose key is no longer held (rule K8). Every shard must be told.
     pub fn set_keys(&mut self, keys: Keys) {
         self.acceptor.set_keys(keys, &mut self.counters);
-        let expelled = self.channels.iter().filter(|(_, inbound)| inbound.session.is_forgotten());
+        let sessions = self.channels.iter().map(|(name, inbound)| (name, &inbound.session));
+        let sessions = sessions.chain(self.dormant.iter().map(|(name, dormant)| (name, &dormant.session)));
+        let expelled = sessions.filter(|(_, session)| session.is_forgotten());
         Vec::from_iter(expelled.map(|(&name, _)| name)).into_iter().for_each(|name| self.drop_channel(name));
     }
 
@@ -167,7 +172,7 @@ impl Server {
                 self.scratch = scratch;
                 handled
             }
-            Some(kind::TEST) => self.handle_test(waited, addresses, packet),
+            Some(kind::TEST) => self.handle_test((now, waited), addresses, packet),
             Some(kind::HELLO) => self
                 .acceptor
                 .welcome(now, addresses, packet, (&mut self.outbox, &mut self.counters))
@@ -187,7 +192,11 @@ impl Server {
         scratch: &mut [u8],
     ) -> Result<(), Dropped> {
         let name = SessionId(packet.header.session.get());
-        let mut body = match self.channels.get_mut(&name) {
+        let inbound = match self.channels.get_mut(&name) {
+            None => self.wake(now, name).then(|| self.channels.get_mut(&name)).flatten(),
+            awake => awake,
+        };
+        let mut body = match inbound {
             Some(inbound) => {
                 let sinks = (&mut self.outbox, &mut self.counters);
                 let body = open(&mut inbound.channel, (now, waited), arrival, scratch, sinks)?;
@@ -229,6 +238,16 @@ impl Server {
             self.outbox.say(name, Priority::TOP, Frame::apart(says));
         }
         handled.unwrap_or(Ok(()))
+    }
+
+    /// Returns whether the channel was dormant. Unless a packet keeps it busy, it soon is again.
+    #[cold]
+    fn wake(&mut self, now: Time, name: SessionId) -> bool {
+        let Some(dormant) = self.dormant.remove(&name) else { return false };
+        let mut inbound = Box::new(dormant.wake(name, &self.acceptor));
+        self.timers.set(Timer::Sweep(name), &mut inbound.sweep_at, tidy_at(now + SWEEP_AFTER));
+        self.channels.insert(name, inbound);
+        true
     }
 
     /// Takes the first packet of a channel, and returns its frames.
@@ -373,7 +392,7 @@ impl Server {
 
     fn handle_timeout(&mut self, now: Time) {
         for _ in 0..TIMERS_PER_PASS {
-            match self.timers.pop(now, due_of(&self.channels, self.unconfirmed_due)) {
+            match self.timers.pop(now, due_of(&self.channels, &self.dormant, self.unconfirmed_due)) {
                 Some(Timer::Sweep(name)) => self.sweep(now, name),
                 Some(Timer::Review(name)) => self.review(now, name),
                 Some(Timer::Unconfirmed) => {
@@ -388,27 +407,37 @@ impl Server {
 
     /// Frees a channel's expired bundles, and sets its timer again unless it has become idle.
     fn sweep(&mut self, now: Time, name: SessionId) {
-        self.with_inbound(now, name, |inbound, cx| {
-            inbound.sweep_at = Time::NEVER;
-            let horizon = tidy_at(now + (CALL_LIFETIME - SWEEP_AFTER));
-            let Some(mut at) = inbound.sweep(now, horizon, cx.work) else { return };
+        let is_idle = self.with_inbound(now, name, |inbound, cx| {
+            let mut at = inbound.sweep(now, tidy_at(now + (CALL_LIFETIME - SWEEP_AFTER)), cx.work);
             if cx.admission.awaits_acks() && inbound.tally().unacknowledged > 0 {
                 cx.outbox.say(name, Priority::TOP, Frame::apart(Says::Draining));
                 at = now + ASK_FOR_ACKS_EVERY;
             }
-            cx.timers.set(Timer::Sweep(name), &mut inbound.sweep_at, at.max(now + MIN_SWEEP_GAP));
+            // A closed server may still owe its goodbye.
+            let is_idle = inbound.is_idle() && !cx.admission.has_closed();
+            if !is_idle {
+                cx.timers.set(Timer::Sweep(name), &mut inbound.sweep_at, at.max(now + MIN_SWEEP_GAP));
+            }
+            is_idle
         });
+        if let Some(inbound) = is_idle.filter(|&is_idle| is_idle).and_then(|_| self.channels.remove(&name)) {
+            self.dormant.insert(name, inbound.sleep().into());
+        }
     }
 
     /// Drops a channel whose session has expired.
     fn review(&mut self, now: Time, name: SessionId) {
-        let Some(inbound) = self.channels.get_mut(&name) else { return };
-        if now >= inbound.session.expires_at() {
-            self.acceptor.review(now, &inbound.session, &mut self.counters);
+        let (session, due) = match (self.channels.get_mut(&name), self.dormant.get_mut(&name)) {
+            (Some(inbound), _) => (&inbound.session, &mut inbound.review_at),
+            (_, Some(dormant)) => (&dormant.session, &mut dormant.review_at),
+            _ => return,
+        };
+        if now >= session.expires_at() {
+            self.acceptor.review(now, session, &mut self.counters);
         }
-        match inbound.session.expires_at() {
-            _ if inbound.session.is_forgotten() => self.drop_channel(name),
-            at => self.timers.set(Timer::Review(name), &mut inbound.review_at, at),
+        match session.expires_at() {
+            _ if session.is_forgotten() => self.drop_channel(name),
+            at => self.timers.set(Timer::Review(name), due, at),
         }
     }
 
@@ -417,12 +446,16 @@ impl Server {
         if let Some(inbound) = self.channels.remove(&name) {
             self.account.recount(inbound.tally(), Tally::default());
             inbound.close(self.file.as_deref(), &mut self.work);
+        } else if let Some((slot, file)) =
+            self.dormant.remove(&name).and_then(|it| it.slot()).zip(self.file.as_ref())
+        {
+            file.forget(slot);
         }
     }
 
     /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Time {
-        self.timers.next(due_of(&self.channels, self.unconfirmed_due))
+        self.timers.next(due_of(&self.channels, &self.dormant, self.unconfirmed_due))
     }
 
     /// Totals so far.
@@ -437,12 +470,12 @@ impl Server {
 
     /// How many channels it has.
     pub fn channels(&self) -> usize {
-        self.channels.len()
+        self.channels.len() + self.dormant.len()
     }
 
     /// Whether nothing at all is remembered, as after a minute of silence.
     pub fn is_empty(&self) -> bool {
-        self.channels.is_empty() && self.acceptor.sessions() == 0 && self.account.tally() == Tally::default()
+        self.channels() == 0 && self.acceptor.sessions() == 0 && self.account.tally() == Tally::default()
     }
 }
 
@@ -464,11 +497,14 @@ fn open<'a>(
 
 fn due_of(
     channels: &FxHashMap<SessionId, Box<Inbound>>,
+    dormant: &FxHashMap<SessionId, Box<Dormant>>,
     unconfirmed_due: Time,
 ) -> impl Fn(Timer) -> Option<Time> {
     move |timer| match timer {
         Timer::Sweep(name) => Some(channels.get(&name)?.sweep_at),
-        Timer::Review(name) => Some(channels.get(&name)?.review_at),
+        Timer::Review(name) => {
+            dormant.get(&name).map(|it| it.review_at).or_else(|| Some(channels.get(&name)?.review_at))
+        }
         Timer::Unconfirmed => Some(unconfirmed_due),
     }
 }

@@ -220,14 +220,18 @@ impl Served {
     /// for each would keep it behind.
     #[inline]
     pub fn notify(&self, calls: Mask, way: &mut Way<'_, '_>) {
-        if !self.has_said_working || self.asked.waited >= BEHIND_AFTER && self.deadline - self.accepted_at >= TWO_POLLS {
+        if !self.has_said_working
+            || self.asked.waited >= BEHIND_AFTER && self.deadline - self.accepted_at >= TWO_POLLS
+        {
             return;
         }
         for block in self.blocks.iter().filter(|block| block.answers(calls) && !block.bytes.is_empty()) {
             let echo = self.asked.echo(way.cx.now, block.queued);
             let says = Says::Status { echo, lacks: Gap::NONE, working: Mask::NONE, answered: block.calls };
             let frame = Frame { first: self.first, mask: block.calls, says };
-            way.cx.outbox.reply(way.channel, |outbox| outbox.say_apart(way.channel.id, block.priority, frame));
+            way.cx
+                .outbox
+                .reply(way.channel, |outbox| outbox.say_apart(way.channel.id, block.priority, frame));
         }
     }
 

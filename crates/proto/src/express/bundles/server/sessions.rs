@@ -224,7 +224,10 @@ impl Sessions {
     /// Whether any session that was welcomed `within` so long before `time` is unconfirmed.
     pub fn has_unconfirmed(&self, within: Duration, time: Time) -> bool {
         let entries = self.newcomers.iter().rev().filter_map(|name| self.all.get(name));
-        entries.filter(|entry| entry.opened == 0).take(1).any(|entry| entry.session.heard_at() + within > time)
+        entries
+            .filter(|entry| entry.opened == 0)
+            .take(1)
+            .any(|entry| entry.session.heard_at() + within > time)
     }
 
     /// Forgets the sessions whose key is not `held` (rule K8).

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use super::Server;
 use crate::express::server::addresses::answer_test;
-use crate::units::SessionId;
+use crate::units::{SessionId, Time};
 use crate::wire::Dropped;
 use crate::wire::terms::Test;
 
 impl Server {
     pub(super) fn handle_test(
         &mut self,
-        waited: Duration,
+        (now, waited): (Time, Duration),
         (from, to): (SocketAddr, SocketAddr),
         packet: &[u8],
     ) -> Result<(), Dropped> {
         let (test, unopened) = (Test::parse(packet)?, &mut None);
         let name = SessionId(test.session.get());
+        self.wake(now, name);
         // The path may have dropped every packet that would have opened the channel.
         let channel = match self.channels.get(&name) {
             Some(inbound) => &inbound.channel,

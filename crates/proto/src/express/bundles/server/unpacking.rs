@@ -30,7 +30,14 @@ impl Unpacking {
 
     /// A bundle's only call, which is in no block.
     pub(super) fn alone(method: Method, one_way: bool, body: Bytes) -> Self {
-        Self { left: Mask::of(0), index: 0, alone: Some(one_way), method: Some(method), bytes: body, whole: (0, false) }
+        Self {
+            left: Mask::of(0),
+            index: 0,
+            alone: Some(one_way),
+            method: Some(method),
+            bytes: body,
+            whole: (0, false),
+        }
     }
 
     /// Those that have not been taken.
