@@ -36,7 +36,9 @@ type Config struct {
 	// Allow lists the methods that each role may call. Unless it is nil, all else is denied.
 	Allow map[string][]string
 
-	// FailFast ends a call to a suspect peer at once, not executed.
+	// WaitForReady has a call wait until its deadline for a suspect peer. By default it ends at once, not executed.
+	WaitForReady bool
+	// FailFast ends a call at once even if its peer is only a service's member that is restarting. WaitForReady overrides it.
 	FailFast bool
 	// BusyPolling spends a core on lower latency while there is traffic.
 	BusyPolling bool
@@ -69,6 +71,9 @@ func (c *Config) settings() (settings [][2]string) {
 		}
 	}
 	add("jobs", "true")
+	if c.WaitForReady {
+		add("fail_fast", "false")
+	}
 	if c.BusyPolling {
 		add("polling", "busy")
 	}

@@ -76,7 +76,11 @@ impl lb_endpoint {
             Reader::of_requests(&endpoint).and_then(|reader| queue.read_with(reader)).map_err(setup)?;
         }
         let address = CString::new(endpoint.address().to_string()).map_err(setup)?;
-        let endpoint = if fails_fast { endpoint.fail_fast() } else { endpoint };
+        let endpoint = match fails_fast {
+            Some(true) => endpoint.fail_fast(),
+            Some(false) => endpoint.wait_for_ready(),
+            None => endpoint,
+        };
         Ok(Self {
             endpoint,
             queue,

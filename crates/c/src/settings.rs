@@ -17,7 +17,7 @@ pub struct lb_setting {
 pub struct Settings {
     pub builder: Builder,
     pub methods: Vec<String>,
-    pub fails_fast: bool,
+    pub fails_fast: Option<bool>,
     pub gives_jobs: bool,
     pub serves_grpc: bool,
 }
@@ -33,13 +33,13 @@ impl Settings {
             return Err(invalid("give only one of key, key_file and without_keys"));
         }
         let (mut builder, mut methods) = (lanebreak::Endpoint::builder(), Vec::new());
-        let (mut fails_fast, mut gives_jobs, mut serves_grpc) = (false, false, false);
+        let (mut fails_fast, mut gives_jobs, mut serves_grpc) = (None, false, false);
         for &(name, value) in pairs {
             let given = Given { name, value };
             match name {
                 "serve" if methods.iter().any(|method| method == value) => {}
                 "serve" => methods.push(value.to_owned()),
-                "fail_fast" => fails_fast = given.flag()?,
+                "fail_fast" => fails_fast = Some(given.flag()?),
                 "jobs" => gives_jobs = given.flag()?,
                 "grpc" => serves_grpc = given.flag()?,
                 _ => builder = given.apply(builder)?,

@@ -34,6 +34,7 @@ impl Node {
             fail_fast: false,
             movable: false,
             doubts_backup: false,
+            needs_member_now: false,
             idempotent: false,
             urgent: false,
             inner: false,

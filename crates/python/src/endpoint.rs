@@ -42,7 +42,7 @@ struct Running {
     requests: Arc<Requests>,
     streams: Streams,
     /// For the calls that do not say.
-    fails_fast: bool,
+    fails_fast: Option<bool>,
 }
 
 /// Serves a method with Python's handler of this number.
@@ -79,7 +79,7 @@ impl Endpoint {
         address: &str,
         methods: Vec<(Method, IsStream)>,
         settings: &Settings,
-        fails_fast: bool,
+        fails_fast: Option<bool>,
     ) -> PyResult<Self> {
         let (requests, streams, mut builder) =
             (Arc::<Requests>::default(), Streams::default(), settings.builder());
@@ -292,7 +292,11 @@ impl Endpoint {
         let endpoint = endpoint.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?);
         let endpoint =
             metadata.iter().fold(endpoint, |endpoint, metadata| endpoint.with_metadata(metadata.to_vec()));
-        Ok(if fail_fast.unwrap_or(*fails_fast) { endpoint.fail_fast() } else { endpoint })
+        Ok(match fail_fast.or(*fails_fast) {
+            Some(true) => endpoint.fail_fast(),
+            Some(false) => endpoint.wait_for_ready(),
+            None => endpoint,
+        })
     }
 
     fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {

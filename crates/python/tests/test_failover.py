@@ -54,9 +54,10 @@ def test_a_backup_answers_for_a_dead_peer_and_the_buffer_is_free_again(caller, r
         run(caller.call(("127.0.0.1", 7400), "echo"))
 
 
-def test_an_endpoint_or_one_call_fails_fast_until_the_peer_returns(style, run, peer):
+@pytest.mark.parametrize("setting", [None, True])
+def test_an_endpoint_or_one_call_fails_fast_until_the_peer_returns(style, run, peer, setting):
     peer.kill()
-    with contextlib.closing(style("127.0.0.1:0", fail_fast=True)) as hasty:
+    with contextlib.closing(style("127.0.0.1:0", fail_fast=setting)) as hasty:
         for _ in range(3):
             with pytest.raises(errors.Unreachable):
                 run(hasty.call(peer.address, "echo"))

@@ -72,6 +72,7 @@ impl Peer {
             fail_fast: false,
             movable: false,
             doubts_backup: false,
+            needs_member_now: false,
             idempotent: false,
             urgent: false,
             inner: false,

@@ -45,7 +45,9 @@ impl Transport {
         let endpoint = threads
             .into_iter()
             .fold(builder, |it, count| it.threads(Lane::Bulk, count.clamp(1, MAX_THREADS)))
-            .bind(local)?;
+            .bind(local)?
+            // The client has a shorter timeout and a memory of outages of its own.
+            .wait_for_ready();
         let (short_calls, (is_closed, polls)) = (endpoint.with_timeout(options.timeout), Default::default());
         Ok(Self { endpoint, short_calls, is_closed, polls })
     }

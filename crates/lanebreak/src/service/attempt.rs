@@ -63,14 +63,16 @@ impl Attempt {
         }
         self.choice.service.0.keeper.note_caller(&self.partition);
         let members = self.choice.service.read();
-        let obstacle = match self.choice.choose(&members, Some(self.partition.lanes())) {
+        let tries_suspects = self.call.fail_fast && !self.call.needs_member_now;
+        let obstacle = match self.choice.choose(&members, Some(self.partition.lanes()), tries_suspects) {
             Ok(destination) => {
                 drop(members);
                 return self.send_to(destination, ending);
             }
             Err(obstacle) => obstacle,
         };
-        let gives_up = !matches!(obstacle, Obstacle::Away(_)) || self.call.fail_fast || self.is_out_of_time();
+        let gives_up =
+            !matches!(obstacle, Obstacle::Away(_)) || self.call.needs_member_now || self.is_out_of_time();
         let error = gives_up.then(|| self.choice.error(&members, &obstacle));
         drop(members);
         match error {

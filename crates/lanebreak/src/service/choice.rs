@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanebreak_proto::{Failure, Refusal, RoleId};
+use lanebreak_proto::{CALL_LIFETIME, Failure, Refusal, RoleId};
 
 use super::keeper::Probe;
 use super::members::Addresses;
 use super::placement::KeySlot;
 use super::{Members, Service};
-use crate::express::Lanes;
+use crate::express::{Lanes, dialled};
 use crate::found::Found;
 use crate::{CallError, Endpoint, Peer, Target, ToPeer};
 
@@ -106,7 +106,7 @@ impl Choice {
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
         self.service.check_process().map_err(|failure| CallError::new(None, failure))?;
         let members = self.service.read();
-        match self.choose(&members, caller) {
+        match self.choose(&members, caller, false) {
             Ok(destination) => Ok(destination.peer),
             Err(obstacle) => Err(self.error(&members, &obstacle)),
         }
@@ -148,7 +148,14 @@ impl Choice {
             && self.overload.replace((peer, refusal.clone()).into()).is_none()
     }
 
-    pub(super) fn choose(&self, members: &Members, caller: Option<&Lanes>) -> Result<Destination, Obstacle> {
+    /// With `tries_suspects`, a call does not wait if every member that it may go to is suspect. It goes to one, and the express lane
+    /// refuses it unless that has just returned.
+    pub(super) fn choose(
+        &self,
+        members: &Members,
+        caller: Option<&Lanes>,
+        tries_suspects: bool,
+    ) -> Result<Destination, Obstacle> {
         let overload = self.overload.as_ref();
         let shunned = overload.map(|overload| overload.0);
         let address = |index: usize| {
@@ -160,12 +167,24 @@ impl Choice {
         }
         let index = first.or_else(|| self.first(members, |_| true)).ok_or(Obstacle::NoMember)?;
         let member = &members.all[index];
-        match (&member.addresses, &member.avoided_for) {
-            (Err(_), _) | (_, Some(Refusal::Draining | Refusal::Unreachable)) => {
-                member.lookup.iter().for_each(|lookup| lookup.is_awaited.store(true, Relaxed));
-                Err(Obstacle::Away(index))
-            }
-            (Ok(addresses), _) => {
+        let is_away = member.addresses.is_err()
+            || matches!(member.avoided_for, Some(Refusal::Draining | Refusal::Unreachable));
+        let is_suspect = |index: usize| {
+            let known = members.all[index].addresses.as_ref().ok().zip(caller);
+            known.is_some_and(|(addresses, lanes)| {
+                lanes.silence(dialled(addresses.for_caller(caller))) >= CALL_LIFETIME
+            })
+        };
+        let waits = is_away && !(tries_suspects && self.first(members, |index| !is_suspect(index)).is_none());
+        if is_away {
+            member.lookup.iter().for_each(|lookup| lookup.is_awaited.store(true, Relaxed));
+        }
+        if is_away && !waits {
+            self.service.wake_follower();
+        }
+        match member.addresses.as_ref().ok().filter(|_| !waits) {
+            None => Err(Obstacle::Away(index)),
+            Some(addresses) => {
                 let peer = self.service.found(members, index, addresses.for_caller(caller), caller);
                 // One that is avoided now may be back by the time that it is needed.
                 let known = |other: usize| {

@@ -1,6 +1,7 @@
 //! Suspects, calls that fail fast, and hedged calls.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use lanebreak::{Failure, Hedged, Outcome, Refusal, ToPeer};
 
@@ -14,22 +15,54 @@ fn dead() -> (std::net::UdpSocket, SocketAddr) {
 }
 
 #[test]
-fn a_call_to_a_suspect_fails_fast_if_it_asks_to_until_the_peer_returns() {
+fn a_call_to_a_suspect_fails_fast_unless_it_asks_to_wait_until_the_peer_returns() {
     let (client, address) = (bind(builder()), super::address::own_address());
-    let hasty = client.fail_fast();
+    let hasty = client.wait_for_ready().fail_fast();
     eventually("the peer is suspect", || {
         drop(client.call(address, "echo", "hello").detached());
         client.suspects() == [address]
     });
-    let mut patient = client.call(address, "echo", "hello");
-    let error = hasty.call(address, "echo", "hello").wait().unwrap_err();
-    assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
+    let mut patient = client.wait_for_ready().call(address, "echo", "hello");
+    for caller in [&client, &hasty] {
+        let error = caller.call(address, "echo", "hello").wait().unwrap_err();
+        assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
+    }
+    assert!(client.silence(address) >= Duration::from_secs(2));
     assert!(patient.try_result().is_none(), "a later call has ended first");
 
     let _server = echo_builder().bind(address).unwrap();
     assert_eq!(patient.wait().unwrap(), "hello");
     assert_eq!(client.suspects(), []);
     assert_eq!(hasty.call(address, "echo", "hello").wait().unwrap(), "hello");
+}
+
+#[test]
+fn a_caller_that_starts_before_its_server_waits_for_it() {
+    let (client, address) = (bind(builder()), super::address::own_address());
+    let mut call = client.call(address, "echo", "hello");
+    eventually("hellos have gone unanswered", || client.stats().counters.hellos_sent > 8);
+    assert!(call.try_result().is_none());
+    let _server = echo_builder().bind(address).unwrap();
+    assert_eq!(call.wait().unwrap(), "hello");
+    assert_eq!(client.silence(address), Duration::ZERO);
+}
+
+#[test]
+fn a_call_by_key_fails_fast_once_its_member_is_suspect() {
+    let (client, address) = (bind(builder()), super::address::own_address());
+    let owner = lanebreak::Service::new([address]).unwrap().by_key("key");
+    eventually("the member is suspect", || {
+        drop(client.call(&owner, "echo", "hello").detached());
+        client.suspects() == [address]
+    });
+    let mut patient = client.wait_for_ready().call(&owner, "echo", "hello");
+    let error = client.call(&owner, "echo", "hello").wait().unwrap_err();
+    assert_eq!((error.failure, error.peer), (Failure::NotExecuted(Refusal::Unreachable), Some(address)));
+    assert!(patient.try_result().is_none(), "a later call has ended first");
+
+    let _server = echo_builder().bind(address).unwrap();
+    assert_eq!(patient.wait().unwrap(), "hello");
+    assert_eq!(client.call(&owner, "echo", "hello").wait().unwrap(), "hello");
 }
 
 #[tokio::test]

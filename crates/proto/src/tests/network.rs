@@ -209,6 +209,7 @@ impl Network {
             fail_fast: false,
             movable: false,
             doubts_backup: false,
+            needs_member_now: false,
             idempotent: false,
             urgent: false,
             inner: false,

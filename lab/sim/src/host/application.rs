@@ -101,6 +101,7 @@ impl Application {
                 fail_fast: script.options.fail_fast,
                 movable: false,
                 doubts_backup: false,
+                needs_member_now: false,
                 idempotent: false,
                 urgent: false,
                 inner: false,

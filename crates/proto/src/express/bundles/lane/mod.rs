@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use self::calling::Hooks;
 use self::hedges::{Hedges, Owner};
-use super::{Acceptor, Answer as Reply, Caller, Directory, Ended, Server, Work};
+use super::{Acceptor, Answer as Reply, Caller, Directory, Ended, Monitor, Server, Work};
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -39,6 +39,11 @@ impl Hub {
             directory: Directory::new(expand(&seed, &[b"directory"])),
             acceptor: Acceptor::new(config.clone(), keys.clone(), expand(&seed, &[b"acceptor"]), watermarks),
         }
+    }
+
+    /// Which peers are silent.
+    pub fn monitor(&self) -> Arc<Monitor> {
+        self.directory.monitor.clone()
     }
 }
 
