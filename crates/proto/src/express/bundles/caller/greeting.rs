@@ -191,7 +191,9 @@ impl<T> Caller<T> {
             self.hello_budget.earn(Earning::StillWorking);
         }
         // One role's wrong key must not make the peer suspect for all. A forgery only makes calls wait.
-        self.peers.monitor().on_packet(callee.address);
+        if handshake.is_rejected() {
+            self.peers.monitor().on_packet(callee.address);
+        }
         Ok(())
     }
 

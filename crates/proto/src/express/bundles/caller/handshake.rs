@@ -128,14 +128,15 @@ impl Handshake {
         is_news
     }
 
-    /// Whether the latest hello has drawn a reject.
+    /// Whether the peer has rejected the latest hello. One that was misdirected has reached somebody else.
     pub fn is_rejected(&self) -> bool {
-        self.since_reject == 0
+        self.since_reject == 0 && self.trouble != Refusal::UnknownAddress
     }
 
     /// Whether so many have that waiting will not help.
     pub fn is_hopeless(&self) -> bool {
-        self.rejected == HELLOS_TO_DISPROVE && self.trouble != Refusal::TlsUnfinished
+        self.rejected == HELLOS_TO_DISPROVE
+            && !matches!(self.trouble, Refusal::TlsUnfinished | Refusal::UnknownAddress)
     }
 
     /// The session that an authentic welcome names, which may be the previous one, and when its hello left. The server of the previous one was

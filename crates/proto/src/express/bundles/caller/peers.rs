@@ -185,6 +185,7 @@ impl Peers {
         let (callee, has_flights) = (peer.callee(), peer.has_flights());
         let is_current = |it: &Session| keys.is_current(callee.role, &it.credential);
         let is_outdated = peer.link.as_ref().is_some_and(|link| !is_current(&link.session));
+        peer.link.iter_mut().for_each(|link| link.is_doubted |= is_outdated && !has_flights);
         // An untrusted session saves no hello, but the hello then names it and makes no other.
         let takes_any = peer.handshake.is_none()
             && peer.link.as_ref().is_none_or(|link| is_outdated || link.is_superseded());
@@ -202,10 +203,7 @@ impl Peers {
                     self.end_handshake(key);
                 }
             }
-            (None, Some(link)) => {
-                (link.is_doubted, link.stays) =
-                    (link.is_doubted || is_outdated, link.stays || link.is_superseded())
-            }
+            (None, Some(link)) => link.stays |= link.is_superseded(),
             (None, None) => {}
         }
     }

@@ -76,9 +76,9 @@ impl<T> Caller<T> {
             && now >= class.deadline - class.timeout + MAX_RTO;
         let refusal = match peer.trouble() {
             Some(trouble) if is_hopeless => trouble,
-            _ if silence.ends(class.errand.patience) => {
+            trouble if silence.ends(class.errand.patience) => {
                 self.counters.fast_failures += open.len() as u64;
-                Refusal::Unreachable
+                trouble.unwrap_or(Refusal::Unreachable)
             }
             _ => return false,
         };
