@@ -1,7 +1,7 @@
 //! A member that sends any valid frames, takes no response and sends no chunk. The server's memory stays within
 //! what `docs/security.md` states, and another caller's calls succeed.
 //!
-//! The member is written from `docs/protocol.md`, since no real caller can be made to behave so. It runs without a
+//! The member is written from `docs/protocol.md` and `journal/decisions/wire-version-4.md`, since no real caller can be made to behave so. It runs without a
 //! key, which changes only the trailer.
 
 use std::net::UdpSocket;
@@ -63,8 +63,13 @@ fn expand(key: &[u8], info: &[&[u8]]) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &[&info.concat(), &[1][..]].concat())
 }
 
-/// Rule W3.
+fn uses_bundles() -> bool {
+    Config::default().uses_bundles
+}
+
+/// Rule W3. A bundle has one call.
 fn frame(kind: u8, seq: u64, fields: &[u8]) -> Vec<u8> {
+    let fields = &[if uses_bundles() { &[0, 0, 0, 1][..] } else { &[] }, fields].concat()[..];
     [&[kind][..], &(8 + fields.len() as u16).to_be_bytes(), &seq.to_be_bytes(), fields].concat()
 }
 
@@ -83,19 +88,26 @@ impl Session {
         let SocketAddr::V4(server) = server else { unreachable!() };
         let server = [&server.ip().to_ipv6_mapped().octets()[..], &server.port().to_be_bytes()].concat();
         let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX, 1_472].map(u16::to_be_bytes);
-        let hello =
-            [&[1, lanebreak_proto::VERSION][..], &nonce, &[0; 20], terms.as_flattened(), &server, &[0; 26]];
+        let features = [0, 0, 0, if uses_bundles() { 16 } else { 0 }];
+        let hello = [
+            &[1, lanebreak_proto::VERSION][..],
+            &nonce,
+            &[0; 20],
+            terms.as_flattened(),
+            &server,
+            &features,
+            &[0; 22],
+        ];
         let welcome = exchange(&with_trailer(&[0; 8], &hello.concat(), &[]));
-        let (name, incarnation) = (&welcome[26..34], &welcome[34..42]);
-        let secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, name]);
-        let iv = expand(secret.as_ref(), &[b"caller", &[0; 8]]).as_ref()[16..].to_vec();
-        Self {
-            name: name.try_into().unwrap(),
-            token: welcome[90..94].try_into().unwrap(),
-            iv,
-            packets: 0,
-            requests: Vec::new(),
+        let (mut name, incarnation) = (<[u8; 8]>::try_from(&welcome[26..34]).unwrap(), &welcome[34..42]);
+        let mut secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, &name]);
+        if uses_bundles() {
+            // The session's first channel.
+            name[1] &= 0xf0;
+            secret = expand(secret.as_ref(), &[b"channel", &u64::from(name[1]).to_be_bytes()]);
         }
+        let iv = expand(secret.as_ref(), &[b"caller", &[0; 8]]).as_ref()[16..].to_vec();
+        Self { name, token: welcome[90..94].try_into().unwrap(), iv, packets: 0, requests: Vec::new() }
     }
 
     /// A packet with as many frames as fit.
@@ -136,6 +148,9 @@ impl Session {
             _ if next == 0 => return Vec::new(),
             Act::Repeat => (1, old, self.requests[old as usize].fields(old)),
             // A PROBE or a FETCH.
+            Act::Probe if uses_bundles() => {
+                (if dice.u8(..) == 0 { 2 } else { 5 }, old, vec![0, 0, 0, 0, 0, 0, 0xff, 0xff])
+            }
             Act::Probe => (if dice.u8(..) == 0 { 2 } else { 10 }, old, vec![0, 0, 0xff, 0xff, 0, 0, 0, 0]),
             Act::Cancel => (3, old, vec![0; 4]),
             Act::Ack => (4, old, next.to_be_bytes().into()),
@@ -162,6 +177,18 @@ impl Request {
             .concat();
         // A server's clock starts at 0, and no test lasts until it shows this.
         let (time_left, start_by) = (1_900_000_u32.to_be_bytes(), 2_000_000_000_u32.to_be_bytes());
+        if uses_bundles() {
+            let (is_long, flags) = (length > 8_192, 1 | u8::from(one_way) << 1);
+            let (head_bytes, long) = match is_long {
+                true => (sent, [&length.to_be_bytes()[..], &1_436_u16.to_be_bytes()].concat()),
+                false => (length as u16, Vec::new()),
+            };
+            let prefix =
+                [&[flags | u8::from(is_long) << 2][..], &head_bytes.to_be_bytes(), &method, &long].concat();
+            let this_try = [&[0; 4][..], &above_floor, &time_left, &[0; 4], &start_by, &[0; 5]].concat();
+            let piece = [prefix.len() as u16 + head_bytes, 0].map(u16::to_be_bytes);
+            return [&this_try, piece.as_flattened(), &prefix, &vec![0; sent.into()]].concat();
+        }
         [&[0; 4][..], &above_floor, &method, &time_left, &start_by, &piece, &vec![0; sent.into()]].concat()
     }
 }
@@ -269,7 +296,7 @@ fn a_member_that_asks_for_every_response_again_and_again_harms_nobody() {
 /// Gives each of so many sessions these frames, at one instant. It is a lane without sockets, so that none is lost.
 fn assert_sessions_hold_what_is_counted(sessions: u16, frames: impl Iterator<Item = Vec<u8>>) {
     let _alone = alone();
-    let bodies = Vec::from_iter(Vec::from_iter(frames).chunks(80).map(<[_]>::concat));
+    let bodies = Vec::from_iter(Vec::from_iter(frames).chunks(60).map(<[_]>::concat));
     let (from, to) = (SocketAddr::from(([10, 0, 0, 1], 7400)), SocketAddr::from(([10, 0, 0, 2], 7400)));
     let config = Config { memory_bytes: MEMORY_BYTES, ..Config::default() };
     let (mut lane, mut buffer) =
@@ -284,6 +311,7 @@ fn assert_sessions_hold_what_is_counted(sessions: u16, frames: impl Iterator<Ite
         let mut session = Session::open(to, u128::from(nth).to_be_bytes(), &mut exchange);
         bodies.iter().for_each(|body| _ = exchange(&session.seal(body)));
     }
+    assert_eq!(lane.counters().dropped_malformed + lane.counters().dropped_stray, 0, "a frame was not taken");
     let (growth, counted) = (heap_bytes().saturating_sub(before), lane.held_bytes());
     assert!(
         counted <= 65 << 20 && growth < counted + 2_048 * usize::from(sessions) + MB,

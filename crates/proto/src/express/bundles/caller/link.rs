@@ -76,7 +76,7 @@ impl Link {
             session.theirs,
         );
         session.findings.apply(&mut channel);
-        let (response_time, is_doubted, stays, next, open, unacknowledged) = Default::default();
+        let (response_time, is_doubted, stays, next, unacknowledged) = Default::default();
         Some(Self {
             channel,
 
@@ -90,7 +90,8 @@ impl Link {
             has_lost: false,
             is_crowded: false,
             next,
-            open,
+            // Most peers of a large fleet never have two (P116).
+            open: VecDeque::with_capacity(1),
             unacknowledged,
             long_responses: 0,
         })

@@ -118,7 +118,7 @@ impl Acceptor {
                 let secret =
                     credential.secret(hello.server, &hello.preamble.nonce, &self.incarnation, name.0);
                 let named = (name, credential.id, secret.with(features.data_width()));
-                sessions.insert(now, Session::new(now, named, hello, (from, to)));
+                sessions.insert(now, Session::new(now, named, hello, (from, to.ip())));
                 counters.sessions_opened += 1;
                 name
             }
@@ -185,7 +185,7 @@ impl Acceptor {
         let mut peer = from;
         peer.set_port(if express_port == 0 { from.port() } else { express_port });
         let ours = self.config.parameters_for(from);
-        Channel::new(addressing, name, (Some(to.ip()), peer), (key, secret), ours, theirs)
+        Channel::new(addressing, name, (Some(to), peer), (key, secret), ours, theirs)
     }
 
     /// The file for the watermarks of a shard's channels.

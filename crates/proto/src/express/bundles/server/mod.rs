@@ -422,6 +422,9 @@ impl Server {
         });
         if let Some(inbound) = is_idle.filter(|&is_idle| is_idle).and_then(|_| self.channels.remove(&name)) {
             self.dormant.insert(name, inbound.sleep().into());
+            if self.channels.capacity() > 8 * self.channels.len().max(64) {
+                self.channels.shrink_to(2 * self.channels.len());
+            }
         }
     }
 

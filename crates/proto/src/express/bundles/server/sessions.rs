@@ -7,7 +7,7 @@
 //! displace each other (rule S4).
 
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -47,7 +47,7 @@ pub struct Session {
     pub path: Path,
     nonce: [u8; 16],
     /// Where the hello came from, and where to.
-    pub addresses: (SocketAddr, SocketAddr),
+    pub addresses: (SocketAddr, IpAddr),
     /// [`Time::NEVER`] once the session is forgotten.
     heard_at: AtomicU64,
 }
@@ -57,7 +57,7 @@ impl Session {
         now: Time,
         (name, key, secret): (SessionId, KeyId, Secret),
         hello: &Hello,
-        addresses: (SocketAddr, SocketAddr),
+        addresses: (SocketAddr, IpAddr),
     ) -> Self {
         Self {
             name,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::world::{MS, ONE_WAY, Order, SECOND, SMALL, World};
+use super::world::{MS, ONE_WAY, Order, Record, SECOND, SMALL, World};
 use crate::{Config, Outcome};
 
 fn packets(world: &World) -> [u64; 2] {
@@ -271,5 +271,19 @@ fn a_lost_answer_that_could_not_be_kept_is_known_to_have_run() {
     assert!(
         count(None) > 1_000 && count(None) < 4_000 && count(None) + count(Some(Outcome::Executed)) == 4_000
     );
+    world.check();
+}
+
+/// The pool's slabs are soon all pinned by the responses that are kept.
+#[test]
+fn responses_that_are_kept_pin_few_of_their_blocks() {
+    let mut world = World::new(1, 1);
+    for _ in 0..3_000 {
+        world.step(0, SECOND, &[1, 2_000].map(|response_bytes| Order { response_bytes, ..SMALL }));
+        world.run(MS);
+    }
+    let shares_a_block = |record: &&Record| matches!(&record.ended, Some((_, Ok(body))) if !body.is_unique());
+    let pinned = world.records.iter().step_by(2).filter(shares_a_block).count();
+    assert!((1..=(1 << 20) / 2_000).contains(&pinned), "{pinned}");
     world.check();
 }

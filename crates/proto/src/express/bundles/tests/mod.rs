@@ -1,6 +1,8 @@
 //! The new lane on a virtual network. Every test ends by checking Once, Whole and Ends, and that no state is left.
 
+mod bounds;
 mod calls;
+mod endings;
 mod fleet;
 mod hostile;
 mod liveness;

@@ -64,7 +64,7 @@ pub struct World {
     /// The server's clock began then.
     server_born: Time,
     server_config: Config,
-    keys: Keys,
+    pub keys: Keys,
     count: u64,
 }
 
@@ -114,6 +114,11 @@ impl World {
         self.servers = (0..shards).map(|index| Server::new(acceptor.clone(), index)).collect();
         self.server_born = self.now;
         self.handlers.clear();
+    }
+
+    /// What the server's clock shows.
+    pub fn server_now(&self) -> Time {
+        Time(self.now.0 - self.server_born.0)
     }
 
     /// Makes a step. Its calls get the next places in `records`.
