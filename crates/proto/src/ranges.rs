@@ -66,6 +66,15 @@ impl Ranges {
         self.0.drain(from + 1..to);
     }
 
+    /// Inserts `values` that lie `within` a short range. The later ranges are moved twice, and not once for each value.
+    pub fn insert_each(&mut self, within: Range<u64>, values: impl Iterator<Item = u64>) {
+        let from = self.0.partition_point(|range| range.end < within.start);
+        let to = self.0.partition_point(|range| range.start <= within.end);
+        let mut near = Self(self.0.drain(from..to).collect());
+        values.for_each(|value| near.insert(value..value + 1));
+        self.0.insert_many(from, near.0);
+    }
+
     #[inline]
     pub fn remove(&mut self, old: Range<u64>) {
         match &self.0[..] {

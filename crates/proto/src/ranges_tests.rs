@@ -25,3 +25,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn to_insert_values_together_is_to_insert_each() {
+    let mut rng = fastrand::Rng::with_seed(0);
+    for _ in 0..300 {
+        let (mut together, mut apart) = (Ranges::default(), Ranges::default());
+        for _ in 0..20 {
+            let first = rng.u64(..100);
+            let values = Vec::from_iter((first..first + 8).filter(|_| rng.bool()));
+            together.insert_each(first..first + 8, values.iter().copied());
+            values.iter().for_each(|&value| apart.insert(value..value + 1));
+            assert!(together.iter().eq(apart.iter()));
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! When a bundle leaves: at once, after a welcome, or again after its server has restarted (rules S5, S6 and S8).
 
-use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
+use super::bundle::{BundleKey, PeerKey, Stage};
 use super::flight::Flight;
 use super::link::Link;
 use super::monitor::TICK;
@@ -107,9 +107,7 @@ impl<T> Caller<T> {
             bundle.may_have_run = true;
             return self.take_back(key);
         }
-        let lost = &mut self.peers.all[bundle.peer].lost;
-        lost.retain(|&other| self.bundles.contains_key(other));
-        lost.push(key);
+        self.lost.insert((bundle.peer, channel, first), key);
         self.review_bundle(now, key);
     }
 
@@ -126,15 +124,11 @@ impl<T> Caller<T> {
 
     /// Moves the peer's bundles that never ran in the lost `channel`, and ends its others (rule S8).
     pub(super) fn on_watermark(&mut self, peer: PeerKey, lost: SessionId, watermark: Option<Seq>) {
-        for key in std::mem::take(&mut self.peers.all[peer].lost) {
-            let Some(&Bundle { stage: Stage::Lost { first, channel, .. }, open, .. }) = self.bundles.get(key)
-            else {
-                continue;
-            };
+        let of_channel = (peer, lost, Seq(0))..=(peer, lost, Seq(u64::MAX));
+        for ((.., first), key) in Vec::from_iter(self.lost.extract_if(of_channel, |_, _| true)) {
             match watermark {
-                _ if channel != lost => self.peers.all[peer].lost.push(key),
                 Some(watermark) if first >= watermark => self.take_back(key),
-                _ => self.fail(key, open, &LOST),
+                _ => self.fail(key, self.bundles[key].open, &LOST),
             }
         }
     }

@@ -29,6 +29,7 @@ mod silence;
 mod terms;
 mod timeouts;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,7 +61,7 @@ use crate::express::caller::rto::Rto;
 use crate::express::{CallHandle, Pool, Read, Sends, Timing};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::Timers;
-use crate::units::Time;
+use crate::units::{Seq, SessionId, Time};
 use crate::wire::bundle::Mask;
 use crate::wire::{Dropped, Parameters, kind};
 
@@ -88,6 +89,8 @@ pub struct Caller<T> {
     admission: Admission,
     bundles: SlotMap<BundleKey, Bundle>,
     peers: Peers,
+    /// The bundles that wait for a lost channel's watermark, by that channel and their numbers there.
+    lost: BTreeMap<(PeerKey, SessionId, Seq), BundleKey>,
     /// The peers whose unsent bundles this pass is to look at.
     ready: Vec<PeerKey>,
     /// The same for those that a welcome has just proven, as of when its hello left.
@@ -128,6 +131,7 @@ impl<T> Caller<T> {
             admission: Admission::default(),
             bundles,
             peers,
+            lost: BTreeMap::new(),
             ready,
             welcomed,
             holds: Holds::default(),
@@ -345,6 +349,7 @@ impl<T> Caller<T> {
     pub fn is_empty(&self) -> bool {
         self.calls.open.is_empty()
             && self.bundles.is_empty()
+            && self.lost.is_empty()
             && self.peers.all.is_empty()
             && self.admission.is_empty()
             && self.ticks_at == Time::NEVER
@@ -386,6 +391,8 @@ impl<T> Caller<T> {
                     self.ready.push(bundle.peer);
                 }
                 link.close((flight.first, bundle.calls()), may_still_run, &mut self.outbox);
+            } else if let Stage::Lost { channel, first, .. } = bundle.stage {
+                self.lost.remove(&(bundle.peer, channel, first));
             }
         }
     }

@@ -40,8 +40,6 @@ pub struct Peer {
     pub handshake: Option<Box<Handshake>>,
     /// The bundles that wait to leave, oldest first. Some may have ended.
     pub unsent: SmallVec<[BundleKey; 2]>,
-    /// The bundles that wait for a lost channel's watermark. Some may have ended.
-    pub lost: Vec<BundleKey>,
     /// How many of its bundles have not ended.
     pub bundles: usize,
     /// When its timer fires.
@@ -64,7 +62,6 @@ impl Peer {
             link: None,
             handshake: None,
             unsent: SmallVec::new(),
-            lost: Vec::new(),
             bundles: 0,
             due: Time::NEVER,
             timed_out_at: Time(0),

@@ -4,7 +4,7 @@ use super::bundle::{BundleKey, Stage};
 use crate::express::caller::rto::MAX_BACKOFF;
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
-use crate::units::{Priority, Time};
+use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Frame, Says};
 
 use super::{Caller, LOST, Timer, due_of};
@@ -47,7 +47,14 @@ impl<T> Caller<T> {
                 return self.withdraw(now, key, Refusal::Expired);
             }
             (Stage::Lost { .. }, _) if now >= bundle.last_deadline => return self.fail(key, open, &LOST),
-            (&Stage::Lost { channel, check, .. }, Some(link)) => {
+            // The first of a channel's lost bundles asks for all.
+            (&Stage::Lost { channel, check, first, .. }, Some(link))
+                if self
+                    .lost
+                    .range((bundle.peer, channel, Seq(0))..(bundle.peer, channel, first))
+                    .next()
+                    .is_none() =>
+            {
                 self.outbox.say(
                     link.channel.id,
                     Priority::TOP,

@@ -14,7 +14,7 @@ use std::time::Duration;
 pub use self::dormant::Dormant;
 use super::Context;
 use super::crowd::Member;
-use super::room::{SMALL_ANSWER_BYTES, Tally};
+use super::room::{Room, SMALL_ANSWER_BYTES, Tally};
 use super::served::{Asked, Served, Way};
 use super::sessions::Session;
 use super::work::{Accepted, BundleId, Requests, Work};
@@ -113,7 +113,7 @@ impl Inbound {
                     served.in_bulk.stop(calls, way.channel, &mut way.cx.work.orders);
                 });
                 self.release(first..end, cx.work);
-                self.seen.record(first..end)?;
+                self.record_run(first..end, cx.room)?;
             }
             _ => return Err(Dropped::Malformed),
         }
@@ -170,7 +170,7 @@ impl Inbound {
             self.refuse((first, fresh - taken), (deadline, asked), cx.admission.refusal(), cx)?;
         }
         if !taken.is_empty() {
-            self.record(first, taken)?;
+            self.record(first, taken, cx.room)?;
             self.accept((first, taken, Requests::Block(block)), (start_by, is_idempotent), cx);
         }
         Ok(())
@@ -242,7 +242,7 @@ impl Inbound {
         if calls.is_empty() {
             return Ok(());
         }
-        self.record(first, calls)?;
+        self.record(first, calls, cx.room)?;
         cx.counters.dropped_for_room +=
             u64::from(matches!(why, Verdict::Overloaded { .. })) * calls.len() as u64;
         if cx.room.may_keep(self.tally()) {
@@ -399,13 +399,27 @@ impl Inbound {
         mask.indexes().filter(|&index| !self.seen.is_recorded(Seq(first.0 + index as u64))).collect()
     }
 
-    /// If that fails part of the way, the recorded calls count as forgotten.
+    /// If this fails, nothing may be said or done about the calls.
     #[inline]
-    fn record(&mut self, first: Seq, calls: Mask) -> Result<(), Dropped> {
+    fn record(&mut self, first: Seq, calls: Mask, room: Room) -> Result<(), Dropped> {
         let number = |index: usize| Seq(first.0 + index as u64);
-        if calls.len() == calls.end() {
-            return self.seen.record(first..number(calls.end()));
+        let span = number(calls.indexes().next().unwrap_or(0))..number(calls.end());
+        match span.end.0 - span.start.0 == calls.len() as u64 {
+            true => self.record_run(span, room),
+            false if self.may_add_gaps(room) => self.seen.record_each(span, calls.indexes().map(number)),
+            false => Err(Dropped::NoRoom),
         }
-        calls.indexes().try_for_each(|index| self.seen.record(number(index)..number(index + 1)))
+    }
+
+    #[inline]
+    fn record_run(&mut self, numbers: Range<Seq>, room: Room) -> Result<(), Dropped> {
+        let has_room = self.may_add_gaps(room) || self.seen.adjoins(numbers.start);
+        if has_room { self.seen.record(numbers) } else { Err(Dropped::NoRoom) }
+    }
+
+    /// A full channel may still have a few gaps, or one loss would keep it from hearing that it is full.
+    #[inline]
+    fn may_add_gaps(&self, room: Room) -> bool {
+        self.seen.bytes() < SMALL_ANSWER_BYTES || room.may_keep(self.tally())
     }
 }

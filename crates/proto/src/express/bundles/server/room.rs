@@ -22,8 +22,10 @@ const MAX_PUSH_WINDOW: usize = MAX_BUNDLES / 2 * 3 / 4;
 /// Room for an answer of this length is set aside for each call that is accepted. Room for the longest would let in only a few
 /// thousand slow calls.
 pub const SMALL_ANSWER_BYTES: usize = 256;
-/// A shard tells the others what it holds only when that has changed by this much, so that they do not contend for the count.
-const SHARED_WITHIN_BYTES: usize = 256 << 10;
+/// A shard claims up to so much more than it holds, so that it seldom writes the count that the shards share. It claims less when
+/// that would be more than one part in so many of what is free.
+const MAX_SLACK_BYTES: usize = 256 << 10;
+const PARTS_OF_FREE_FOR_SLACK: usize = 64;
 
 /// A sum over some bundles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, AddAssign, SubAssign)]
@@ -49,15 +51,15 @@ impl Tally {
     }
 }
 
-/// What an endpoint's serving shards may hold between them, and about what they do.
+/// What an endpoint's serving shards may hold between them, and what they have claimed.
 pub struct Memory {
     limit: usize,
-    committed: AtomicUsize,
+    claimed: AtomicUsize,
 }
 
 impl Memory {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, committed: 0.into() })
+        Arc::new(Self { limit, claimed: 0.into() })
     }
 }
 
@@ -65,13 +67,13 @@ impl Memory {
 pub struct Account {
     memory: Arc<Memory>,
     tally: Tally,
-    /// What the memory's count has for this shard.
-    shared: usize,
+    /// No less than it has committed.
+    claimed: usize,
 }
 
 impl Account {
     pub fn new(memory: Arc<Memory>) -> Self {
-        Self { memory, tally: Tally::default(), shared: 0 }
+        Self { memory, tally: Tally::default(), claimed: 0 }
     }
 
     pub fn tally(&self) -> Tally {
@@ -81,7 +83,7 @@ impl Account {
     /// What all others leave to the channel with this `tally`.
     #[inline]
     pub fn room_for(&self, tally: Tally) -> Room {
-        let other_shards = self.memory.committed.load(Relaxed) - self.shared;
+        let other_shards = self.memory.claimed.load(Relaxed) - self.claimed;
         Room(self.memory.limit.saturating_sub(other_shards + self.tally.committed() - tally.committed()))
     }
 
@@ -90,9 +92,12 @@ impl Account {
     pub fn recount(&mut self, old: Tally, new: Tally) {
         self.tally.replace(old, new);
         let committed = self.tally.committed();
-        if committed.abs_diff(self.shared) >= SHARED_WITHIN_BYTES {
-            self.memory.committed.fetch_add(committed.wrapping_sub(self.shared), Relaxed);
-            self.shared = committed;
+        if !(committed..=committed + 2 * MAX_SLACK_BYTES).contains(&self.claimed) {
+            let Memory { limit, claimed } = &*self.memory;
+            let slack =
+                MAX_SLACK_BYTES.min(limit.saturating_sub(claimed.load(Relaxed)) / PARTS_OF_FREE_FOR_SLACK);
+            claimed.fetch_add((committed + slack).wrapping_sub(self.claimed), Relaxed);
+            self.claimed = committed + slack;
         }
     }
 }

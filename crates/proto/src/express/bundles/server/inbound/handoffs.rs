@@ -39,7 +39,7 @@ impl Inbound {
         }
         // It could be whole just after so early a `start_by`, and before its caller had stated a better one (rule D4).
         if start_by - cx.now >= (deadline - cx.now) / 2 {
-            self.record(first, mask)?;
+            self.record(first, mask, cx.room)?;
             let message = self.channel.describe(first, Leg::Request, layout, deadline);
             let _ticket = cx.crowd.enter(&mut self.member);
             self.state_window(asked, cx);
