@@ -94,11 +94,15 @@ pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum BindError {
     #[error(
-        "no cluster key: name a file from `lanebreak keygen` in {KEY_FILE_VARIABLE}, or ask for `without_keys`"
+        "no cluster key: name a file from `lanebreak keygen` in {KEY_FILE_VARIABLE}, give a `certificate`, or ask for `without_keys`"
     )]
     NoKey,
     #[error("cannot use the key file {}: {reason}", path.display())]
     KeyFile { path: PathBuf, reason: String },
+    #[error("cannot use the {what} file {}: {reason}", path.display())]
+    CertificateFile { what: &'static str, path: PathBuf, reason: String },
+    #[error("cannot bind TCP {address}: {reason}; an endpoint with a certificate needs its port on TCP too")]
+    Tcp { address: SocketAddr, reason: io::Error },
     #[error("cannot resolve the address to bind ({0}); give HOST:PORT, such as 0.0.0.0:7400")]
     Address(io::Error),
     #[error(

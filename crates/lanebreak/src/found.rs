@@ -22,7 +22,8 @@ pub(crate) struct Found {
 pub(crate) enum RoleFrom {
     Address,
     Name(Arc<str>),
-    Service(Option<RoleId>),
+    /// The service's role, and the one that checks the member's certificate for its name.
+    Service(Option<RoleId>, Option<RoleId>),
 }
 
 /// What an endpoint's calls keep of the peer that a stream or a transfer began with.
@@ -43,7 +44,7 @@ impl Found {
                 .take()
                 .map(|(until, checker)| (until.map_or(Time(0), |it| lanes.clock.time(it)), checker)),
         );
-        if matches!(self.role, RoleFrom::Service(None)) {
+        if matches!(self.role, RoleFrom::Service(None, _)) {
             lanes.forget_departed(self.address);
         }
         self.role(slot.kept_role(), lanes).inspect(|&role| slot.set_role(is_backup, role));
@@ -59,11 +60,16 @@ impl Found {
     fn role(&self, kept: Option<RoleId>, lanes: &Lanes) -> Option<RoleId> {
         let (given, way) = match &self.role {
             RoleFrom::Address => return None,
-            RoleFrom::Name(name) => (kept.or_else(|| lanes.role_of(&**name)), Way::Name),
-            RoleFrom::Service(role) => (role.or(kept), Way::Service),
+            RoleFrom::Name(name) => (kept.or_else(|| lanes.role_of_name(name)), Way::Name),
+            RoleFrom::Service(role, by_name) => (role_in_service(*role, kept).or(*by_name), Way::Service),
         };
         Some(given.unwrap_or_else(|| lanes.role_of_found(self.address, way)))
     }
+}
+
+/// A service's own role comes before the one that an endpoint has `kept`, unless that demands a certificate of the server.
+pub(crate) fn role_in_service(own: Option<RoleId>, kept: Option<RoleId>) -> Option<RoleId> {
+    kept.filter(|role| role.as_demand().is_some()).or(own).or(kept)
 }
 
 impl From<SocketAddr> for Found {

@@ -20,6 +20,9 @@ pub(crate) enum Unready {
     Draining,
     #[error("the application says that it is not ready")]
     Withheld,
+    #[cfg(feature = "tls")]
+    #[error("its certificate has expired")]
+    CertificateExpired,
     #[error("a handler has {requests} requests, and has finished none for {seconds} s")]
     Stuck { requests: usize, seconds: u64 },
 }

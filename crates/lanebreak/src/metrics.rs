@@ -172,6 +172,35 @@ fn encode_keys(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Resul
     Ok(())
 }
 
+#[cfg(feature = "tls")]
+fn encode_certificate(encoder: &mut DescriptorEncoder<'_>, summary: &lanebreak_tls::Summary) -> fmt::Result {
+    const SIDES: [&str; 2] = ["caller", "server"];
+    let (name, help) = ("lanebreak_certificate_expiry_timestamp_seconds", "When the certificate in use expires.");
+    let seconds = summary.expires_at.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_secs();
+    // An identity has no character that needs escaping.
+    let labels = [("identity", summary.identity.as_deref().unwrap_or_default())];
+    encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_family(&labels)?.encode_gauge(&(seconds as i64))?;
+
+    let help = "1 while a certificate file cannot be used, or this endpoint would refuse its own certificate. The log says why.";
+    let mut metric = encoder.encode_descriptor("lanebreak_certificate_trouble", help, None, MetricType::Gauge)?;
+    metric.encode_gauge(&i64::from(summary.complaint.is_some()))?;
+
+    let help = "The keys that TLS has agreed and that are still held.";
+    let mut metric = encoder.encode_descriptor("lanebreak_pair_keys", help, None, MetricType::Gauge)?;
+    for (side, keys) in SIDES.into_iter().zip(summary.pair_keys) {
+        metric.encode_family(&[("side", side)])?.encode_gauge(&(keys as i64))?;
+    }
+
+    let help = "TLS connections that have ended.";
+    let mut metric = encoder.encode_descriptor("lanebreak_tls_handshakes", help, None, MetricType::Counter)?;
+    for (side, counts) in SIDES.into_iter().zip(summary.handshakes) {
+        for (result, count) in ["agreed", "failed"].into_iter().zip(counts) {
+            metric.encode_family(&[("side", side), ("result", result)])?.encode_counter::<(), _, u64>(&count, None)?;
+        }
+    }
+    Ok(())
+}
+
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let calls = ("call", "From a call's start to its end. Its size is that of its longer message.");
@@ -183,6 +212,8 @@ impl Collector for Metrics {
         let stats = self.0.stats();
         encode_counters(&mut encoder, &stats)?;
         encode_keys(&mut encoder, &self.0)?;
+        #[cfg(feature = "tls")]
+        self.0.keyring.certified.get().map(|it| encode_certificate(&mut encoder, &it.tls.summary())).transpose()?;
         encode_gauges(&mut encoder, &stats, &self.0)
     }
 }

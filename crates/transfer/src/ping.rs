@@ -183,7 +183,7 @@ pub(crate) fn is_silence(failure: &Failure) -> bool {
 
 /// Whether we have the wrong key or address for the peer.
 fn is_mistaken(failure: &Failure) -> bool {
-    matches!(failure, Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress))
+    matches!(failure, Failure::NotExecuted(it) if it.denies_credentials() || *it == Refusal::UnknownAddress)
 }
 
 #[cfg(test)]

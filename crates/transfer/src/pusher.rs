@@ -14,7 +14,7 @@ thread_local!(static OPENING: Cell<Pusher> = const { Cell::new(Pusher { role: No
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Pusher {
-    /// A hash of its role, unless that may pull.
+    /// A hash of its role or identity, unless that may pull.
     role: Option<u32>,
     /// Of the file that it sends.
     pub mode: SourceMode,
@@ -22,8 +22,9 @@ pub(crate) struct Pusher {
 
 impl Pusher {
     pub fn of(request: &Request, mode: SourceMode) -> Self {
-        let hash =
-            || (xxhash_rust::xxh3::xxh3_64(request.role().unwrap_or_default().as_bytes()) >> 40) as u32;
+        let identity = request.access().identity();
+        let (name, seed) = (identity.or(request.role()).unwrap_or_default(), identity.is_some().into());
+        let hash = || (xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), seed) >> 40) as u32;
         Self { role: (!request.access().allows(PULL)).then(hash), mode }
     }
 

@@ -3,6 +3,9 @@
 //! An open bug is named as its file in `journal/` is, without `.md`. Its test asserts the right behaviour, so that
 //! whoever mends the bug only takes the mark away.
 
+#[cfg(feature = "certificates")]
+pub mod certificates;
+
 use std::fmt::Debug;
 use std::io::{Read, Seek, Write};
 use std::net::{SocketAddr, UdpSocket};

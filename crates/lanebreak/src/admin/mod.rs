@@ -25,7 +25,7 @@ pub(crate) fn serve(listener: TcpListener, lanes: &Arc<Lanes>, pages: Vec<Page>)
         "/metrics" => (OK, pages.iter().map(|page| page()).chain([metrics.to_string()]).collect()),
         "/healthz" | "/readyz" if endpoint.is_closed() => (UNAVAILABLE, "closed\n".into()),
         "/healthz" => (OK, "ok\n".into()),
-        "/readyz" => match endpoint.health.readiness() {
+        "/readyz" => match endpoint.health.readiness().and(endpoint.keyring.readiness()) {
             Ok(()) => (OK, "ok\n".into()),
             Err(reason) => (UNAVAILABLE, format!("{reason}\n")),
         },

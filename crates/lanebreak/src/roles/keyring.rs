@@ -6,17 +6,20 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use lanebreak_proto::{KeyId, Keys, RoleId};
+use lanebreak_proto::{KeyId, Keys, PairKeys, RoleId, SharedKeys};
 use rustc_hash::FxHashMap;
 
 use super::claims::{Claimant, Claims};
 use super::freshness::Freshness;
-use super::policy::{Access, Policy, Standing};
+use super::policy::{Access, Caller, Policy, Standing};
 use crate::clock::Clock;
 
 pub(crate) struct Keyring {
     held: Mutex<Held>,
     policy: Policy,
+    pairs: Option<(Arc<dyn PairKeys>, SharedKeys)>,
+    #[cfg(feature = "tls")]
+    pub certified: std::sync::OnceLock<crate::certificates::Certified>,
     pub freshness: Arc<Freshness>,
     /// Counts the changes of the keys themselves.
     edition: AtomicU64,
@@ -34,10 +37,14 @@ struct Held {
 
 impl Keyring {
     pub fn new(keys: Keys, policy: Policy, clock: Clock) -> Self {
+        let pairs = keys.pairs();
         let held = Held { keys, standings: FxHashMap::default(), claims: Claims::default(), serial: 0 };
         Self {
             held: held.into(),
-            policy,
+            policy: policy.beside(pairs.as_ref().map(|&(_, shared_keys)| shared_keys)),
+            pairs,
+            #[cfg(feature = "tls")]
+            certified: Default::default(),
             freshness: Freshness::new(clock).into(),
             edition: 1.into(),
             has_claims: false.into(),
@@ -55,10 +62,55 @@ impl Keyring {
     /// Returns what the partitions must be given.
     pub fn replace(&self, keys: Keys) -> Keys {
         let mut held = self.held();
-        held.standings.retain(|&key, _| keys.role_of(key).is_some());
-        held.keys = keys;
+        held.keys = keys.with_pairs(self.pairs.clone());
+        self.on_change(&mut held)
+    }
+
+    /// The same, once some callers' pair keys have gone.
+    #[cfg(feature = "tls")]
+    pub fn forget_lost_pairs(&self) -> Keys {
+        self.on_change(&mut self.held())
+    }
+
+    fn on_change(&self, held: &mut Held) -> Keys {
+        let Held { keys, standings, .. } = held;
+        standings.retain(|&key, _| keys.role_of(key).is_some() || keys.names_of(key).is_some());
         self.edition.fetch_add(1, Release);
         held.next_version()
+    }
+
+    #[cfg(feature = "tls")]
+    pub fn has_shared_key(&self, on_the_wire: u32) -> bool {
+        self.held().keys.role_of(KeyId::of_hello(on_the_wire)).is_some()
+    }
+
+    /// The role that checks the server's certificate for the host in `HOST:PORT`, if calls by that name do.
+    #[inline]
+    pub fn role_for_name<'a>(&self, name: impl FnOnce() -> Option<&'a str>) -> Option<RoleId> {
+        let (pairs, _) = self.pairs.as_ref().filter(|_| self.calls_by_certificate())?;
+        pairs.role_for_host(name()?.rsplit_once(':')?.0)
+    }
+
+    /// The role that demands this identity of a server, or any certificate. `None` if the endpoint has none of its own.
+    pub fn role_for_identity(&self, identity: Option<&str>) -> Option<RoleId> {
+        Some(self.pairs.as_ref()?.0.role_for_identity(identity))
+    }
+
+    pub fn calls_by_certificate(&self) -> bool {
+        self.pairs.as_ref().is_some_and(|(_, shared_keys)| *shared_keys != SharedKeys::Call)
+    }
+
+    #[cfg(feature = "admin")]
+    pub fn readiness(&self) -> Result<(), crate::health::Unready> {
+        #[cfg(feature = "tls")]
+        self.certified.get().map(|it| it.readiness()).transpose()?;
+        Ok(())
+    }
+
+    /// Returns once any TCP port is free.
+    pub fn close(&self) {
+        #[cfg(feature = "tls")]
+        self.certified.get().into_iter().for_each(|it| it.threads.stop());
     }
 
     pub(super) fn new_claimant(&self, role: &str, is_service: bool) -> Claimant {
@@ -107,13 +159,18 @@ impl AccessCache {
     pub fn of(&mut self, key: KeyId, keyring: &Keyring) -> Option<Access> {
         let edition = keyring.edition.load(Acquire);
         if std::mem::replace(&mut self.edition, edition) != edition {
-            self.by_key.clear();
+            // A shared key may have another role now.
+            self.by_key.retain(|key, access| key.is_of_a_pair() && !access.has_lost_key());
         }
         self.by_key.get(&key).cloned().or_else(|| {
             let Held { keys, standings, .. } = &mut *keyring.held();
-            let (role, key_held) = (keys.role_of(key)?, Arc::downgrade(standings.entry(key).or_default()));
+            let caller = match key.is_of_a_pair() {
+                true => Caller::Certificate(keys.names_of(key)?),
+                false => Caller::Key(keys.role_of(key)?.map(Box::from)),
+            };
+            let key_held = Arc::downgrade(standings.entry(key).or_default());
             let access =
-                keyring.policy.access_of(role, Standing { key_held, freshness: keyring.freshness.clone() });
+                keyring.policy.access_of(caller, Standing { key_held, freshness: keyring.freshness.clone() });
             self.by_key.insert(key, access.clone());
             Some(access)
         })

@@ -1,10 +1,12 @@
-//! Which roles may call which methods. With no rule all is allowed, and with any rule the rest is denied.
+//! Which roles and identities may call which methods. With no rule all is allowed, and with any rule the rest is denied.
+//!
+//! What must stay true: no rule but `*` is both for a shared key and for a certificate, so neither can pass for the other.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use derive_more::From;
-use lanebreak_proto::{Keys, Method, Time};
+use lanebreak_proto::{Keys, Method, SharedKeys, Time};
 use rustc_hash::FxHashSet;
 
 use super::freshness::Freshness;
@@ -14,21 +16,57 @@ const ALL: &str = "*";
 
 /// The rules as they were given: a role, and the names of its methods.
 #[derive(Clone, Default)]
-pub(crate) struct Policy(Vec<(String, Vec<String>)>);
+pub(crate) struct Policy {
+    rules: Vec<(String, Vec<String>)>,
+    /// `None` if the endpoint has no certificate.
+    shared_keys: Option<SharedKeys>,
+}
+
+/// What a caller has proved.
+#[derive(Debug)]
+pub(crate) enum Caller {
+    /// With its role, if it has one.
+    Key(Option<Box<str>>),
+    /// With its names, of which the first is its identity.
+    Certificate(Arc<[Box<str>]>),
+}
 
 impl Policy {
     pub fn allow(&mut self, role: String, methods: Vec<String>) {
-        self.0.push((role, methods));
+        self.rules.push((role, methods));
+    }
+
+    /// The same rules, for an endpoint that has a certificate and does this with `shared_keys`.
+    pub fn beside(self, shared_keys: Option<SharedKeys>) -> Self {
+        Self { shared_keys, ..self }
+    }
+
+    /// Where both are accepted, a name with a dot or a colon is an identity, and any other is a role.
+    fn is_identity(&self, name: &str) -> bool {
+        self.shared_keys.is_some_and(|keys| keys == SharedKeys::Refuse || name.contains(['.', ':']))
+    }
+
+    fn check_name(&self, name: &str, keys: &Keys) -> Result<(), String> {
+        // The text is left out, since a common slip is to give the key in its place.
+        #[cfg(feature = "tls")]
+        if self.is_identity(name) {
+            if keys.fingerprints().iter().any(|&(role, _)| role == Some(name)) {
+                return Err(format!("beside certificates, {name} is an identity; give its key a role with no dot"));
+            }
+            return lanebreak_tls::check_identity(name).map_err(|error| format!("cannot allow that identity: {error}"));
+        }
+        _ = keys;
+        let advice = if name.contains("://") { "; only an endpoint with a certificate knows identities" } else { "" };
+        Keys::check_role(name).map_err(|error| format!("cannot allow that role: {error}{advice}"))
     }
 
     /// Finds a rule that could never match.
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self, keys: &Keys) -> Result<(), String> {
         let is_grpc_service =
             |name: &str| name.strip_suffix("/*").is_some_and(|it| it.starts_with('/') && !it.contains(ALL));
-        for (role, methods) in &self.0 {
+        for (role, methods) in &self.rules {
             if role != ALL {
-                // The text is left out, since a common slip is to give the key in its place.
-                Keys::check_role(role).map_err(|error| format!("cannot allow that role: {error}"))?;
+                self.check_name(role, keys)?;
             }
             let is_unusable = |name: &&String| {
                 name.is_empty() || name.contains(ALL) && *name != ALL && !is_grpc_service(name)
@@ -42,16 +80,24 @@ impl Policy {
         Ok(())
     }
 
-    pub fn access_of(&self, role: Option<&str>, standing: Standing) -> Access {
-        let rules = self.0.iter().filter(|(named, _)| named == ALL || Some(named.as_str()) == role);
+    pub fn access_of(&self, caller: Caller, standing: Standing) -> Access {
+        let is_for_it = |named: &str| match (&caller, self.is_identity(named)) {
+            (Caller::Key(role), false) => role.as_deref() == Some(named),
+            (Caller::Certificate(names), true) if named.contains(':') => *names[0] == *named,
+            (Caller::Certificate(names), true) => {
+                names.iter().any(|name| name.eq_ignore_ascii_case(named.strip_suffix('.').unwrap_or(named)))
+            }
+            _ => false,
+        };
+        let rules = self.rules.iter().filter(|(named, _)| named == ALL || is_for_it(named));
         let names: BTreeSet<_> = rules.flat_map(|(_, names)| names).cloned().collect();
-        let only = (!self.0.is_empty() && !names.contains(ALL))
+        let only = (!self.rules.is_empty() && !names.contains(ALL))
             .then(|| Allowed { methods: names.iter().map(|name| Method::named(name)).collect(), names });
-        Access(Some(Arc::new(Rights { role: role.map(Box::from), only, standing })))
+        Access(Some(Arc::new(Rights { caller, only, standing })))
     }
 }
 
-/// A caller's role, and what the server's [policy](crate::Builder::allow) lets it call.
+/// A caller's role or identity, and what the server's [policy](crate::Builder::allow) lets it call.
 ///
 /// The default is a caller with no role that may call anything.
 #[derive(Clone, Debug, Default)]
@@ -59,7 +105,7 @@ pub struct Access(Option<Arc<Rights>>);
 
 #[derive(Debug)]
 struct Rights {
-    role: Option<Box<str>>,
+    caller: Caller,
     /// `None` for all.
     only: Option<Allowed>,
     standing: Standing,
@@ -90,7 +136,12 @@ pub enum Permission<'a> {
 impl Access {
     /// The name that this server's keys give to the caller's key, if it has one.
     pub fn role(&self) -> Option<&str> {
-        self.0.as_ref()?.role.as_deref()
+        if let Caller::Key(role) = &self.0.as_ref()?.caller { role.as_deref() } else { None }
+    }
+
+    /// The SPIFFE ID in the caller's certificate, or else its first DNS name, in lower case. A caller with a shared key has none.
+    pub fn identity(&self) -> Option<&str> {
+        if let Caller::Certificate(names) = &self.0.as_ref()?.caller { Some(names.first()?) } else { None }
     }
 
     /// Whether the policy allows a method, by its own rule or by its gRPC service's. A handler may also ask about names of
@@ -109,8 +160,8 @@ impl Access {
         self.only().is_none_or(|only| only.names.iter().any(|name| name.starts_with(prefix)))
     }
 
-    /// Whether the server has since lost the key that the caller showed. Just after a pause of the process, it blocks until
-    /// the key file has been read again.
+    /// Whether the server has since lost the key that the caller showed, as when its certificate has expired or been revoked. Just
+    /// after a pause of the process, it blocks until the key file has been read again.
     pub fn is_expelled(&self) -> bool {
         self.0.as_ref().inspect(|rights| rights.standing.freshness.wait());
         self.has_lost_key()

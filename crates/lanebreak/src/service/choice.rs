@@ -103,6 +103,11 @@ impl Choice {
         self.service.read().role_of(caller)
     }
 
+    pub(crate) fn role_by_name_at(&self, address: SocketAddr, caller: &Lanes) -> Option<RoleId> {
+        self.service.check_process().ok()?;
+        self.service.role_by_name_at(address, caller)
+    }
+
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {
         self.service.check_process().map_err(|failure| CallError::new(None, failure))?;
         let members = self.service.read();

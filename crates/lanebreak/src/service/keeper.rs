@@ -208,7 +208,8 @@ impl Probe {
 fn ping(service: &Service, partition: &Partition, peer: SocketAddr) -> Call<()> {
     let call = NewCall::new(peer, Method::PING, Bytes::new().into(), partition.lanes().clock.now());
     let slot = Slot::until(call.issued + MAX_TIMEOUT);
-    let role = RoleFrom::Service(service.read().role_of(partition.lanes()));
+    let own = service.read().role_of(partition.lanes());
+    let role = RoleFrom::Service(own, service.role_by_name_at(peer, partition.lanes()));
     Found { address: peer, lookup: None, role }.give_to(&slot, false, partition.lanes());
     partition.call(peer, Some(call), Ending::new(slot.clone()));
     Call::new(slot, partition.clone(), None, |_, _| ()).detached()

@@ -31,6 +31,12 @@ impl KeyId {
         self.0
     }
 
+    /// The reverse, which never equals a pair key's.
+    #[doc(hidden)]
+    pub fn of_hello(on_the_wire: u32) -> Self {
+        Self(on_the_wire, None)
+    }
+
     /// Whether TLS has agreed the key.
     #[doc(hidden)]
     pub fn is_of_a_pair(self) -> bool {
@@ -40,7 +46,7 @@ impl KeyId {
 
 impl From<U32> for KeyId {
     fn from(on_the_wire: U32) -> Self {
-        Self(on_the_wire.get(), None)
+        Self::of_hello(on_the_wire.get())
     }
 }
 

@@ -184,6 +184,7 @@ impl<'a> Fetch<'a> {
                     Refusal::UnknownMethod
                     | Refusal::Forbidden
                     | Refusal::KeyMismatch
+| Refusal::Untrusted(_)
                     | Refusal::VersionMismatch { .. },
                 ) => {
                     self.is_outdated = Some(true);
@@ -232,10 +233,15 @@ impl<'a> Fetch<'a> {
         wanted.filter(|_| crowd.has_room(now))
     }
 
+    /// Other pullers have other identities than the source, and what they give is checked against its manifest.
+    fn endpoint_for(&self, host: SocketAddr) -> lanebreak::Endpoint {
+        if host == self.link.peer { self.link.endpoint.clone() } else { self.link.endpoint.for_any_identity() }
+    }
+
     /// A host whose offer is `declined` is told so, or it would keep a place for that piece.
     fn ask(&mut self, host: SocketAddr, wanted: Option<Wanted>, declined: Option<usize>) {
         let request = wire::encode(&(self.draft.holder.manifest.id, wanted, declined));
-        let call = self.link.endpoint.call(host, self.methods_of(host).choose, request);
+        let call = self.endpoint_for(host).call(host, self.methods_of(host).choose, request);
         self.events.push(call.map(move |answer| Event::Offered(host, answer)).boxed_local());
         self.crowd.asked.push(host);
     }
@@ -264,7 +270,7 @@ impl<'a> Fetch<'a> {
         );
         let append =
             move |slice: Bytes| if start.is_empty() { slice } else { [start, slice].concat().into() };
-        let call = self.link.endpoint.call(claim.host, self.methods_of(claim.host).fetch, request);
+        let call = self.endpoint_for(claim.host).call(claim.host, self.methods_of(claim.host).fetch, request);
         let event = call.map(move |slice| match slice.map(append) {
             Ok(start) if !is_last && start.len() == end => Event::Sliced(claim, start),
             data => Event::Arrived(claim, data),

@@ -1,0 +1,161 @@
+//! One connection, at either end: a handshake of mutual TLS 1.3, and then eight bytes from the server.
+//!
+//! ```text
+//! pair key = TLS-Exporter("EXPERIMENTAL lanebreak pair key", "", 32)
+//! grant    = id:4 lifetime_ms:4
+//! ```
+//!
+//! In TLS 1.3 a client finishes before its certificate has been judged, so only the grant shows that it was accepted. There is no
+//! resumption, so every key has a key exchange of its own and a fresh check of both chains.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lanebreak_proto::Key;
+use rustls::client::Resumption;
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::SingleCertAndKey;
+use rustls::{AlertDescription, ClientConfig, ConnectionCommon, ServerConfig, version};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::files::InUse;
+use crate::trust::{Distrust, PROVIDER, Verified};
+use crate::verifier::Verifier;
+
+/// The same certificates may serve other protocols, whose connections must not pass for ours.
+const ALPN: &[u8] = b"lanebreak-pair/1";
+/// RFC 5705 lets a label that begins so go unregistered.
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL lanebreak pair key";
+/// The most that is read from a caller. A chain of three RSA-4096 certificates takes 5 KB.
+const MAX_CALLERS_BYTES: u64 = 24 << 10;
+/// A host that is replaced in mid-handshake resets the connection only when it is sent something.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+
+/// What a server says of a new pair key.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub id: u32,
+    /// For so long the caller may start calls under it.
+    pub lifetime: Duration,
+}
+
+/// A new pair key, as its caller has it.
+pub struct Agreed {
+    pub key: Key,
+    pub server: Verified,
+    pub grant: Grant,
+    /// The grant was made after this.
+    pub granted_after: Instant,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the peer's certificate {0}")]
+    Theirs(Distrust),
+    #[error("the peer refuses our certificate, which {0}")]
+    Ours(&'static str),
+    #[error("the peer does not listen for TLS on TCP at its port; give it a certificate too, and let TCP reach it")]
+    NoListener,
+    #[error("the peer's TCP port does not speak Lanebreak's TLS ({0})")]
+    Foreign(String),
+    /// Nothing is known against either certificate.
+    #[error("{0}")]
+    BrokenOff(io::Error),
+}
+
+impl Failure {
+    fn of(error: io::Error, verifier: &Verifier) -> Self {
+        use AlertDescription as Alert;
+        if let Some(Err(distrust)) = verifier.take_outcome() {
+            return Self::Theirs(distrust);
+        }
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(alert)) => Self::Ours(match alert {
+                Alert::UnknownCA => "was not issued by a CA in its CA file, or lacks an intermediate certificate",
+                Alert::CertificateExpired => "has expired or is not valid yet, by its clock",
+                Alert::CertificateRevoked => "is revoked in its CRL file",
+                Alert::UnsupportedCertificate => "lacks clientAuth or serverAuth in its extended key usage",
+                Alert::AccessDenied => "has neither one SPIFFE URI nor a DNS name as a subject alternative name",
+                Alert::BadCertificate => "is a CA's own, or has a form or an algorithm that it cannot use",
+                _ => return Self::Foreign(error.to_string()),
+            }),
+            Some(rustls::Error::NoCertificatesPresented) => Self::Theirs(Distrust::Unusable("it has shown none".into())),
+            Some(_) => Self::Foreign(error.to_string()),
+            None if error.kind() == io::ErrorKind::ConnectionRefused => Self::NoListener,
+            None => Self::BrokenOff(error),
+        }
+    }
+}
+
+/// Agrees a key with the server at `peer`, from our address `local`.
+pub async fn call(files: &InUse, local: IpAddr, peer: SocketAddr) -> Result<Agreed, Failure> {
+    let verifier = Verifier::new(files.trust.clone());
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&version::TLS13])
+        .expect("the provider has TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(files.own.key.clone())));
+    (config.alpn_protocols, config.resumption) = (vec![ALPN.into()], Resumption::disabled());
+    let exchange = async {
+        let (stream, granted_after) = (connect(local, peer).await?, Instant::now());
+        let mut stream = TlsConnector::from(Arc::new(config)).connect(peer.ip().into(), stream).await?;
+        let (key, server) = conclude(stream.get_ref().1, &verifier)?;
+        let grant = stream.read_u64().await?;
+        let grant = Grant { id: (grant >> 32) as u32, lifetime: Duration::from_millis(grant & u64::from(u32::MAX)) };
+        Ok(Agreed { key, server, grant, granted_after })
+    };
+    exchange.await.map_err(|error| Failure::of(error, &verifier))
+}
+
+/// Agrees a key with a caller. `keep` makes the key usable, before the caller hears of it.
+pub async fn serve(files: &InUse, mut stream: TcpStream, keep: impl FnOnce(Key, Verified) -> Grant) -> Result<(), Failure> {
+    let verifier = Verifier::new(files.trust.clone());
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&version::TLS13])
+        .expect("the provider has TLS 1.3")
+        .with_client_cert_verifier(verifier.clone())
+        .with_cert_resolver(Arc::new(SingleCertAndKey::from(files.own.key.clone())));
+    (config.alpn_protocols, config.send_tls13_tickets) = (vec![ALPN.into()], 0);
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    let exchange = async {
+        stream.set_nodelay(true)?;
+        let (reader, writer) = stream.split();
+        let bounded = tokio::io::join(reader.take(MAX_CALLERS_BYTES), writer);
+        let mut stream = TlsAcceptor::from(Arc::new(config)).accept(bounded).await?;
+        let (key, caller) = conclude(stream.get_ref().1, &verifier)?;
+        let Grant { id, lifetime } = keep(key, caller);
+        stream.write_u64(u64::from(id) << 32 | lifetime.as_millis().min(u32::MAX.into()) as u64).await?;
+        stream.flush().await
+    };
+    exchange.await.map_err(|error| Failure::of(error, &verifier))
+}
+
+async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Otherwise our port would be closed for a minute to a server of this host that is given it.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    if !local.is_unspecified() {
+        socket.bind((local, 0).into())?;
+    }
+    socket.connect(peer).await
+}
+
+/// The key and the peer of a handshake that has finished.
+fn conclude<D>(connection: &ConnectionCommon<D>, verifier: &Verifier) -> io::Result<(Key, Verified)> {
+    // rustls goes on if the peer says nothing of protocols at all.
+    if connection.alpn_protocol() != Some(ALPN) {
+        return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
+    }
+    let peer = verifier.take_outcome().and_then(Result::ok);
+    let peer = peer.ok_or_else(|| io::Error::other(rustls::Error::NoCertificatesPresented))?;
+    let key = connection.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
+    Ok((key.into(), peer))
+}

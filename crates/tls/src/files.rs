@@ -1,0 +1,261 @@
+//! The PEM files, and which version of each is in use.
+//!
+//! They are read again and again, as a key file is, which also sees a swapped symbolic link. They may change at different moments,
+//! be cut short, or be wrong. What must stay true:
+//!
+//! - A text counts only once two readings in a row agree on it. If it cannot be used, the last good one stays.
+//! - A new certificate or CA file waits while it would leave our own certificate less acceptable to us than it is.
+//! - No bad file holds up a good CRL.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::{Duration, SystemTime};
+
+use rustls::sign::CertifiedKey;
+
+use crate::revocations::Crl;
+use crate::trust::{Authority, Distrust, End, Facts, PROVIDER, Trust};
+use crate::{pem, read, write};
+
+pub const READ_EVERY: Duration = Duration::from_millis(250);
+/// Room for a CRL of a million certificates.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+/// Reads one file whole.
+pub type Read = fn(&Path) -> io::Result<Vec<u8>>;
+
+/// Where an endpoint's PEM files are.
+#[derive(Clone, Debug)]
+pub struct Paths {
+    /// Its certificate, with any intermediate ones.
+    pub certificate: PathBuf,
+    /// That certificate's key.
+    pub private_key: PathBuf,
+    /// The CAs whose certificates it accepts.
+    pub ca: PathBuf,
+    /// Their revocation lists.
+    pub crl: Option<PathBuf>,
+}
+
+/// A file that cannot be used. It never quotes the file.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot use the {what} file {}: {reason}", path.display())]
+pub struct FileError {
+    /// Which of the four it is.
+    pub what: &'static str,
+    /// Where it is.
+    pub path: PathBuf,
+    /// What is wrong.
+    pub reason: String,
+}
+
+/// Our own certificate and its key.
+pub struct Own {
+    pub key: Arc<CertifiedKey>,
+    pub names: Arc<[Box<str>]>,
+    pub expires_at: SystemTime,
+    starts_at: SystemTime,
+}
+
+pub struct InUse {
+    pub own: Arc<Own>,
+    pub trust: Arc<Trust>,
+    pub complaint: Option<String>,
+    authorities: Authorities,
+    crls: Crls,
+}
+
+type Authorities = Arc<[Arc<Authority>]>;
+type Crls = Arc<[Arc<Crl>]>;
+
+pub struct Files {
+    read: Read,
+    sources: Mutex<Sources>,
+    in_use: RwLock<Arc<InUse>>,
+}
+
+struct Sources {
+    own: Source<Arc<Own>>,
+    authorities: Source<Authorities>,
+    crls: Source<Crls>,
+    /// When the passing of time next changes whether a certificate of ours is valid.
+    review_at: Option<SystemTime>,
+}
+
+/// One file, or two that only make sense together.
+struct Source<T> {
+    files: Vec<File>,
+    parse: fn(&[File]) -> Result<T, FileError>,
+    /// The latest reading, if it differs from `files`.
+    unsettled: Option<Vec<File>>,
+    parsed: Result<T, FileError>,
+}
+
+/// A file as it was at one time.
+#[derive(Clone, PartialEq)]
+struct File {
+    what: &'static str,
+    path: PathBuf,
+    bytes: Result<Vec<u8>, String>,
+}
+
+impl File {
+    fn read(what: &'static str, path: &Path, read: Read) -> Self {
+        let bytes = match path.metadata() {
+            Ok(facts) if !facts.is_file() => Err("it is not a regular file".into()),
+            Ok(facts) if facts.len() > MAX_FILE_BYTES => Err(format!("it is over {MAX_FILE_BYTES} bytes")),
+            _ => read(path).map_err(|error| error.to_string()),
+        };
+        Self { what, path: path.into(), bytes }
+    }
+
+    fn parse<T>(&self, parse: impl FnOnce(&[u8]) -> Result<T, String>) -> Result<T, FileError> {
+        let parsed = self.bytes.as_deref().map_err(String::clone).and_then(parse);
+        parsed.map_err(|reason| FileError { what: self.what, path: self.path.clone(), reason })
+    }
+}
+
+impl<T> Source<T> {
+    fn new(files: Vec<File>, parse: fn(&[File]) -> Result<T, FileError>) -> Self {
+        Self { parsed: parse(&files), files, parse, unsettled: None }
+    }
+
+    /// Returns whether a new text has settled.
+    fn read_again(&mut self, read: Read) -> bool {
+        let files = Vec::from_iter(self.files.iter().map(|it| File::read(it.what, &it.path, read)));
+        let before = self.unsettled.take();
+        if files == self.files {
+            return false;
+        }
+        let has_settled = before.is_some_and(|before| before == files);
+        match has_settled {
+            true => *self = Self::new(files, self.parse),
+            false => self.unsettled = Some(files),
+        }
+        has_settled
+    }
+}
+
+impl Files {
+    pub fn open(paths: Paths, read: Read) -> Result<Self, FileError> {
+        let file = |what, path: &PathBuf| File::read(what, path, read);
+        let own = || vec![file("certificate", &paths.certificate), file("private key", &paths.private_key)];
+        let mut sources = Sources {
+            own: Source::new(own(), parse_own),
+            authorities: Source::new(vec![file("CA", &paths.ca)], parse_authorities),
+            crls: Source::new(paths.crl.iter().map(|path| file("CRL", path)).collect(), parse_crls),
+            review_at: None,
+        };
+        if sources.own.parsed.is_err() && sources.own.files.iter().all(|file| file.bytes.is_ok()) {
+            // A renewal may have written only one of the two so far.
+            std::thread::sleep(READ_EVERY);
+            sources.own = Source::new(own(), parse_own);
+        }
+        let (own, authorities) = (sources.own.parsed.clone()?, sources.authorities.parsed.clone()?);
+        let crls = sources.crls.parsed.clone()?;
+        let trust = Trust::new(&authorities, crls.to_vec()).into();
+        let in_use = sources.choose(&InUse { own, trust, complaint: None, authorities, crls });
+        in_use.complaint.iter().for_each(|complaint| tracing::warn!("{complaint}"));
+        Ok(Self { read, sources: sources.into(), in_use: Arc::new(in_use).into() })
+    }
+
+    pub fn in_use(&self) -> Arc<InUse> {
+        read(&self.in_use).clone()
+    }
+
+    /// Reads them all, and takes up what has changed.
+    pub fn follow(&self) {
+        let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
+        let Sources { own, authorities, crls, review_at } = &mut *sources;
+        let has_changed = own.read_again(self.read) | authorities.read_again(self.read) | crls.read_again(self.read);
+        if !has_changed && review_at.is_none_or(|at| SystemTime::now() < at) {
+            return;
+        }
+        let old = self.in_use();
+        let new = sources.choose(&old);
+        match &new.complaint {
+            Some(complaint) if new.complaint != old.complaint => tracing::warn!("{complaint}"),
+            None => tracing::info!("the certificate files have changed, and are in use"),
+            Some(_) => {}
+        }
+        *write(&self.in_use) = new.into();
+    }
+}
+
+impl Sources {
+    /// The newest versions that may follow `old`.
+    fn choose(&mut self, old: &InUse) -> InUse {
+        let new_own = self.own.parsed.as_ref().unwrap_or(&old.own);
+        let new_authorities = self.authorities.parsed.as_ref().unwrap_or(&old.authorities);
+        let crls = self.crls.parsed.as_ref().unwrap_or(&old.crls).clone();
+        let before = faults(&old.own, &Trust::new(&old.authorities, Vec::new()));
+        let new_fault = |own, authorities| {
+            let after = faults(own, &Trust::new(authorities, Vec::new()));
+            after.into_iter().zip(&before).find_map(|(after, before)| after.filter(|_| before.is_none()))
+        };
+        let (own, authorities) = [(new_own, new_authorities), (&old.own, new_authorities), (new_own, &old.authorities)]
+            .into_iter()
+            .find(|(own, authorities)| new_fault(own, authorities).is_none())
+            .unwrap_or((&old.own, &old.authorities));
+        let trust = match Arc::ptr_eq(authorities, &old.authorities) && Arc::ptr_eq(&crls, &old.crls) {
+            true => old.trust.clone(),
+            false => Trust::new(authorities, crls.to_vec()).into(),
+        };
+
+        let (certificate, ca) = (self.own.files[0].path.display(), self.authorities.files[0].path.display());
+        let errors = [self.own.parsed.as_ref().err(), self.authorities.parsed.as_ref().err(), self.crls.parsed.as_ref().err()];
+        let unusable = errors.into_iter().flatten().map(|error| format!("keeping the last good version: {error}"));
+        let waiting = new_fault(new_own, new_authorities).map(|fault| {
+            format!("keeping an earlier version of {certificate} or {ca}: by the new ones, our own certificate {fault}")
+        });
+        // One that is only for calling, or only for serving, is no mistake.
+        let is_mistake = |fault: &Distrust| !matches!(fault, Distrust::WrongUsage(_));
+        let refused = faults(own, &trust).into_iter().flatten().find(is_mistake);
+        let refused = refused.map(|fault| format!("our own certificate, {certificate}, {fault}"));
+        let complaints = Vec::from_iter(unusable.chain(waiting).chain(refused));
+
+        let (now, moments) = (SystemTime::now(), [own.starts_at, own.expires_at, new_own.starts_at]);
+        let complaint = (!complaints.is_empty()).then(|| complaints.join("; "));
+        let in_use = InUse { own: own.clone(), trust, complaint, authorities: authorities.clone(), crls };
+        // The margin covers a moment that has passed while this ran.
+        self.review_at = moments.into_iter().map(|at| at + READ_EVERY).filter(|&at| at > now).min();
+        in_use
+    }
+}
+
+/// What speaks against our own certificate: by its dates alone, as a caller's, and as a server's.
+fn faults(own: &Own, trust: &Trust) -> [Option<Distrust>; 3] {
+    let now = SystemTime::now();
+    let by_dates = (now >= own.expires_at).then_some(Distrust::Expired);
+    let [as_caller, as_server] = [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).err());
+    [by_dates.or((now < own.starts_at).then_some(Distrust::NotValidYet)), as_caller, as_server]
+}
+
+fn parse_own(files: &[File]) -> Result<Arc<Own>, FileError> {
+    let [certificate, private_key] = [&files[0], &files[1]];
+    let mut chain = certificate.parse(pem::certificates)?;
+    let key = private_key.parse(|bytes| {
+        let key = PROVIDER.key_provider.load_private_key(pem::private_key(bytes)?);
+        key.map_err(|_| "its key is not ECDSA (P-256, P-384, P-521), Ed25519, or RSA of 2,048 to 8,192 bits".into())
+    })?;
+    certificate.parse(|_| {
+        let all = chain.iter().map(|der| Facts::of(der)).collect::<Result<Vec<_>, _>>();
+        let mut all = all.map_err(|_| "a certificate in it is damaged")?;
+        // TLS wants ours first, and takes the others in any order.
+        let is_ours = |facts: &Facts| key.public_key().is_some_and(|ours| *ours == *facts.public_key);
+        let no_match = || format!("no certificate in it is for the key in {}", private_key.path.display());
+        let ours = all.iter().position(is_ours).ok_or_else(no_match)?;
+        chain[..=ours].rotate_right(1);
+        let Facts { names, starts_at, expires_at, .. } = all.swap_remove(ours);
+        Ok(Arc::new(Own { key: CertifiedKey::new(chain, key).into(), names, starts_at, expires_at }))
+    })
+}
+
+fn parse_authorities(files: &[File]) -> Result<Authorities, FileError> {
+    files[0].parse(|bytes| pem::certificates(bytes)?.iter().map(Authority::new).collect())
+}
+
+fn parse_crls(files: &[File]) -> Result<Crls, FileError> {
+    Ok(files.first().map(|file| file.parse(Crl::all_in)).transpose()?.unwrap_or_default().into())
+}
