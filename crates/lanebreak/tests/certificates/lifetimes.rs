@@ -1,0 +1,136 @@
+//! Renewal, expiry and revocation, while sessions are open.
+
+use std::time::SystemTime;
+
+use super::*;
+
+fn in_seconds(seconds: u64) -> SystemTime {
+    SystemTime::now() + Duration::from_secs(seconds)
+}
+
+#[test]
+fn renewals_at_both_ends_lose_no_call_though_each_certificate_soon_expires() {
+    let ca = Authority::new("root");
+    let issue = |name| ca.issue_until(&[name], in_seconds(6));
+    let files = [TRAINER, WORKER].map(|name| ca.folder(&issue(name)));
+    let [server, client] = files.each_ref().map(endpoint);
+    under_load(&client, server.address(), || {
+        for _ in 0..6 {
+            thread::sleep(Duration::from_secs(2));
+            files.iter().zip([TRAINER, WORKER]).for_each(|(folder, name)| folder.renew(&issue(name)));
+        }
+    });
+    assert!((3..30).contains(&agreed(&client)), "{}", agreed(&client));
+}
+
+#[test]
+fn a_server_that_renews_alone_loses_no_call_when_its_old_certificate_expires() {
+    let ca = Authority::new("root");
+    let (end, client) = (in_seconds(5), endpoint(&ca.folder_for(WORKER)));
+    let files = ca.folder(&ca.issue_until(&[TRAINER], end));
+    let server = endpoint(&files);
+    under_load(&client, server.address(), || {
+        files.renew(&ca.issue(&[TRAINER]));
+        eventually(|| SystemTime::now() > end + Duration::from_secs(4));
+    });
+}
+
+#[test]
+fn an_expired_certificate_stops_working_in_an_open_session_until_it_is_renewed() {
+    for (end, name) in [TRAINER, WORKER].into_iter().enumerate() {
+        let (ca, expiry) = (Authority::new("root"), in_seconds(4));
+        let files = [TRAINER, WORKER].map(|name| ca.folder_for(name));
+        files[end].renew(&ca.issue_until(&[name], expiry));
+        let [server, client] = files.each_ref().map(endpoint);
+        assert_eq!(who(&client, &server).unwrap(), WORKER);
+        eventually(|| is_untrusted(who(&client, &server), "has expired"));
+        assert!(SystemTime::now() > expiry - Duration::from_secs(1));
+        eventually(|| complaint([&server, &client][end]).contains("has expired"));
+
+        files[end].renew(&ca.issue(&[name]));
+        eventually(|| who(&client, &server).is_ok());
+    }
+}
+
+#[test]
+fn a_server_drops_the_key_of_an_expired_caller_by_itself() {
+    let pair = Pair::new();
+    let client = endpoint(&pair.ca.folder(&pair.ca.issue_until(&[WORKER], in_seconds(3))));
+    assert_eq!(who(&client, &pair.server).unwrap(), WORKER);
+    eventually(|| pair.server.certificate_summary().unwrap().pair_keys[1] == 0);
+    eventually(|| pair.server.stats().sessions == 0);
+}
+
+#[test]
+fn a_revoked_caller_is_expelled_and_no_other() {
+    let pair = Pair::new();
+    let (kept, kept_accesses) = std::sync::mpsc::channel();
+    pair.server.handle("keep", Handler::inline(move |request| Ok(kept.send(request.access().clone()).map(|()| Bytes::new())?)));
+    let issued = pair.ca.issue(&[WORKER]);
+    let doomed = endpoint(&pair.ca.folder(&issued));
+    doomed.call(pair.server.address(), "keep", "").wait().unwrap();
+    let access = kept_accesses.recv().unwrap();
+    under_load(&pair.client, pair.server.address(), || {
+        assert!(!access.is_expelled());
+        pair.files[0].write("ca.crl", pair.ca.crl(&[&issued.serial]));
+        eventually(|| is_untrusted(who(&doomed, &pair.server), "is revoked in its CRL"));
+        assert!(access.is_expelled());
+    });
+    assert_eq!(agreed(&pair.client), 1);
+}
+
+#[test]
+fn a_caller_leaves_a_server_whose_certificate_or_issuer_is_revoked() {
+    let root = Authority::new("root");
+    let below = root.intermediate("below");
+    let issued = below.issue(&[TRAINER]);
+    let server = endpoint(&below.folder(&issued));
+    let below_as_ca = &issued.certificate[issued.certificate.rfind("-----BEGIN").unwrap()..];
+    let cases = [("", below.crl(&[&issued.serial])), ("", root.crl(&[&below.serial])), (below_as_ca, root.crl(&[&below.serial]))];
+    for (more_cas, crl) in cases {
+        let files = root.folder_for(WORKER);
+        files.write("ca.crt", [more_cas, &root.root].concat());
+        let client = endpoint(&files);
+        assert_eq!(who(&client, &server).unwrap(), WORKER);
+        files.write("ca.crl", root.crl(&[]) + &crl);
+        eventually(|| is_untrusted(who(&client, &server), "is revoked in our CRL"));
+    }
+}
+
+#[test]
+fn a_crl_of_another_ca_with_the_same_name_revokes_nothing() {
+    let (ca, namesake) = (Authority::new("root"), Authority::new("root"));
+    let (issued, files) = (ca.issue(&[WORKER]), ca.folder_for(TRAINER));
+    files.write("ca.crl", namesake.crl(&[&issued.serial]));
+    assert_eq!(who(&endpoint(&ca.folder(&issued)), &endpoint(&files)).unwrap(), WORKER);
+}
+
+#[test]
+fn a_certificate_can_be_renewed_and_then_revoked_with_no_call_lost() {
+    let pair = Pair::new();
+    let old = pair.ca.issue(&[WORKER]);
+    let files = pair.ca.folder(&old);
+    let client = endpoint(&files);
+    under_load(&client, pair.server.address(), || {
+        files.renew(&pair.ca.issue(&[WORKER]));
+        eventually(|| agreed(&client) == 2);
+        pair.files[0].write("ca.crl", pair.ca.crl(&[&old.serial]));
+        eventually(|| pair.server.certificate_summary().unwrap().pair_keys[1] == 1);
+    });
+}
+
+#[test]
+fn a_ca_is_replaced_with_no_call_lost_and_its_last_holder_is_then_expelled() {
+    let (pair, new) = (Pair::new(), Authority::new("new"));
+    let laggard = pair.ca.folder_for(WORKER);
+    laggard.write("ca.crt", pair.ca.root.clone() + &new.root);
+    let laggard = endpoint(&laggard);
+    under_load(&pair.client, pair.server.address(), || {
+        pair.files.iter().for_each(|it| it.write("ca.crt", pair.ca.root.clone() + &new.root));
+        pair.files.iter().zip([TRAINER, WORKER]).for_each(|(it, name)| it.renew(&new.issue(&[name])));
+        eventually(|| agreed(&pair.client) >= 2);
+        assert_eq!(who(&laggard, &pair.server).unwrap(), WORKER);
+        pair.files.iter().for_each(|it| it.write("ca.crt", &new.root));
+        eventually(|| is_untrusted(who(&laggard, &pair.server), "not issued by a CA in its"));
+    });
+}
