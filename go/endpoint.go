@@ -33,7 +33,16 @@ type Config struct {
 	Key string
 	// WithoutKeys lets anyone who reaches the port call, and anyone on the path read and forge.
 	WithoutKeys bool
-	// Allow lists the methods that each role may call. Unless it is nil, all else is denied.
+
+	// Certificate, PrivateKey and CA name the PEM files with which the endpoint proves who it is and checks its peers, in place
+	// of keys. CRL names their revocation lists. All are followed as they are renewed. docs/certificates.md explains them.
+	Certificate, PrivateKey, CA, CRL string
+	// ServerIdentity is the SPIFFE ID or DNS name that every server must have. Without it, a call by name checks that name.
+	ServerIdentity string
+	// SharedKeys keeps keys in use beside a certificate, while a fleet moves from them: "call", and then "accept".
+	SharedKeys string
+
+	// Allow lists the methods that each role or identity may call. Unless it is nil, all else is denied.
 	Allow map[string][]string
 
 	// WaitForReady has a call wait until its deadline for a suspect peer. By default it ends at once, not executed.
@@ -65,6 +74,8 @@ func (c *Config) settings() (settings [][2]string) {
 		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
 		"handler_queue": c.HandlerQueue, "grpc": c.GRPC != nil,
+		"certificate": c.Certificate, "private_key": c.PrivateKey, "ca": c.CA, "crl": c.CRL,
+		"server_identity": c.ServerIdentity, "shared_keys": c.SharedKeys,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))

@@ -35,6 +35,7 @@ const (
 	ErrUnresolved      Kind = C.LB_KIND_UNRESOLVED        // The peer's name has no usable address.
 	ErrUnreachable     Kind = C.LB_KIND_UNREACHABLE       // The peer does not answer.
 	ErrKeyMismatch     Kind = C.LB_KIND_KEY_MISMATCH      // The peer does not hold our key.
+	ErrUntrusted       Kind = C.LB_KIND_UNTRUSTED         // One end does not accept the other's certificate.
 	ErrUnknownAddress  Kind = C.LB_KIND_UNKNOWN_ADDRESS   // The peer does not know itself by this address.
 	ErrVersionMismatch Kind = C.LB_KIND_VERSION_MISMATCH  // The peer speaks another version of the wire.
 	ErrRequestTooLarge Kind = C.LB_KIND_REQUEST_TOO_LARGE // The request is over the limit.

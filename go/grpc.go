@@ -104,6 +104,6 @@ func (e *Endpoint) serveGRPC() {
 		defer cancel()
 	}
 	body, headers := clone(raw.message, deadline), clone(raw.headers, deadline)
-	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
+	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role), Identity: C.GoString(raw.identity)}
 	e.grpc(ctx, request)
 }

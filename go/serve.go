@@ -50,6 +50,8 @@ type Request struct {
 	Peer string
 	// Role is the name that this endpoint's keys give to the caller's key, if it has one.
 	Role string
+	// Identity is the SPIFFE ID in the caller's certificate, or else its first DNS name. A caller with a shared key has none.
+	Identity string
 
 	isLent   bool
 	onReturn []func()
@@ -92,7 +94,7 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	}
 	ctx := newContext(e, raw, started)
 	body, metadata := clone(raw.body, ctx.deadline), clone(raw.metadata, ctx.deadline)
-	request := &Request{Method: C.GoString(raw.method), Body: body, Metadata: metadata, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
+	request := &Request{Method: C.GoString(raw.method), Body: body, Metadata: metadata, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role), Identity: C.GoString(raw.identity)}
 	// A goroutine can wait long for a processor as it returns from C, and for the collector as it allocates.
 	if time.Until(ctx.deadline) <= 0 && C.lb_expire(raw) {
 		return

@@ -56,7 +56,7 @@ func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) {
 
 	// The library wrote the address.
 	remote := net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.Peer))
-	run := &run{role: request.Role, peer: peer.Peer{Addr: remote, LocalAddr: b.local}, done: make(chan struct{})}
+	run := &run{role: request.Role, identity: request.Identity, peer: peer.Peer{Addr: remote, LocalAddr: b.local}, done: make(chan struct{})}
 	defer run.wait()
 	ctx, cancel := context.WithCancel(run.attach(ctx))
 	defer cancel()

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/tap"
 )
 
-// The metadata in which a handler finds its caller's role.
-const roleHeader = "lanebreak-role"
+// The metadata in which a handler finds its caller's role, and its identity.
+const roleHeader, identityHeader = "lanebreak-role", "lanebreak-identity"
 
 const lacksKey = "lbgrpc: a call by HTTP/2 has no key, and the server's AllowWithoutKey does not admit this method"
 
@@ -34,6 +34,7 @@ func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.C
 		return nil, status.Error(codes.PermissionDenied, lacksKey)
 	}
 	delete(call.Header, roleHeader)
+	delete(call.Header, identityHeader)
 	return s.admit(ctx, call)
 }
 

@@ -14,8 +14,9 @@ import (
 
 // A run is in the context of each call that came by Lanebreak.
 type run struct {
-	role string
-	peer peer.Peer
+	role     string
+	identity string
+	peer     peer.Peer
 	// The gRPC server's work on the call may outlast ServeHTTP, which returns at a cancellation.
 	hasBegun  atomic.Bool
 	done      chan struct{}
@@ -45,6 +46,14 @@ func (r *run) wait() {
 func Role(ctx context.Context) (role string, onLanebreak bool) {
 	if r := runOf(ctx); r != nil {
 		return r.role, true
+	}
+	return "", false
+}
+
+// Identity is like [Role], for the SPIFFE ID or DNS name in the caller's certificate.
+func Identity(ctx context.Context) (identity string, onLanebreak bool) {
+	if r := runOf(ctx); r != nil {
+		return r.identity, true
 	}
 	return "", false
 }

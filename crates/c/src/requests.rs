@@ -26,6 +26,8 @@ pub struct lb_request {
     pub role: *const c_char,
     /// For how long after lb_poll the caller still waits.
     pub time_left_us: u64,
+    /// The SPIFFE ID in the caller's certificate, or else its first DNS name, or "" for a caller with a shared key.
+    pub identity: *const c_char,
 }
 
 /// C has a pointer to its first field.
@@ -63,13 +65,13 @@ impl lb_job {
         let Self { job, method, queue, owner } = self;
         queue.upgrade().filter(|queue| !queue.is_closed())?;
         let (request, responder) = job.start()?;
-        let role = request.role().unwrap_or("");
-        let _text = format!("{method}\0{role}\0{}\0", request.peer());
-        let [method, role, peer] =
-            [0, method.len() + 1, method.len() + role.len() + 2].map(|at| _text[at..].as_ptr().cast());
+        let (role, identity) = (request.role().unwrap_or(""), request.identity().unwrap_or(""));
+        let _text = format!("{method}\0{role}\0{identity}\0{}\0", request.peer());
+        let mut parts = _text.split_inclusive('\0');
+        let [method, role, identity, peer] = std::array::from_fn(|_| parts.next().unwrap_or("\0").as_ptr().cast());
         let (body, metadata) = (lb_bytes::of(request.body()), lb_bytes::of(request.metadata()));
         let time_left_us = request.deadline().saturating_duration_since(Instant::now()).as_micros() as u64;
-        let view = lb_request { method, body, metadata, peer, role, time_left_us };
+        let view = lb_request { method, body, metadata, peer, role, time_left_us, identity };
         Some(
             Box::into_raw(Box::new(Incoming {
                 view,

@@ -60,6 +60,12 @@ impl Given<'_> {
             // The error does not repeat the value, which is a secret.
             ("key", keys) => builder.keys(keys.parse::<Keys>().map_err(invalid)?),
             ("key_file", path) => builder.key_file(path),
+            ("certificate", path) => builder.certificate(path),
+            ("private_key", path) => builder.private_key(path),
+            ("ca", path) => builder.ca(path),
+            ("crl", path) => builder.crl(path),
+            ("server_identity", identity) => builder.server_identity(identity),
+            ("shared_keys", _) => builder.shared_keys(self.parse("call, accept or refuse")?),
             ("without_keys", _) if self.flag()? => builder.without_keys(),
             ("without_keys", _) | ("polling", "briefly") => builder,
             ("polling", "busy") => builder.polling(Lane::Express, Polling::Busy),

@@ -1,10 +1,11 @@
 //! The settings of every command that talks to other hosts.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use lanebreak::{Builder, Endpoint};
+use lanebreak::{Builder, Endpoint, SharedKeys};
 
 use crate::keys;
 
@@ -29,12 +30,38 @@ pub struct NetworkArguments {
     /// Use no key: anyone who can reach the port can call, and anyone on the path can read
     #[arg(long, visible_alias = "without-keys")]
     no_key: bool,
+    /// Use the certificate in this PEM file, and not keys. It also listens on TCP then [env: LANEBREAK_CERTIFICATE]
+    #[arg(long, value_name = "FILE", help_heading = "Certificates")]
+    certificate: Option<PathBuf>,
+    /// That certificate's key [env: LANEBREAK_PRIVATE_KEY]
+    #[arg(long, value_name = "FILE", help_heading = "Certificates")]
+    private_key: Option<PathBuf>,
+    /// The CAs whose certificates are accepted [env: LANEBREAK_CA]
+    #[arg(long, value_name = "FILE", help_heading = "Certificates")]
+    ca: Option<PathBuf>,
+    /// Their revocation lists [env: LANEBREAK_CRL]
+    #[arg(long, value_name = "FILE", help_heading = "Certificates")]
+    crl: Option<PathBuf>,
+    /// The SPIFFE ID or DNS name that a server must have [default: the name that is called] [env: LANEBREAK_SERVER_IDENTITY]
+    #[arg(long, value_name = "IDENTITY", help_heading = "Certificates")]
+    server_identity: Option<String>,
+    /// While a fleet moves from keys: `call` with them, then only `accept` them [default: refuse] [env: LANEBREAK_SHARED_KEYS]
+    #[arg(long, value_name = "STAGE", help_heading = "Certificates")]
+    shared_keys: Option<SharedKeys>,
 }
 
 impl NetworkArguments {
     pub fn builder(&self) -> anyhow::Result<Builder> {
-        let builder = Endpoint::builder();
-        let builder = if self.no_key { builder.without_keys() } else { keys::give_to(builder)? };
+        let builder = self.certificate.iter().fold(Endpoint::builder(), Builder::certificate);
+        let builder = self.private_key.iter().fold(builder, Builder::private_key);
+        let builder = self.ca.iter().fold(builder, Builder::ca);
+        let builder = self.crl.iter().fold(builder, Builder::crl);
+        let builder = self.server_identity.iter().fold(builder, Builder::server_identity);
+        let builder = self.shared_keys.into_iter().fold(builder, Builder::shared_keys);
+        let builder = match self.no_key {
+            true => builder.without_keys(),
+            false => builder.with_keys_if_needed(keys::give_to)?,
+        };
         let builder = self.mtu.into_iter().fold(builder, Builder::mtu);
         let builder = self.link_gbps.into_iter().fold(builder, Builder::link_gbps);
         let builder = self.dscp.into_iter().fold(builder, Builder::dscp);
@@ -64,26 +91,27 @@ pub struct ClientArguments {
 }
 
 impl ClientArguments {
-    /// An endpoint that can reach `peer`.
-    pub fn endpoint(&self, peer: SocketAddr) -> anyhow::Result<Endpoint> {
-        self.bind(self.network.builder()?, peer)
+    /// An endpoint that can reach `peer`, which is an address of `name`.
+    pub fn endpoint(&self, name: &str, peer: SocketAddr) -> anyhow::Result<Endpoint> {
+        self.bind(self.network.builder()?, name, peer)
     }
 
     /// The first of `HOST:PORT`'s addresses that answers, or else its first, with an endpoint that can reach it.
     pub fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, SocketAddr)> {
         let addresses = addresses_of(peer)?;
         for &address in addresses.iter().filter(|_| addresses.len() > 1) {
-            let Ok(endpoint) = self.endpoint(address) else { continue };
+            let Ok(endpoint) = self.endpoint(peer, address) else { continue };
             if endpoint.with_timeout(PROBE_TIMEOUT).ping(address, "").wait().is_ok() {
                 return Ok((endpoint, address));
             }
             endpoint.close();
         }
-        Ok((self.endpoint(addresses[0])?, addresses[0]))
+        Ok((self.endpoint(peer, addresses[0])?, addresses[0]))
     }
 
-    pub fn bind(&self, builder: Builder, peer: SocketAddr) -> anyhow::Result<Endpoint> {
-        Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?)
+    /// Its calls check the server's certificate for `name`, though they go by address.
+    pub fn bind(&self, builder: Builder, name: &str, peer: SocketAddr) -> anyhow::Result<Endpoint> {
+        Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?.in_role_of(name))
     }
 }
 

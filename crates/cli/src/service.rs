@@ -17,7 +17,7 @@ pub struct ServiceArguments {
     /// Serve /metrics, /healthz and /readyz over HTTP on this address
     #[arg(long, visible_alias = "metrics", value_name = "IP:PORT")]
     admin: Option<SocketAddr>,
-    /// Let callers whose key is named ROLE call these methods, and deny all that is not allowed. May be repeated
+    /// Let callers with this role or identity call these methods, and deny all that is not allowed. May be repeated
     #[arg(long, value_name = "ROLE=METHOD,...", value_parser = parse_rule)]
     allow: Vec<(String, Vec<String>)>,
     /// Also answer to this address, at which callers come through a relay or a forwarded port. May be repeated

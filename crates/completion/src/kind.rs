@@ -39,6 +39,8 @@ pub enum Kind {
     Expired = 111,
     /// This endpoint is closed.
     Closed = 112,
+    /// One end does not accept the other's certificate, or the peer has none.
+    Untrusted = 113,
 
     /// The handler ran, and the call failed for a reason that has no kind of its own.
     Executed = 200,
@@ -68,8 +70,9 @@ impl From<&Failure> for Kind {
         match failure {
             Failure::NotExecuted(refusal) => match refusal {
                 Refusal::Unresolved(_) => Self::Unresolved,
-                Refusal::Unreachable | Refusal::Blocked { .. } => Self::Unreachable,
+                Refusal::Unreachable | Refusal::Blocked { .. } | Refusal::TlsUnfinished => Self::Unreachable,
                 Refusal::KeyMismatch => Self::KeyMismatch,
+                Refusal::Untrusted(_) => Self::Untrusted,
                 Refusal::UnknownAddress => Self::UnknownAddress,
                 Refusal::VersionMismatch { .. } | Refusal::StreamsMismatch => Self::VersionMismatch,
                 Refusal::TooLarge => Self::RequestTooLarge,

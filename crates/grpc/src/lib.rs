@@ -20,7 +20,7 @@ mod wire;
 use lanebreak::Method;
 
 pub use self::client::{Channel, ResponseBody};
-pub use self::roles::ROLE_KEY;
+pub use self::roles::{IDENTITY_KEY, ROLE_KEY};
 pub use self::server::Server;
 pub use self::status::OUTCOME_KEY;
 

@@ -5,6 +5,8 @@ use lanebreak::Access;
 
 /// The metadata in which a service finds its caller's role. What a client sends under this key is dropped.
 pub const ROLE_KEY: &str = "lanebreak-role";
+/// The same for the identity in its caller's certificate.
+pub const IDENTITY_KEY: &str = "lanebreak-identity";
 
 /// Whether the policy has `/package.Service/Method` or `/package.Service/*`.
 pub fn allows(access: &Access, uri: &Uri) -> bool {
@@ -22,8 +24,11 @@ pub fn allows_any(access: &Access) -> bool {
 }
 
 pub fn label(access: &Access, headers: &mut HeaderMap) {
-    headers.remove(ROLE_KEY);
-    if let Some(role) = access.role() {
-        headers.insert(ROLE_KEY, HeaderValue::from_str(role).expect("a role is plain ASCII"));
+    let labels = [(ROLE_KEY, access.role()), (IDENTITY_KEY, access.identity())];
+    labels.iter().for_each(|(key, _)| _ = headers.remove(*key));
+    for (key, name) in labels {
+        if let Some(name) = name {
+            headers.insert(key, HeaderValue::from_str(name).expect("roles and identities are plain ASCII"));
+        }
     }
 }

@@ -71,10 +71,13 @@ impl Builder {
         self
     }
 
-    /// Whether the endpoint will need shared keys, by these settings and the environment. It reads any certificate's files.
+    /// For a command, which should fail before it has done anything: takes these settings from the environment now, reads their files,
+    /// and has `give_keys` run if the endpoint will need shared keys.
     #[doc(hidden)]
-    pub fn needs_shared_keys(&self) -> Result<bool, BindError> {
-        Ok(self.certificates.clone().prepare(false)?.is_none_or(|it| it.keys().is_none()))
+    pub fn with_keys_if_needed(mut self, give_keys: fn(Self) -> Result<Self, BindError>) -> Result<Self, BindError> {
+        self.certificates = self.certificates.or_from_environment()?;
+        let needs_keys = self.certificates.clone().prepare(false)?.is_none_or(|it| it.keys().is_none());
+        if needs_keys { give_keys(self) } else { Ok(self) }
     }
 }
 

@@ -14,7 +14,7 @@ from ._common import BaseEndpoint, Method, Peer, Target
 from ._folders import Patterns, selection
 from ._lending import snapshot_calls
 from ._native import Lent, Operation, Share, Source, return_unsent
-from ._transfer import Path, Transfer, TransferOptions
+from ._transfer import Path, Progress, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
 
@@ -33,12 +33,30 @@ class CallOptions(TypedDict, total=False):
     """`False` waits for a suspect peer, and `True` not even for a restarting member. By default, as the endpoint was told."""
     metadata: bytes | None
     """Reaches the handler as `request.metadata`, beside the request: a W3C `traceparent`, for instance."""
+    server_identity: str | None
+    """The SPIFFE ID or DNS name that the server's certificate must have. At any other it raises `Untrusted`."""
 
 
 def _terms(
-    timeout: float | None = None, fail_fast: bool | None = None, metadata: bytes | None = None
-) -> tuple[float | None, bool | None, bytes | None]:
-    return timeout, fail_fast, metadata
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
+    server_identity: str | None = None,
+) -> tuple[float | None, bool | None, bytes | None, str | None]:
+    return timeout, fail_fast, metadata, server_identity
+
+
+def _transfer(
+    self: Either,
+    start: "Callable[[Transfers, float], Operation[T]]",
+    progress: Callable[[Progress], object] | None = None,
+    resume_for: float = 0,
+    server_identity: str | None = None,
+) -> Transfer[T]:
+    transfers = self._transfers
+    if server_identity is not None:
+        transfers = transfers.with_server_identity(server_identity)
+    return Transfer(partial(start, transfers), progress, resume_for)
 
 
 def _start(native: Callable[..., T], options: CallOptions, *arguments: object) -> T:
@@ -143,12 +161,12 @@ def push(
 ) -> Transfer[None]:
     """Puts a buffer of any size into the store of `peer`, in place of any object of that name."""
 
-    def start(resume_for: float) -> "Operation[None]":
+    def start(transfers: "Transfers", resume_for: float) -> "Operation[None]":
         with _returning_unsent(source):
-            return self._transfers.push(peer, name, source, resume_for)
+            return transfers.push(peer, name, source, resume_for)
 
     with _returning_unsent(source):
-        return Transfer(start, **options)
+        return _transfer(self, start, **options)
 
 
 def push_file(
@@ -164,19 +182,19 @@ def push_file(
 
     A checkpoint's file that is cut short raises `IncompleteCheckpoint`, unless it is to go `as_is`.
     """
-    return Transfer(partial(self._transfers.push_file, peer, name, path, as_is), **options)
+    return _transfer(self, lambda it, wait: it.push_file(peer, name, path, as_is, wait), **options)
 
 
 def pull(self: Either, peer: Peer, name: str, **options: Unpack[TransferOptions]) -> Transfer[memoryview]:
     """Fetches an object of any size into memory."""
-    return Transfer(partial(self._transfers.pull, peer, name), **options)
+    return _transfer(self, lambda it, wait: it.pull(peer, name, wait), **options)
 
 
 def pull_into(
     self: Either, peer: Peer, name: str, into: Buffer, **options: Unpack[TransferOptions]
 ) -> Transfer[int]:
     """Fetches an object to the start of `into`. Returns its length."""
-    return Transfer(partial(self._transfers.pull_into, peer, name, into), **options)
+    return _transfer(self, lambda it, wait: it.pull_into(peer, name, into, wait), **options)
 
 
 def pull_file(
@@ -192,7 +210,7 @@ def pull_file(
 
     `as_is` is as for `push_file`.
     """
-    return Transfer(partial(self._transfers.pull_file, peer, name, path, as_is), **options)
+    return _transfer(self, lambda it, wait: it.pull_file(peer, name, path, as_is, wait), **options)
 
 
 def push_folder(
@@ -212,7 +230,7 @@ def push_folder(
     `.gitignore` would. A half-saved checkpoint raises `IncompleteCheckpoint`, unless it is to go `as_is`.
     """
     wanted = selection(as_is, version, exclude)
-    return Transfer(partial(self._transfers.push_folder, peer, name, path, wanted), **options)
+    return _transfer(self, lambda it, wait: it.push_folder(peer, name, path, wanted, wait), **options)
 
 
 def pull_folder(
@@ -231,4 +249,4 @@ def pull_folder(
     `version`, `exclude` and `as_is` are as for `push_folder`.
     """
     wanted = selection(as_is, version, exclude)
-    return Transfer(partial(self._transfers.pull_folder, peer, name, path, wanted), **options)
+    return _transfer(self, lambda it, wait: it.pull_folder(peer, name, path, wanted, wait), **options)

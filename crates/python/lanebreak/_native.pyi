@@ -53,7 +53,7 @@ _Peer: TypeAlias = str | Choice
 _Target: TypeAlias = _Peer | tuple[_Peer, _Peer] | WithBackup
 _Calls: TypeAlias = list[tuple[_Target, _Method, Message] | tuple[_Target, _Method, Message, bytes]]
 _CallTimes: TypeAlias = tuple[str | None, _Method, float, float, float, str | None, bool]
-_Terms: TypeAlias = tuple[float | None, bool | None, bytes | None]
+_Terms: TypeAlias = tuple[float | None, bool | None, bytes | None, str | None]
 _Path: TypeAlias = str | os.PathLike[str]
 _Selection: TypeAlias = tuple[bool, str | None, list[str]]
 _Batch: TypeAlias = Operation[tuple[list[bool], str | None]]
@@ -89,6 +89,9 @@ class Request:
     @property
     def role(self) -> str | None:
         """The name that this endpoint's keys give to the caller's key, if it has one."""
+    @property
+    def identity(self) -> str | None:
+        """The SPIFFE ID in the caller's certificate, or else its first DNS name. A caller with a shared key has none."""
     @property
     def metadata(self) -> bytes:
         """What the caller sent beside the request. Empty if nothing."""
@@ -244,6 +247,12 @@ class Settings:
         aliases: Sequence[str] = ...,
         allow: dict[str, list[str]] | None = None,
         admin: str | None = None,
+        certificate: _Path | None = None,
+        private_key: _Path | None = None,
+        ca: _Path | None = None,
+        crl: _Path | None = None,
+        server_identity: str | None = None,
+        shared_keys: str | None = None,
     ) -> Self: ...
 
 @final
@@ -300,6 +309,7 @@ class Share:
 
 @final
 class Transfers:
+    def with_server_identity(self, identity: str) -> Transfers: ...
     def serve_memory(self, store: MemoryStore) -> None: ...
     def serve_folder(self, path: _Path, read_only: bool) -> None: ...
     def push(self, peer: _Peer, name: str, source: Buffer | Lent, resume_for: float) -> Operation[None]: ...

@@ -20,8 +20,18 @@ class Settings(TypedDict, total=False):
     memory_bytes   The memory for long messages that are arriving: 2 GiB. Calls being served may hold as much again.
     handler_queue  How many requests may wait for a handler: 65,536. More are refused.
     aliases        Each IP:PORT at which callers reach this endpoint through a relay or a forwarded port.
-    allow          The methods that each role may call, as in {"router": ["get"]}. All else is then denied.
+    allow          The methods that each role or identity may call, as in {"router": ["get"]}. All else is denied.
     admin          The IP:PORT at which to serve /metrics, /healthz and /readyz over HTTP.
+
+    With a certificate it takes no keys, and also listens on TCP at its port. These PEM files are followed as they are
+    renewed. Each setting that is not given comes from LANEBREAK_CERTIFICATE and so on, unless only keys are given.
+
+    certificate      Its own certificate, with any intermediate ones.
+    private_key      That certificate's key.
+    ca               The CAs whose certificates it accepts.
+    crl              Their revocation lists.
+    server_identity  The SPIFFE ID or DNS name that every server must have. By default, a call by name checks that name.
+    shared_keys      While a fleet moves from keys: "call" with them, then only "accept" them, and then "refuse" them.
     """
 
     key: str
@@ -36,6 +46,12 @@ class Settings(TypedDict, total=False):
     aliases: Sequence[str]
     allow: dict[str, list[str]]
     admin: str
+    certificate: str | os.PathLike[str]
+    private_key: str | os.PathLike[str]
+    ca: str | os.PathLike[str]
+    crl: str | os.PathLike[str]
+    server_identity: str
+    shared_keys: Literal["call", "accept", "refuse"]
 
 
 def checked(settings: Settings) -> _native.Settings:

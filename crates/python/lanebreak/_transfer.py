@@ -41,6 +41,8 @@ class TransferOptions(TypedDict, total=False):
     """Called ten times a second, and at the end. If it raises, the transfer is cancelled."""
     resume_for: float
     """For how many seconds to wait for a peer that has fallen silent, and then go on. By default, none."""
+    server_identity: str | None
+    """The SPIFFE ID or DNS name that the peer's certificate must have."""
 
 
 class Transfer(Generic[T]):

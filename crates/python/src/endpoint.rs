@@ -28,8 +28,8 @@ use crate::{error, lock, message};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Calls<'py> = Vec<StepCall<'py>>;
-/// A call's timeout, whether it fails fast, and its metadata, where it says so.
-type Terms = (Option<f64>, Option<bool>, Option<PyBackedBytes>);
+/// A call's timeout, whether it fails fast, its metadata and its server's identity, where it says so.
+type Terms = (Option<f64>, Option<bool>, Option<PyBackedBytes>, Option<String>);
 /// `None` for a handler that is given both streams and plain calls.
 type IsStream = Option<bool>;
 pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
@@ -287,9 +287,11 @@ impl Endpoint {
         Ok(&self.0.get()?.endpoint)
     }
 
-    fn on(&self, (timeout, fail_fast, metadata): Terms) -> PyResult<lanebreak::Endpoint> {
+    fn on(&self, (timeout, fail_fast, metadata, identity): Terms) -> PyResult<lanebreak::Endpoint> {
         let Running { endpoint, fails_fast, .. } = self.0.get()?;
         let endpoint = endpoint.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?);
+        let endpoint = identity.iter().try_fold(endpoint, |it, identity| it.with_server_identity(identity));
+        let endpoint = endpoint.map_err(error::setup)?;
         let endpoint =
             metadata.iter().fold(endpoint, |endpoint, metadata| endpoint.with_metadata(metadata.to_vec()));
         Ok(match fail_fast.or(*fails_fast) {
@@ -300,8 +302,8 @@ impl Endpoint {
     }
 
     fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {
-        let (timeout, fail_fast, metadata) = terms;
-        let client = Client::new(&self.on((None, fail_fast, metadata))?, peer, method.0);
+        let (timeout, fail_fast, metadata, identity) = terms;
+        let client = Client::new(&self.on((None, fail_fast, metadata, identity))?, peer, method.0);
         let too_large = CallError::new(None, Failure::NotExecuted(Refusal::TooLarge));
         let refusal = || shielded(request.py(), || error::call(request.py(), &too_large, Some(&method.1)));
         self.0.get()?.streams.open(client, stream::copy_of(request)?.ok_or_else(refusal)?, timeout)

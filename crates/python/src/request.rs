@@ -72,6 +72,15 @@ impl Request {
         })
     }
 
+    /// The SPIFFE ID in the caller's certificate, or else its first DNS name. A caller with a shared key has none.
+    #[getter]
+    fn identity(&self) -> PyResult<Option<&str>> {
+        Ok(match self.source.get()? {
+            Source::Call(request) => request.identity(),
+            Source::Stream(opening) => opening.access.identity(),
+        })
+    }
+
     /// What the caller sent beside the request. Empty if nothing.
     #[getter]
     fn metadata(&self) -> PyResult<&[u8]> {

@@ -18,7 +18,8 @@ impl Settings {
     #[new]
     #[pyo3(signature = (
         *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
-        memory_bytes=None, handler_queue=None, aliases=Vec::new(), allow=None, admin=None,
+        memory_bytes=None, handler_queue=None, aliases=Vec::new(), allow=None, admin=None, certificate=None,
+        private_key=None, ca=None, crl=None, server_identity=None, shared_keys=None,
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -34,6 +35,12 @@ impl Settings {
         #[pyo3(from_py_with = crate::sequence::listed)] aliases: Vec<String>,
         allow: Option<BTreeMap<String, Vec<String>>>,
         admin: Option<&str>,
+        certificate: Option<Path>,
+        private_key: Option<Path>,
+        ca: Option<Path>,
+        crl: Option<Path>,
+        server_identity: Option<String>,
+        shared_keys: Option<&str>,
     ) -> PyResult<Self> {
         let keys = match (key, &key_file, without_keys) {
             (None, _, false) => None,
@@ -54,11 +61,18 @@ impl Settings {
         let aliases: Vec<SocketAddr> = aliases.iter().map(parse).collect::<PyResult<_>>()?;
         let mistake = |admin| error::setup(format!("admin={admin:?} is no IP:PORT, such as 0.0.0.0:9400"));
         let admin = admin.map(|admin| admin.parse().map_err(|_| mistake(admin))).transpose()?;
-        let key_file = key_file.map(|path| path.0);
+        let [key_file, certificate, private_key, ca, crl] = [key_file, certificate, private_key, ca, crl].map(|path| path.map(|path| path.0));
+        let shared_keys = shared_keys.map(str::parse).transpose().map_err(error::setup)?;
         Ok(Self(Box::new(move || {
             let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, polling);
             builder = given(builder, keys.clone(), Builder::keys);
             builder = given(builder, key_file.clone(), Builder::key_file);
+            builder = given(builder, certificate.clone(), Builder::certificate);
+            builder = given(builder, private_key.clone(), Builder::private_key);
+            builder = given(builder, ca.clone(), Builder::ca);
+            builder = given(builder, crl.clone(), Builder::crl);
+            builder = given(builder, server_identity.clone(), Builder::server_identity);
+            builder = given(builder, shared_keys, Builder::shared_keys);
             builder = given(builder, mtu, Builder::mtu);
             builder = given(builder, link_gbps, Builder::link_gbps);
             builder = given(builder, dscp, Builder::dscp);

@@ -31,6 +31,10 @@ type Started = PyResult<Operation>;
 
 #[pymethods]
 impl Transfers {
+    fn with_server_identity(&self, identity: &str) -> PyResult<Self> {
+        Ok(Self(ThisProcess::new(self.0.get()?.with_server_identity(identity).map_err(error::setup)?)))
+    }
+
     fn serve_memory(&self, store: &MemoryStore) -> PyResult<()> {
         self.0.get()?.serve(store.0.get()?.clone()).map_err(error::setup)
     }

@@ -22,7 +22,7 @@ pub(crate) struct Pusher {
 
 impl Pusher {
     pub fn of(request: &Request, mode: SourceMode) -> Self {
-        let identity = request.access().identity();
+        let identity = request.identity();
         let (name, seed) = (identity.or(request.role()).unwrap_or_default(), identity.is_some().into());
         let hash = || (xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), seed) >> 40) as u32;
         Self { role: (!request.access().allows(PULL)).then(hash), mode }

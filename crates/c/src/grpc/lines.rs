@@ -18,7 +18,7 @@ pub fn parse(lines: &[u8]) -> Result<HeaderMap> {
         let value = value.ok_or_else(|| invalid(format!("the header {name} has no usable value")))?;
         headers.try_append(name, value).map_err(invalid)?;
     }
-    // The library adds a timeout, a role and a hedge's id, and a full map would panic.
+    // The library adds a timeout, a role or an identity, and a hedge's id, and a full map would panic.
     headers.try_reserve(3).map_err(invalid)?;
     Ok(headers)
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use lanebreak::Bytes;
 use lanebreak_grpc::unary::{self, Request, Responder};
-use lanebreak_grpc::{ROLE_KEY, Server};
+use lanebreak_grpc::{IDENTITY_KEY, ROLE_KEY, Server};
 
 use super::lines;
 use crate::arguments::{lb_bytes, required, text};
@@ -32,13 +32,15 @@ pub struct lb_grpc_request {
     pub role: *const c_char,
     /// For how long after lb_grpc_take the caller still waits, or 0 if it has no deadline.
     pub time_left_us: u64,
+    /// The SPIFFE ID in the caller's certificate, or else its first DNS name, or "" for a caller with a shared key.
+    pub identity: *const c_char,
 }
 
 /// C has a pointer to its first field.
 #[repr(C)]
 struct Taken {
     view: lb_grpc_request,
-    _viewed: ([CString; 3], [Vec<u8>; 2]),
+    _viewed: ([CString; 4], [Vec<u8>; 2]),
     responder: Responder,
     owner: Owner,
 }
@@ -71,13 +73,13 @@ impl Taken {
         if responder.poll_cancelled(&mut Context::from_waker(&watch)).is_ready() {
             return None;
         }
-        let role = headers.get(ROLE_KEY).and_then(|role| role.to_str().ok()).unwrap_or("");
-        let texts = [&method, role, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
+        let [role, identity] = [ROLE_KEY, IDENTITY_KEY].map(|key| headers.get(key).and_then(|it| it.to_str().ok()).unwrap_or(""));
+        let texts = [&method, role, identity, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
         let bytes = [lines::write(&headers), message];
-        let [method, role, peer] = texts.each_ref().map(|text| text.as_ptr());
+        let [method, role, identity, peer] = texts.each_ref().map(|text| text.as_ptr());
         let [headers, message] = bytes.each_ref().map(|bytes| lb_bytes::of(bytes));
         let view =
-            lb_grpc_request { method, headers, message, peer, role, time_left_us: time_left_us.unwrap_or(0) };
+            lb_grpc_request { method, headers, message, peer, role, time_left_us: time_left_us.unwrap_or(0), identity };
         Some(Box::new(Self { view, _viewed: (texts, bytes), responder, owner: Owner::this_process() }))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Each check opens an endpoint of its own with one setting changed, and sees what gets through.
 
+mod certificates;
 mod ecn;
 mod hosts;
 mod path;
@@ -35,6 +36,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut patient = Patient {
+            name: &self.peer,
             peer: resolve(&self.peer)?,
             client: &self.client,
             mtu: None,
@@ -47,6 +49,7 @@ impl Arguments {
 }
 
 struct Patient<'a> {
+    name: &'a str,
     peer: SocketAddr,
     client: &'a ClientArguments,
     /// The largest packet known to get through.
@@ -58,8 +61,14 @@ struct Patient<'a> {
 
 impl Patient<'_> {
     fn examine(&mut self, gentle: bool) -> anyhow::Result<()> {
-        let settings = self.inspect(|builder| builder, 0)?;
-        self.say("key", path::key(&settings, self.client.network.has_keys()));
+        let endpoint = self.endpoint(|builder| builder)?;
+        let settings = inspect(&endpoint, self.peer, || endpoint.ping(self.peer, "").wait().map(drop));
+        certificates::ours(&endpoint).into_iter().for_each(|finding| self.say("identity", finding));
+        match certificates::theirs(&endpoint, self.peer, &settings) {
+            Some(finding) => self.say("TLS", finding),
+            None => self.say("key", path::key(&settings, self.client.network.has_keys())),
+        }
+        endpoint.close();
         if self.broken {
             return Ok(());
         }
@@ -106,7 +115,7 @@ impl Patient<'_> {
 
     fn endpoint(&self, change: impl FnOnce(Builder) -> Builder) -> anyhow::Result<Endpoint> {
         let builder = self.mtu.into_iter().fold(self.client.network.builder()?, Builder::mtu);
-        self.client.bind(change(builder), self.peer)
+        self.client.bind(change(builder), self.name, self.peer)
     }
 
     /// What both ends see of a ping of this length.

@@ -30,7 +30,7 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
         ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::KeyMismatch), .. }) => Broken(
             "The peer does not hold our key. Put the first line of our LANEBREAK_KEY_FILE in its file too, \
-             and send it SIGHUP."
+             and send it SIGHUP. If it takes only certificates, give --certificate, --private-key and --ca."
                 .into(),
         ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::Unreachable), .. }) => Broken(

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 fn builder(folder: &Folder) -> Builder {
     let who = Handler::inline(|request| {
-        let (identity, role) = (request.access().identity(), request.role());
+        let (identity, role) = (request.identity(), request.role());
         Ok(identity.map_or_else(|| format!("key {}", role.unwrap_or("without role")), String::from).into())
     });
     Endpoint::builder()

@@ -6,6 +6,7 @@ the end of `remote_engine_id`.
 
 import hmac
 import json
+import os
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import astuple, replace
@@ -30,8 +31,14 @@ class Introductions:
             keys["key"] = settings["key"]
         if "key_file" in settings:
             keys["key_file"] = settings["key_file"]
+        if not keys and (path := os.environ.get("LANEBREAK_KEY_FILE")):
+            # Named so, they are used though the environment has a certificate too.
+            keys["key_file"] = path
         # It makes no call, and only follows the keys as the workers' endpoints do.
         self._endpoint = Endpoint("127.0.0.1:0", **keys)
+        if not keys:
+            self._endpoint.close()
+            raise ValueError("engines vouch for each other by a shared key, so set LANEBREAK_KEY_FILE beside certificates")
 
     def introduce(self, engine: Engine, engine_id: str) -> str:
         return f"{engine_id}@{engine.host}@{'.'.join(self._vouchers(engine))}"
