@@ -68,7 +68,8 @@ impl lb_job {
         let (role, identity) = (request.role().unwrap_or(""), request.identity().unwrap_or(""));
         let _text = format!("{method}\0{role}\0{identity}\0{}\0", request.peer());
         let mut parts = _text.split_inclusive('\0');
-        let [method, role, identity, peer] = std::array::from_fn(|_| parts.next().unwrap_or("\0").as_ptr().cast());
+        let [method, role, identity, peer] =
+            std::array::from_fn(|_| parts.next().unwrap_or("\0").as_ptr().cast());
         let (body, metadata) = (lb_bytes::of(request.body()), lb_bytes::of(request.metadata()));
         let time_left_us = request.deadline().saturating_duration_since(Instant::now()).as_micros() as u64;
         let view = lb_request { method, body, metadata, peer, role, time_left_us, identity };

@@ -28,7 +28,8 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let peer = resolve(&self.peer)?;
-        let (endpoint, payload) = (self.client.endpoint(&self.peer, peer)?, Bytes::from(vec![0; self.bytes as usize]));
+        let (endpoint, payload) =
+            (self.client.endpoint(&self.peer, peer)?, Bytes::from(vec![0; self.bytes as usize]));
         endpoint.connect(peer).wait()?;
         let mut times = Vec::new();
         for nth in 0..self.count {

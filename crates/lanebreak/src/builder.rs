@@ -29,6 +29,8 @@ enum KeySource {
 pub struct Builder {
     pub(crate) settings: Settings,
     keys: Option<KeySource>,
+    #[cfg(feature = "tls")]
+    pub(crate) certificates: crate::certificates::Given,
     mtu: Option<usize>,
     link_gbps: Option<f64>,
     routes: Routes,
@@ -62,6 +64,8 @@ impl Builder {
         Self {
             settings,
             keys: None,
+            #[cfg(feature = "tls")]
+            certificates: Default::default(),
             mtu: None,
             link_gbps: None,
             routes: Routes::default(),
@@ -115,6 +119,9 @@ impl Builder {
 
     /// Lets callers whose key is named `role` call these methods. **Once anything is allowed, all else is denied**, but for
     /// pings. The role `*` is every caller whose key is accepted, and the method `*` is every method.
+    ///
+    /// With a certificate, `role` is a SPIFFE ID or a DNS name in the caller's. While shared keys are accepted too, a name with no dot
+    /// is still a key's role.
     pub fn allow<M: Into<String>>(
         mut self,
         role: impl Into<String>,
@@ -243,7 +250,13 @@ impl Builder {
         let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
         let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;
         self.check()?;
-        self.settings.policy.check().map_err(BindError::Setting)?;
+        #[cfg(feature = "tls")]
+        let certificate = self.certificates.prepare(self.keys.is_some())?;
+        #[cfg(feature = "tls")]
+        if let Some(certificate) = &certificate {
+            self.settings.policy.shared_keys = Some(certificate.shared_keys);
+            self.keys = self.keys.or(certificate.keys().map(KeySource::Given));
+        }
         #[cfg(feature = "admin")]
         let admin = self.settings.admin.map(crate::admin::listen).transpose()?;
         self.settings.given_ip = address.ip();
@@ -262,7 +275,15 @@ impl Builder {
             self.settings.bulk_threads = 1;
         }
         crate::diagnosis::add_routes(&mut self.routes, &self.settings);
-        let start = |keys: &Keys| Endpoint::start(address, self.settings, keys, &self.routes);
+        let start = |keys: &Keys| {
+            self.settings.policy.check(keys).map_err(BindError::Setting)?;
+            let start = |keys: &Keys| Endpoint::start(address, self.settings.clone(), keys, &self.routes);
+            #[cfg(feature = "tls")]
+            if let Some(certificate) = &certificate {
+                return certificate.start(address, keys, start);
+            }
+            start(keys)
+        };
         let from_environment = || Some(KeySource::File(std::env::var_os(KEY_FILE_VARIABLE)?.into()));
         let endpoint = match self.keys.or_else(from_environment).ok_or(BindError::NoKey)? {
             KeySource::Given(keys) => start(&keys),

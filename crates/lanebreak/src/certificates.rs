@@ -74,7 +74,10 @@ impl Builder {
     /// For a command, which should fail before it has done anything: takes these settings from the environment now, reads their files,
     /// and has `give_keys` run if the endpoint will need shared keys.
     #[doc(hidden)]
-    pub fn with_keys_if_needed(mut self, give_keys: fn(Self) -> Result<Self, BindError>) -> Result<Self, BindError> {
+    pub fn with_keys_if_needed(
+        mut self,
+        give_keys: fn(Self) -> Result<Self, BindError>,
+    ) -> Result<Self, BindError> {
         self.certificates = self.certificates.or_from_environment()?;
         let needs_keys = self.certificates.clone().prepare(false)?.is_none_or(|it| it.keys().is_none());
         if needs_keys { give_keys(self) } else { Ok(self) }
@@ -88,7 +91,9 @@ impl Given {
         let refuse = |complaint: &str| Err(BindError::Setting(complaint.into()));
         let shared_keys = given.shared_keys.unwrap_or_default();
         let lasting = |path: &PathBuf| paths::lasting_path(path).unwrap_or_else(|_| path.clone());
-        let (Some(certificate), Some(private_key), Some(ca)) = (&given.certificate, &given.private_key, &given.ca) else {
+        let (Some(certificate), Some(private_key), Some(ca)) =
+            (&given.certificate, &given.private_key, &given.ca)
+        else {
             return match given == Self::default() {
                 true => Ok(None),
                 false => refuse(
@@ -97,21 +102,32 @@ impl Given {
                 ),
             };
         };
-        if [certificate, private_key, ca].into_iter().chain(&given.crl).any(|path| path.to_string_lossy().contains("-----")) {
+        if [certificate, private_key, ca]
+            .into_iter()
+            .chain(&given.crl)
+            .any(|path| path.to_string_lossy().contains("-----"))
+        {
             // An error about a missing file would print the key.
-            return refuse("`certificate`, `private_key`, `ca` and `crl` are the paths of PEM files, and not their text");
+            return refuse(
+                "`certificate`, `private_key`, `ca` and `crl` are the paths of PEM files, and not their text",
+            );
         }
         if has_keys && shared_keys == SharedKeys::Refuse {
-            return refuse("an endpoint with a certificate takes no keys, unless `shared_keys` is `call` or `accept`");
+            return refuse(
+                "an endpoint with a certificate takes no keys, unless `shared_keys` is `call` or `accept`",
+            );
         }
         if given.server_identity.is_some() && shared_keys == SharedKeys::Call {
-            return refuse("a shared key proves no `server_identity`, so `shared_keys` cannot be `call` beside that");
+            return refuse(
+                "a shared key proves no `server_identity`, so `shared_keys` cannot be `call` beside that",
+            );
         }
         given.server_identity.as_deref().map(check).transpose()?;
         let [certificate, private_key, ca] = [certificate, private_key, ca].map(lasting);
         let paths = Paths { certificate, private_key, ca, crl: given.crl.as_ref().map(lasting) };
         let tls = Tls::new(paths, read, given.server_identity.as_deref());
-        let tls = tls.map_err(|it| BindError::CertificateFile { what: it.what, path: it.path, reason: it.reason })?;
+        let tls =
+            tls.map_err(|it| BindError::CertificateFile { what: it.what, path: it.path, reason: it.reason })?;
         Ok(Some(Prepared { tls, shared_keys }))
     }
 
@@ -134,7 +150,8 @@ impl Given {
 }
 
 fn check(identity: &str) -> Result<(), BindError> {
-    check_identity(identity).map_err(|error| BindError::Setting(format!("cannot demand {identity:?} of a server: {error}")))
+    check_identity(identity)
+        .map_err(|error| BindError::Setting(format!("cannot demand {identity:?} of a server: {error}")))
 }
 
 /// A file server neither serves nor replaces these files, as it does not a key file.
@@ -169,15 +186,23 @@ impl Prepared {
             Ok((listen(endpoint.lanes().address)?, endpoint))
         };
         let (listener, endpoint) = match address.port() {
-            0 => (1..BIND_TRIES).map(|_| anywhere()).find(|it| !matches!(it, Err(BindError::Tcp { .. }))).unwrap_or_else(anywhere)?,
+            0 => (1..BIND_TRIES)
+                .map(|_| anywhere())
+                .find(|it| !matches!(it, Err(BindError::Tcp { .. })))
+                .unwrap_or_else(anywhere)?,
             // TCP comes first, since a caller connects as soon as UDP answers.
             _ => (listen(address)?, start(&keys)?),
         };
         let lanes = endpoint.lanes();
-        let host = Arc::new(Ties { lanes: Arc::downgrade(lanes), hook: lanes.settings.on_thread_start.clone() });
+        let host =
+            Arc::new(Ties { lanes: Arc::downgrade(lanes), hook: lanes.settings.on_thread_start.clone() });
         let threads = self.tls.start(listener, lanes.address.ip(), lanes.settings.cores, host);
         let threads = threads.map_err(BindError::Threads)?;
-        lanes.keyring.certified.get_or_init(|| Certified { tls: self.tls.clone(), threads, shared_keys: self.shared_keys });
+        lanes.keyring.certified.get_or_init(|| Certified {
+            tls: self.tls.clone(),
+            threads,
+            shared_keys: self.shared_keys,
+        });
         Ok(endpoint)
     }
 }
@@ -233,7 +258,9 @@ impl Endpoint {
     /// Without this, a call by a DNS name demands that name, and a call by an address takes any certificate from the CAs.
     pub fn with_server_identity(&self, identity: &str) -> Result<Self, BindError> {
         check(identity)?;
-        let no_certificate = || BindError::Setting("only an endpoint with a `certificate` can demand a server's identity".into());
+        let no_certificate = || {
+            BindError::Setting("only an endpoint with a `certificate` can demand a server's identity".into())
+        };
         let role = self.lanes().keyring.role_for_identity(Some(identity)).ok_or_else(no_certificate)?;
         let mut endpoint = self.clone();
         endpoint.role = KeptRole::Role(role);

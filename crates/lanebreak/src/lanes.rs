@@ -118,6 +118,7 @@ impl Lanes {
         if let Some(admin) = self.admin.get() {
             admin.stop();
         }
+        self.keyring.close();
         self.express.threads.ask_to_stop();
         let join = || {
             self.express.threads.join();

@@ -30,7 +30,7 @@ use std::time::Instant;
 pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 use crate::express::dialled;
-use crate::found::KeptRole;
+use crate::found::{KeptRole, role_in_service};
 pub use crate::host::Host;
 #[cfg(feature = "tokio")]
 pub use crate::io_driver::this_thread_has_no_io_driver;
@@ -108,16 +108,36 @@ impl Endpoint {
         let (mut endpoint, lanes) = (self.clone(), self.lanes());
         let (role, otherwise) = match (peer.to_peer(), self.role) {
             (Peer::Service(choice), _) => {
-                (choice.role_of(lanes).or(self.kept_role()), KeptRole::Roleless(Way::Service))
+                (role_in_service(choice.role_of(lanes), self.kept_role()), KeptRole::Roleless(Way::Service))
             }
             (_, KeptRole::Role(_)) => (None, self.role),
-            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless(Way::Name)),
+            (Peer::Name(name), _) => (lanes.role_of_name(name), KeptRole::Roleless(Way::Name)),
             (Peer::Address(address), KeptRole::Roleless(way)) => {
                 (None, KeptRole::Role(lanes.role_of_found(address, way)))
             }
             (Peer::Address(address), KeptRole::Nothing) => (lanes.role_of(address), self.role),
         };
         endpoint.role = role.map_or(otherwise, KeptRole::Role);
+        endpoint
+    }
+
+    /// [`in_role_of`](Self::in_role_of) a service, with calls that check a certificate for the name of its member at `address`.
+    #[must_use]
+    pub fn in_role_of_member(&self, choice: &crate::Choice, address: SocketAddr) -> Self {
+        let mut endpoint = self.in_role_of(choice);
+        let by_name = || choice.role_by_name_at(address, self.lanes());
+        endpoint.role = endpoint.kept_role().or_else(by_name).map_or(endpoint.role, KeptRole::Role);
+        endpoint
+    }
+
+    /// The same endpoint, with calls that take any certificate from its CAs, where they would have demanded an identity.
+    #[must_use]
+    pub fn for_any_identity(&self) -> Self {
+        let (mut endpoint, keyring) = (self.clone(), &self.lanes().keyring);
+        let has_certificate = keyring.keys().calls_by_pairs(self.kept_role());
+        if let Some(any) = keyring.role_for_identity(None).filter(|_| has_certificate) {
+            endpoint.role = KeptRole::Role(any);
+        }
         endpoint
     }
 

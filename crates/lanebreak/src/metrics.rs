@@ -175,14 +175,19 @@ fn encode_keys(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Resul
 #[cfg(feature = "tls")]
 fn encode_certificate(encoder: &mut DescriptorEncoder<'_>, summary: &lanebreak_tls::Summary) -> fmt::Result {
     const SIDES: [&str; 2] = ["caller", "server"];
-    let (name, help) = ("lanebreak_certificate_expiry_timestamp_seconds", "When the certificate in use expires.");
+    let (name, help) =
+        ("lanebreak_certificate_expiry_timestamp_seconds", "When the certificate in use expires.");
     let seconds = summary.expires_at.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_secs();
     // An identity has no character that needs escaping.
     let labels = [("identity", summary.identity.as_deref().unwrap_or_default())];
-    encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_family(&labels)?.encode_gauge(&(seconds as i64))?;
+    encoder
+        .encode_descriptor(name, help, None, MetricType::Gauge)?
+        .encode_family(&labels)?
+        .encode_gauge(&(seconds as i64))?;
 
     let help = "1 while a certificate file cannot be used, or this endpoint would refuse its own certificate. The log says why.";
-    let mut metric = encoder.encode_descriptor("lanebreak_certificate_trouble", help, None, MetricType::Gauge)?;
+    let mut metric =
+        encoder.encode_descriptor("lanebreak_certificate_trouble", help, None, MetricType::Gauge)?;
     metric.encode_gauge(&i64::from(summary.complaint.is_some()))?;
 
     let help = "The keys that TLS has agreed and that are still held.";
@@ -192,10 +197,13 @@ fn encode_certificate(encoder: &mut DescriptorEncoder<'_>, summary: &lanebreak_t
     }
 
     let help = "TLS connections that have ended.";
-    let mut metric = encoder.encode_descriptor("lanebreak_tls_handshakes", help, None, MetricType::Counter)?;
+    let mut metric =
+        encoder.encode_descriptor("lanebreak_tls_handshakes", help, None, MetricType::Counter)?;
     for (side, counts) in SIDES.into_iter().zip(summary.handshakes) {
         for (result, count) in ["agreed", "failed"].into_iter().zip(counts) {
-            metric.encode_family(&[("side", side), ("result", result)])?.encode_counter::<(), _, u64>(&count, None)?;
+            metric
+                .encode_family(&[("side", side), ("result", result)])?
+                .encode_counter::<prometheus_client::encoding::NoLabelSet, _, u64>(&count, None)?;
         }
     }
     Ok(())
@@ -213,7 +221,12 @@ impl Collector for Metrics {
         encode_counters(&mut encoder, &stats)?;
         encode_keys(&mut encoder, &self.0)?;
         #[cfg(feature = "tls")]
-        self.0.keyring.certified.get().map(|it| encode_certificate(&mut encoder, &it.tls.summary())).transpose()?;
+        self.0
+            .keyring
+            .certified
+            .get()
+            .map(|it| encode_certificate(&mut encoder, &it.tls.summary()))
+            .transpose()?;
         encode_gauges(&mut encoder, &stats, &self.0)
     }
 }

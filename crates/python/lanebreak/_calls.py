@@ -13,7 +13,7 @@ from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Peer, Target
 from ._folders import Patterns, selection
 from ._lending import snapshot_calls
-from ._native import Lent, Operation, Share, Source, return_unsent
+from ._native import Lent, Operation, Share, Source, Transfers, return_unsent
 from ._transfer import Path, Progress, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
@@ -161,7 +161,7 @@ def push(
 ) -> Transfer[None]:
     """Puts a buffer of any size into the store of `peer`, in place of any object of that name."""
 
-    def start(transfers: "Transfers", resume_for: float) -> "Operation[None]":
+    def start(transfers: Transfers, resume_for: float) -> "Operation[None]":
         with _returning_unsent(source):
             return transfers.push(peer, name, source, resume_for)
 

@@ -61,7 +61,8 @@ impl Settings {
         let aliases: Vec<SocketAddr> = aliases.iter().map(parse).collect::<PyResult<_>>()?;
         let mistake = |admin| error::setup(format!("admin={admin:?} is no IP:PORT, such as 0.0.0.0:9400"));
         let admin = admin.map(|admin| admin.parse().map_err(|_| mistake(admin))).transpose()?;
-        let [key_file, certificate, private_key, ca, crl] = [key_file, certificate, private_key, ca, crl].map(|path| path.map(|path| path.0));
+        let [key_file, certificate, private_key, ca, crl] =
+            [key_file, certificate, private_key, ca, crl].map(|path| path.map(|path| path.0));
         let shared_keys = shared_keys.map(str::parse).transpose().map_err(error::setup)?;
         Ok(Self(Box::new(move || {
             let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, polling);

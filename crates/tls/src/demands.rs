@@ -26,13 +26,16 @@ const NONE: u32 = RoleId::MAX_DEMANDS - 1;
 
 /// Text that no certificate could have as its identity.
 #[derive(Debug, thiserror::Error)]
-#[error("an identity is a DNS name, or a SPIFFE ID such as spiffe://example.org/trainer, with no wildcard or port")]
+#[error(
+    "an identity is a DNS name, or a SPIFFE ID such as spiffe://example.org/trainer, with no wildcard or port"
+)]
 pub struct BadIdentity;
 
 /// Whether `text` is a SPIFFE ID or a DNS name. Neither has a character that needs escaping in a log or a header.
 pub fn check_identity(text: &str) -> Result<(), BadIdentity> {
     let is_plain = |part: &str| {
-        !["", ".", ".."].contains(&part) && part.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(&it))
+        !["", ".", ".."].contains(&part)
+            && part.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(&it))
     };
     let is_good = match text.strip_prefix(SPIFFE) {
         Some(rest) => text.len() <= MAX_SPIFFE_BYTES && rest.split('/').all(is_plain),
@@ -73,7 +76,9 @@ impl Demand {
     pub fn complaint(&self, server: &Verified) -> String {
         let (Self::SpiffeId(wanted) | Self::Host(wanted)) = self else { return String::new() };
         let names = server.names[..server.names.len().min(4)].join(", ");
-        format!("the peer's certificate is for {names}, and not for {wanted}; check the address, or set `server_identity`")
+        format!(
+            "the peer's certificate is for {names}, and not for {wanted}; check the address, or set `server_identity`"
+        )
     }
 }
 

@@ -2,11 +2,27 @@ use super::*;
 
 #[test]
 fn an_identity_is_plain_text() {
-    for good in ["trainer", "Trainer-0.jobs.svc", "spiffe://example.org", "spiffe://example.org/ns/a_b/sa/C.d"] {
+    for good in
+        ["trainer", "Trainer-0.jobs.svc", "spiffe://example.org", "spiffe://example.org/ns/a_b/sa/C.d"]
+    {
         assert!(check_identity(good).is_ok(), "{good}");
     }
     let long = format!("spiffe://a/{}", "b".repeat(MAX_SPIFFE_BYTES));
-    for bad in ["", "*", "*.a.b", "a:7400", "10.0.0.1", "a b", "a\n", "https://a", "spiffe://", "spiffe://a/", "spiffe://a/../b", "spiffe://a/b?c", &long] {
+    for bad in [
+        "",
+        "*",
+        "*.a.b",
+        "a:7400",
+        "10.0.0.1",
+        "a b",
+        "a\n",
+        "https://a",
+        "spiffe://",
+        "spiffe://a/",
+        "spiffe://a/../b",
+        "spiffe://a/b?c",
+        &long,
+    ] {
         assert!(check_identity(bad).is_err(), "{bad:?}");
     }
 }
@@ -14,8 +30,11 @@ fn an_identity_is_plain_text() {
 #[test]
 fn a_flood_of_names_is_forgotten_and_its_numbers_are_not_used_again() {
     let demands = Demands::new(Demand::Any);
-    let (given, busy, idle) =
-        (demands.role_for_identity(Some("trainer")), demands.role_for_host("busy"), demands.role_for_host("idle"));
+    let (given, busy, idle) = (
+        demands.role_for_identity(Some("trainer")),
+        demands.role_for_host("busy"),
+        demands.role_for_host("idle"),
+    );
     for nth in 0..4 * HOSTS_PER_SWEEP {
         assert_ne!(demands.role_for_host(&format!("host-{nth}")), idle);
         assert_eq!(demands.of(busy), Some(Demand::host("busy")));

@@ -59,7 +59,9 @@ pub enum Failure {
     Theirs(Distrust),
     #[error("the peer refuses our certificate, which {0}")]
     Ours(&'static str),
-    #[error("the peer does not listen for TLS on TCP at its port; give it a certificate too, and let TCP reach it")]
+    #[error(
+        "the peer does not listen for TLS on TCP at its port; give it a certificate too, and let TCP reach it"
+    )]
     NoListener,
     #[error("the peer's TCP port does not speak Lanebreak's TLS ({0})")]
     Foreign(String),
@@ -76,15 +78,21 @@ impl Failure {
         }
         match error.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(rustls::Error::AlertReceived(alert)) => Self::Ours(match alert {
-                Alert::UnknownCA => "was not issued by a CA in its CA file, or lacks an intermediate certificate",
+                Alert::UnknownCA => {
+                    "was not issued by a CA in its CA file, or lacks an intermediate certificate"
+                }
                 Alert::CertificateExpired => "has expired or is not valid yet, by its clock",
                 Alert::CertificateRevoked => "is revoked in its CRL file",
                 Alert::UnsupportedCertificate => "lacks clientAuth or serverAuth in its extended key usage",
-                Alert::AccessDenied => "has neither one SPIFFE URI nor a DNS name as a subject alternative name",
+                Alert::AccessDenied => {
+                    "has neither one SPIFFE URI nor a DNS name as a subject alternative name"
+                }
                 Alert::BadCertificate => "is a CA's own, or has a form or an algorithm that it cannot use",
                 _ => return Self::Foreign(error.to_string()),
             }),
-            Some(rustls::Error::NoCertificatesPresented) => Self::Theirs(Distrust::Unusable("it has shown none".into())),
+            Some(rustls::Error::NoCertificatesPresented) => {
+                Self::Theirs(Distrust::Unusable("it has shown none".into()))
+            }
             Some(_) => Self::Foreign(error.to_string()),
             None if error.kind() == io::ErrorKind::ConnectionRefused => Self::NoListener,
             None => Self::BrokenOff(error),
@@ -107,14 +115,19 @@ pub async fn call(files: &InUse, local: IpAddr, peer: SocketAddr) -> Result<Agre
         let mut stream = TlsConnector::from(Arc::new(config)).connect(peer.ip().into(), stream).await?;
         let (key, server) = conclude(stream.get_ref().1, &verifier)?;
         let grant = stream.read_u64().await?;
-        let grant = Grant { id: (grant >> 32) as u32, lifetime: Duration::from_millis(grant & u64::from(u32::MAX)) };
+        let grant =
+            Grant { id: (grant >> 32) as u32, lifetime: Duration::from_millis(grant & u64::from(u32::MAX)) };
         Ok(Agreed { key, server, grant, granted_after })
     };
     exchange.await.map_err(|error| Failure::of(error, &verifier))
 }
 
 /// Agrees a key with a caller. `keep` makes the key usable, before the caller hears of it.
-pub async fn serve(files: &InUse, mut stream: TcpStream, keep: impl FnOnce(Key, Verified) -> Grant) -> Result<(), Failure> {
+pub async fn serve(
+    files: &InUse,
+    mut stream: TcpStream,
+    keep: impl FnOnce(Key, Verified) -> Grant,
+) -> Result<(), Failure> {
     let verifier = Verifier::new(files.trust.clone());
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&version::TLS13])
@@ -141,7 +154,8 @@ async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
     // Otherwise our port would be closed for a minute to a server of this host that is given it.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    SockRef::from(&socket)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
     if !local.is_unspecified() {
         socket.bind((local, 0).into())?;
     }

@@ -156,7 +156,6 @@ impl Files {
         let crls = sources.crls.parsed.clone()?;
         let trust = Trust::new(&authorities, crls.to_vec()).into();
         let in_use = sources.choose(&InUse { own, trust, complaint: None, authorities, crls });
-        in_use.complaint.iter().for_each(|complaint| tracing::warn!("{complaint}"));
         Ok(Self { read, sources: sources.into(), in_use: Arc::new(in_use).into() })
     }
 
@@ -168,7 +167,8 @@ impl Files {
     pub fn follow(&self) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
         let Sources { own, authorities, crls, review_at } = &mut *sources;
-        let has_changed = own.read_again(self.read) | authorities.read_again(self.read) | crls.read_again(self.read);
+        let has_changed =
+            own.read_again(self.read) | authorities.read_again(self.read) | crls.read_again(self.read);
         if !has_changed && review_at.is_none_or(|at| SystemTime::now() < at) {
             return;
         }
@@ -194,18 +194,24 @@ impl Sources {
             let after = faults(own, &Trust::new(authorities, Vec::new()));
             after.into_iter().zip(&before).find_map(|(after, before)| after.filter(|_| before.is_none()))
         };
-        let (own, authorities) = [(new_own, new_authorities), (&old.own, new_authorities), (new_own, &old.authorities)]
-            .into_iter()
-            .find(|(own, authorities)| new_fault(own, authorities).is_none())
-            .unwrap_or((&old.own, &old.authorities));
+        let (own, authorities) =
+            [(new_own, new_authorities), (&old.own, new_authorities), (new_own, &old.authorities)]
+                .into_iter()
+                .find(|(own, authorities)| new_fault(own, authorities).is_none())
+                .unwrap_or((&old.own, &old.authorities));
         let trust = match Arc::ptr_eq(authorities, &old.authorities) && Arc::ptr_eq(&crls, &old.crls) {
             true => old.trust.clone(),
             false => Trust::new(authorities, crls.to_vec()).into(),
         };
 
         let (certificate, ca) = (self.own.files[0].path.display(), self.authorities.files[0].path.display());
-        let errors = [self.own.parsed.as_ref().err(), self.authorities.parsed.as_ref().err(), self.crls.parsed.as_ref().err()];
-        let unusable = errors.into_iter().flatten().map(|error| format!("keeping the last good version: {error}"));
+        let errors = [
+            self.own.parsed.as_ref().err(),
+            self.authorities.parsed.as_ref().err(),
+            self.crls.parsed.as_ref().err(),
+        ];
+        let unusable =
+            errors.into_iter().flatten().map(|error| format!("keeping the last good version: {error}"));
         let waiting = new_fault(new_own, new_authorities).map(|fault| {
             format!("keeping an earlier version of {certificate} or {ca}: by the new ones, our own certificate {fault}")
         });
@@ -228,7 +234,8 @@ impl Sources {
 fn faults(own: &Own, trust: &Trust) -> [Option<Distrust>; 3] {
     let now = SystemTime::now();
     let by_dates = (now >= own.expires_at).then_some(Distrust::Expired);
-    let [as_caller, as_server] = [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).err());
+    let [as_caller, as_server] =
+        [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).err());
     [by_dates.or((now < own.starts_at).then_some(Distrust::NotValidYet)), as_caller, as_server]
 }
 
@@ -237,7 +244,9 @@ fn parse_own(files: &[File]) -> Result<Arc<Own>, FileError> {
     let mut chain = certificate.parse(pem::certificates)?;
     let key = private_key.parse(|bytes| {
         let key = PROVIDER.key_provider.load_private_key(pem::private_key(bytes)?);
-        key.map_err(|_| "its key is not ECDSA (P-256, P-384, P-521), Ed25519, or RSA of 2,048 to 8,192 bits".into())
+        key.map_err(|_| {
+            "its key is not ECDSA (P-256, P-384, P-521), Ed25519, or RSA of 2,048 to 8,192 bits".into()
+        })
     })?;
     certificate.parse(|_| {
         let all = chain.iter().map(|der| Facts::of(der)).collect::<Result<Vec<_>, _>>();

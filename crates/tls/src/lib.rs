@@ -123,7 +123,9 @@ impl PairKeys for Tls {
     fn on_reject(&self, role: Option<RoleId>, peer: SocketAddr, key: KeyId) -> Refusal {
         match self.demands.of(role) {
             Some(demand) => self.servers.on_reject(peer, &demand, key),
-            None => Refusal::Untrusted("this endpoint has called too many names since; call again by name".into()),
+            None => {
+                Refusal::Untrusted("this endpoint has called too many names since; call again by name".into())
+            }
         }
     }
 

@@ -45,7 +45,8 @@ pub struct Listener(Unshared<Socket>);
 impl Listener {
     /// `[::]` takes both IP versions, as the lanes' sockets do.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Unshared::new(Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?);
+        let socket =
+            Unshared::new(Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?);
         socket.set_reuse_address(true)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;

@@ -43,7 +43,9 @@ impl Crl {
 
     pub fn revokes(&self, certificate: &Issued) -> bool {
         self.serials.contains(&certificate.serial)
-            && self.is_signed_by(&certificate.issuer_key).unwrap_or(self.issuer_name == certificate.issuer_name)
+            && self
+                .is_signed_by(&certificate.issuer_key)
+                .unwrap_or(self.issuer_name == certificate.issuer_name)
     }
 
     /// The answer is kept, since a revoked caller could otherwise have a long CRL hashed for each of its tries.

@@ -91,7 +91,8 @@ impl Server {
     }
 
     fn wish(&mut self, peer: SocketAddr, now: Instant, is_renewal: bool) -> Wish {
-        self.gap = if self.news(now).is_some() { (2 * self.gap).clamp(GAPS.0, GAPS.1) } else { Duration::ZERO };
+        self.gap =
+            if self.news(now).is_some() { (2 * self.gap).clamp(GAPS.0, GAPS.1) } else { Duration::ZERO };
         self.wish = Some(if is_renewal { Urgency::QueuedRenewal } else { Urgency::UnderWay });
         Wish { peer, not_before: self.latest.as_ref().map_or(now, |(at, _)| *at + self.gap), is_renewal }
     }
@@ -153,7 +154,8 @@ impl Servers {
         let (now, draw) = (Instant::now(), getrandom::u32().unwrap_or_default());
         let pair = outcome.map(|Agreed { key, server, grant, granted_after }| {
             let lifetime = grant.lifetime.min(lifetime_until(server.expires_at));
-            let share = RENEW_AFTER.0 + (RENEW_AFTER.1 - RENEW_AFTER.0) * f64::from(draw) / f64::from(u32::MAX);
+            let share =
+                RENEW_AFTER.0 + (RENEW_AFTER.1 - RENEW_AFTER.0) * f64::from(draw) / f64::from(u32::MAX);
             Pair {
                 credential: Credential::of_pair(grant.id, key, server.names.clone()).into(),
                 server: server.into(),
@@ -162,7 +164,8 @@ impl Servers {
                 ends_at: granted_after + lifetime,
             }
         });
-        let refusal = pair.as_ref().err().filter(|it| !matches!(it, Failure::BrokenOff(_))).map(Failure::to_string);
+        let refusal =
+            pair.as_ref().err().filter(|it| !matches!(it, Failure::BrokenOff(_))).map(Failure::to_string);
         let mut table = write(&self.table);
         let server = table.by_address.entry(peer).or_default();
         (server.wish, server.latest) = (None, Some((now, refusal)));
@@ -187,19 +190,26 @@ impl Servers {
             }
         }
         // The lanes wait for the lock, so it is taken for each address, and no chain is checked under it.
-        for (peer, chain, _) in in_doubt.into_iter().filter(|(_, chain, has_ended)| *has_ended || !trust.accepts(chain)) {
+        for (peer, chain, _) in
+            in_doubt.into_iter().filter(|(_, chain, has_ended)| *has_ended || !trust.accepts(chain))
+        {
             if let Some(server) = write(&self.table).by_address.get_mut(&peer) {
                 server.pair.take_if(|pair| Arc::ptr_eq(&pair.server, &chain));
             }
         }
         for peer in due {
             let Table { by_address, wishes } = &mut *write(&self.table);
-            wishes.extend(by_address.get_mut(&peer).filter(|it| it.wish.is_none()).map(|it| it.wish(peer, now, true)));
+            wishes.extend(
+                by_address.get_mut(&peer).filter(|it| it.wish.is_none()).map(|it| it.wish(peer, now, true)),
+            );
             self.has_wishes.notify_one();
         }
         for peer in idle {
             let by_address = &mut write(&self.table).by_address;
-            if by_address.get(&peer).is_some_and(|it| it.pair.is_none() && it.wish.is_none() && it.news(now).is_none()) {
+            if by_address
+                .get(&peer)
+                .is_some_and(|it| it.pair.is_none() && it.wish.is_none() && it.news(now).is_none())
+            {
                 by_address.remove(&peer);
             }
         }

@@ -32,7 +32,8 @@ impl Allowance {
 
     /// The debt is capped, so that an address which has stopped failing is soon let in.
     fn spend(&self, repaid_at: &mut Instant, now: Instant, cost: Duration) {
-        *repaid_at = (now.max(*repaid_at) + cost * self.parts).min(now + self.burst * self.parts + BARRED_FOR / 2);
+        *repaid_at =
+            (now.max(*repaid_at) + cost * self.parts).min(now + self.burst * self.parts + BARRED_FOR / 2);
     }
 }
 
@@ -78,7 +79,8 @@ impl Strangers {
 
     pub fn on_success(&mut self, from: IpAddr) {
         if let Some(account) = self.by_address.get_mut(&from) {
-            account.repaid_at = account.repaid_at.checked_sub(DEPOSIT * OF_ONE.parts).unwrap_or(account.repaid_at);
+            account.repaid_at =
+                account.repaid_at.checked_sub(DEPOSIT * OF_ONE.parts).unwrap_or(account.repaid_at);
         }
     }
 

@@ -10,12 +10,12 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep_until, timeout};
 
+use crate::Tls;
 use crate::exchange::{self, Failure};
 use crate::files::READ_EVERY;
 use crate::listener::{Listener, listen};
 use crate::servers::Wish;
 use crate::trust::{End, PROVIDER};
-use crate::Tls;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// Handshakes have half of the cores, and at most these.
@@ -42,7 +42,10 @@ pub trait Host: Send + Sync {
 
 /// Keeps the threads running.
 #[derive(Debug)]
-pub struct Threads(Mutex<Option<([mpsc::Sender<()>; 2], JoinHandle<()>)>>);
+pub struct Threads(Mutex<Option<Running>>);
+
+/// What keeps the reading and the reviewing going, and the thread that owns the runtime.
+type Running = ([mpsc::Sender<()>; 2], JoinHandle<()>);
 
 impl Threads {
     /// Returns once the port is free.
@@ -57,7 +60,14 @@ impl Threads {
 
 impl Tls {
     /// Serves `listener`, connects from the address `local`, and follows the files.
-    pub fn start(self: &Arc<Self>, listener: Listener, local: IpAddr, cores: usize, host: Arc<dyn Host>) -> io::Result<Threads> {
+    pub fn start(
+        self: &Arc<Self>,
+        listener: Listener,
+        local: IpAddr,
+        cores: usize,
+        host: Arc<dyn Host>,
+    ) -> io::Result<Threads> {
+        self.files.in_use().complaint.iter().for_each(|complaint| tracing::warn!("{complaint}"));
         let starter = host.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((cores / 2).clamp(1, MAX_WORKERS))
@@ -71,7 +81,8 @@ impl Tls {
         runtime.get().spawn(grant_wishes(self.clone(), local, host.clone()));
 
         let tls = self.clone();
-        let (keeps_reading, _) = repeat("lb-tls-files", READ_EVERY, host.clone(), move |_| tls.files.follow(), || ())?;
+        let (keeps_reading, _) =
+            repeat("lb-tls-files", READ_EVERY, host.clone(), move |_| tls.files.follow(), || ())?;
         let tls = self.clone();
         let review = move |host: &dyn Host| {
             let files = tls.files.in_use();
@@ -80,7 +91,8 @@ impl Tls {
                 host.on_keys_gone();
             }
         };
-        let (keeps_reviewing, thread) = repeat("lb-tls-review", REVIEW_EVERY, host, review, move || runtime.join())?;
+        let (keeps_reviewing, thread) =
+            repeat("lb-tls-review", REVIEW_EVERY, host, review, move || runtime.join())?;
         Ok(Threads(Some(([keeps_reading, keeps_reviewing], thread)).into()))
     }
 }
@@ -148,7 +160,8 @@ async fn dial(tls: &Tls, local: IpAddr, wish: Wish, turns: &[Semaphore; 2], host
     let (files, peer) = (tls.files.in_use(), wish.peer);
     let outcome = timeout(DIAL_WITHIN, exchange::call(&files, local, peer)).await;
     let outcome = outcome.unwrap_or_else(|_| Err(Failure::BrokenOff(io::ErrorKind::TimedOut.into())));
-    let has_key = outcome.as_ref().inspect_err(|failure| tracing::debug!(%peer, "TLS has failed: {failure}")).is_ok();
+    let has_key =
+        outcome.as_ref().inspect_err(|failure| tracing::debug!(%peer, "TLS has failed: {failure}")).is_ok();
     tls.count(End::Caller, !has_key);
     tls.servers.finish(peer, &files.own, outcome);
     if has_key {

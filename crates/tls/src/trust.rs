@@ -74,7 +74,8 @@ impl Facts {
             }
         }
         // The SPIFFE standard has a certificate with several URIs name no workload.
-        let spiffe_id = uris.iter().filter(|uri| uris.len() == 1 && uri.contains(':')).map(|uri| uri.to_string());
+        let spiffe_id =
+            uris.iter().filter(|uri| uris.len() == 1 && uri.contains(':')).map(|uri| uri.to_string());
         let is_plain = |name: &String| check_identity(name.strip_prefix("*.").unwrap_or(name)).is_ok();
         let time = |at: ASN1Time| UNIX_EPOCH + Duration::from_secs(at.timestamp().max(0).unsigned_abs());
         Ok(Self {
@@ -138,9 +139,9 @@ impl Trust {
         let is_revoked = |it: &Authority| {
             let is_above = |other: &&Arc<Authority>| other.der != it.der;
             let issuers = listed.iter().filter(is_above).filter(|_| !crls.is_empty());
-            issuers.filter(|issuer| it.facts.issuer_name.ends_with(&issuer.anchor.subject)).any(|issuer| {
-                crls.iter().any(|crl| crl.revokes(&it.facts.issued_by(&issuer.facts)))
-            })
+            issuers
+                .filter(|issuer| it.facts.issuer_name.ends_with(&issuer.anchor.subject))
+                .any(|issuer| crls.iter().any(|crl| crl.revokes(&it.facts.issued_by(&issuer.facts))))
         };
         let authorities = Vec::from_iter(listed.iter().filter(|it| !is_revoked(it)).cloned());
         let anchors = authorities.iter().map(|it| it.anchor.clone()).collect();
@@ -163,8 +164,16 @@ impl Trust {
         };
         let algorithms = PROVIDER.signature_verification_algorithms.all;
         let built = EndEntityCert::try_from(own).and_then(|own| {
-            own.verify_for_usage(algorithms, &self.anchors, others, UnixTime::now(), usage, None, Some(&judge))
-                .map(drop)
+            own.verify_for_usage(
+                algorithms,
+                &self.anchors,
+                others,
+                UnixTime::now(),
+                usage,
+                None,
+                Some(&judge),
+            )
+            .map(drop)
         });
         match (built, outcome.into_inner()) {
             (Ok(()), Some(Ok(verified))) => Ok(Verified { chain, ..verified }),
@@ -194,7 +203,8 @@ impl Trust {
     fn judge(&self, path: &VerifiedPath<'_>, end: End) -> Result<Verified, Distrust> {
         let place = self.anchors.iter().position(|anchor| std::ptr::eq(anchor, path.anchor()));
         let authority = self.authorities[place.ok_or(Distrust::UnknownIssuer)?].clone();
-        let certificates = [path.end_entity().der()].into_iter().chain(path.intermediate_certificates().map(|it| it.der()));
+        let certificates =
+            [path.end_entity().der()].into_iter().chain(path.intermediate_certificates().map(|it| it.der()));
         let below = certificates.map(|der| Facts::of(&der)).collect::<Result<Vec<_>, _>>()?;
         let issuers = below[1..].iter().chain([&authority.facts]);
         let path = Vec::from_iter(below.iter().zip(issuers).map(|(it, issuer)| it.issued_by(issuer)));
@@ -207,7 +217,15 @@ impl Trust {
         } else if names.is_empty() {
             Err(Distrust::Nameless)
         } else {
-            Ok(Verified { chain: Vec::new(), names, expires_at, end, path, authority, edition: self.edition.into() })
+            Ok(Verified {
+                chain: Vec::new(),
+                names,
+                expires_at,
+                end,
+                path,
+                authority,
+                edition: self.edition.into(),
+            })
         }
     }
 
@@ -229,7 +247,9 @@ fn distrust_of(error: webpki::Error, end: End) -> Distrust {
         Error::CaUsedAsEndEntity => Distrust::IsAuthority,
         // `openssl x509 -req` writes version 1 when it is given no extension.
         Error::UnsupportedCertVersion => Distrust::Nameless,
-        Error::UnsupportedSignatureAlgorithmContext(_) => Distrust::Unusable("its signature's algorithm is weak or unknown".into()),
+        Error::UnsupportedSignatureAlgorithmContext(_) => {
+            Distrust::Unusable("its signature's algorithm is weak or unknown".into())
+        }
         other => Distrust::Unusable(other.to_string()),
     }
 }

@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 pub use rcgen;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod, KeyPair,
-    RevokedCertParams, SanType, SerialNumber,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod,
+    KeyPair, RevokedCertParams, SanType, SerialNumber,
 };
 use tempfile::TempDir;
 
@@ -42,7 +42,8 @@ fn parameters(common_name: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, common_name);
     parameters.serial_number = Some(SERIALS.fetch_add(1, Relaxed).into());
-    (parameters.not_before, parameters.not_after) = ((SystemTime::now() - DAY).into(), (SystemTime::now() + DAY).into());
+    (parameters.not_before, parameters.not_after) =
+        ((SystemTime::now() - DAY).into(), (SystemTime::now() + DAY).into());
     parameters
 }
 
@@ -62,9 +63,16 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let (root, chain) = match above {
             None => (parameters.self_signed(&key).unwrap().pem(), String::new()),
-            Some(above) => (above.root.clone(), parameters.signed_by(&key, &above.issuer).unwrap().pem() + &above.chain),
+            Some(above) => {
+                (above.root.clone(), parameters.signed_by(&key, &above.issuer).unwrap().pem() + &above.chain)
+            }
         };
-        Self { serial: parameters.serial_number.clone().unwrap(), issuer: Issuer::new(parameters, key), root, chain }
+        Self {
+            serial: parameters.serial_number.clone().unwrap(),
+            issuer: Issuer::new(parameters, key),
+            root,
+            chain,
+        }
     }
 
     /// A certificate for these URIs and DNS names, which lasts for a day.
@@ -81,7 +89,8 @@ impl Authority {
     pub fn issue_with(&self, names: &[&str], change: impl FnOnce(&mut CertificateParams)) -> Issued {
         let (mut parameters, key) = (parameters("an endpoint"), KeyPair::generate().unwrap());
         let kind = |name: &str| if name.contains("://") { SanType::URI } else { SanType::DnsName };
-        parameters.subject_alt_names = names.iter().map(|&name| kind(name)(name.try_into().unwrap())).collect();
+        parameters.subject_alt_names =
+            names.iter().map(|&name| kind(name)(name.try_into().unwrap())).collect();
         change(&mut parameters);
         Issued {
             certificate: parameters.signed_by(&key, &self.issuer).unwrap().pem() + &self.chain,

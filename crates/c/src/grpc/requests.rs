@@ -73,13 +73,22 @@ impl Taken {
         if responder.poll_cancelled(&mut Context::from_waker(&watch)).is_ready() {
             return None;
         }
-        let [role, identity] = [ROLE_KEY, IDENTITY_KEY].map(|key| headers.get(key).and_then(|it| it.to_str().ok()).unwrap_or(""));
-        let texts = [&method, role, identity, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
+        let [role, identity] = [ROLE_KEY, IDENTITY_KEY]
+            .map(|key| headers.get(key).and_then(|it| it.to_str().ok()).unwrap_or(""));
+        let texts =
+            [&method, role, identity, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
         let bytes = [lines::write(&headers), message];
         let [method, role, identity, peer] = texts.each_ref().map(|text| text.as_ptr());
         let [headers, message] = bytes.each_ref().map(|bytes| lb_bytes::of(bytes));
-        let view =
-            lb_grpc_request { method, headers, message, peer, role, time_left_us: time_left_us.unwrap_or(0), identity };
+        let view = lb_grpc_request {
+            method,
+            headers,
+            message,
+            peer,
+            role,
+            time_left_us: time_left_us.unwrap_or(0),
+            identity,
+        };
         Some(Box::new(Self { view, _viewed: (texts, bytes), responder, owner: Owner::this_process() }))
     }
 }

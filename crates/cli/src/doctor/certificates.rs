@@ -13,12 +13,18 @@ pub fn ours(endpoint: &Endpoint) -> Option<Finding> {
     let summary = endpoint.certificate_summary()?;
     Some(match summary.complaint {
         Some(complaint) => Poor(format!("By our files, {complaint}.")),
-        None => Good(format!("We are {}, {}.", summary.identity.unwrap_or_default(), left(summary.expires_at))),
+        None => {
+            Good(format!("We are {}, {}.", summary.identity.unwrap_or_default(), left(summary.expires_at)))
+        }
     })
 }
 
 /// `None` if the first contact did not come to TLS.
-pub fn theirs(endpoint: &Endpoint, peer: SocketAddr, first_contact: &Result<Inspection, CallError>) -> Option<Finding> {
+pub fn theirs(
+    endpoint: &Endpoint,
+    peer: SocketAddr,
+    first_contact: &Result<Inspection, CallError>,
+) -> Option<Finding> {
     let accepted = || {
         let (names, expires_at) = endpoint.certificate_of(peer)?;
         Some(format!("The peer accepts us, and is {}, {}.", names.join(" and "), left(expires_at)))

@@ -41,7 +41,7 @@ impl Keyring {
         let held = Held { keys, standings: FxHashMap::default(), claims: Claims::default(), serial: 0 };
         Self {
             held: held.into(),
-            policy: policy.beside(pairs.as_ref().map(|&(_, shared_keys)| shared_keys)),
+            policy,
             pairs,
             #[cfg(feature = "tls")]
             certified: Default::default(),

@@ -19,7 +19,7 @@ const ALL: &str = "*";
 pub(crate) struct Policy {
     rules: Vec<(String, Vec<String>)>,
     /// `None` if the endpoint has no certificate.
-    shared_keys: Option<SharedKeys>,
+    pub shared_keys: Option<SharedKeys>,
 }
 
 /// What a caller has proved.
@@ -36,11 +36,6 @@ impl Policy {
         self.rules.push((role, methods));
     }
 
-    /// The same rules, for an endpoint that has a certificate and does this with `shared_keys`.
-    pub fn beside(self, shared_keys: Option<SharedKeys>) -> Self {
-        Self { shared_keys, ..self }
-    }
-
     /// Where both are accepted, a name with a dot or a colon is an identity, and any other is a role.
     fn is_identity(&self, name: &str) -> bool {
         self.shared_keys.is_some_and(|keys| keys == SharedKeys::Refuse || name.contains(['.', ':']))
@@ -51,12 +46,16 @@ impl Policy {
         #[cfg(feature = "tls")]
         if self.is_identity(name) {
             if keys.fingerprints().iter().any(|&(role, _)| role == Some(name)) {
-                return Err(format!("beside certificates, {name} is an identity; give its key a role with no dot"));
+                return Err(format!(
+                    "beside certificates, {name} is an identity; give its key a role with no dot"
+                ));
             }
-            return lanebreak_tls::check_identity(name).map_err(|error| format!("cannot allow that identity: {error}"));
+            return lanebreak_tls::check_identity(name)
+                .map_err(|error| format!("cannot allow that identity: {error}"));
         }
         _ = keys;
-        let advice = if name.contains("://") { "; only an endpoint with a certificate knows identities" } else { "" };
+        let advice =
+            if name.contains("://") { "; only an endpoint with a certificate knows identities" } else { "" };
         Keys::check_role(name).map_err(|error| format!("cannot allow that role: {error}{advice}"))
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanebreak_proto::{RoleId, Failure, Time};
+use lanebreak_proto::{Failure, RoleId, Time};
 
 use super::{Members, Service};
 use crate::error::unresolved;
@@ -40,14 +40,23 @@ impl Service {
             };
             (members.all[index].occupant.cleared_until(address, lookup.as_of), Box::new(checker) as Checker)
         });
-        let role = caller.map(|caller| RoleFrom::Service(members.role_of(caller), self.role_by_name(members, Some(index), caller)));
+        let role = caller.map(|caller| {
+            RoleFrom::Service(members.role_of(caller), self.role_by_name(members, Some(index), caller))
+        });
         Found { address, lookup, role: role.unwrap_or(RoleFrom::Service(None, None)) }
     }
 
     /// The role that checks a member's certificate for the DNS name which has led to it: its own, or else the service's.
-    pub(super) fn role_by_name(&self, members: &Members, index: Option<usize>, caller: &Lanes) -> Option<RoleId> {
+    pub(super) fn role_by_name(
+        &self,
+        members: &Members,
+        index: Option<usize>,
+        caller: &Lanes,
+    ) -> Option<RoleId> {
         caller.keyring.role_for_name(|| {
-            let own = index.filter(|&index| members.all[index].lookup.is_some()).map(|index| &*members.names[index]);
+            let own = index
+                .filter(|&index| members.all[index].lookup.is_some())
+                .map(|index| &*members.names[index]);
             own.or_else(|| members.lookup.as_ref().and(self.0.source.as_ref())?.strip_prefix("dns:"))
         })
     }

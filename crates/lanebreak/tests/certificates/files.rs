@@ -14,7 +14,8 @@ fn identity(endpoint: &Endpoint) -> String {
 #[test]
 fn a_kubernetes_secret_is_followed_through_its_swapped_link() {
     let pair = Pair::new();
-    let (old, new, mount) = (pair.ca.folder_for("old"), pair.ca.folder_for("new"), pair.ca.folder_for("mount"));
+    let (old, new, mount) =
+        (pair.ca.folder_for("old"), pair.ca.folder_for("new"), pair.ca.folder_for("mount"));
     symlink(old.path(""), mount.path("..data")).unwrap();
     for name in ["tls.crt", "tls.key", "ca.crt"] {
         fs::remove_file(mount.path(name)).unwrap();
@@ -106,8 +107,10 @@ fn files_as_people_save_them_read_as_clean_ones() {
     let pair = Pair::new();
     let issued = pair.ca.intermediate("upper").intermediate("lower").issue(&[WORKER]);
     let whole = [&*issued.certificate, &issued.private_key].concat();
-    let sections = Vec::from_iter(whole.split_inclusive("-----\n").collect::<Vec<_>>().chunks(2).map(<[_]>::concat));
-    let utf16 = |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    let sections =
+        Vec::from_iter(whole.split_inclusive("-----\n").collect::<Vec<_>>().chunks(2).map(<[_]>::concat));
+    let utf16 =
+        |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
     let variants = [
         format!("\u{feff}{}", whole.replace('\n', "\r\n")).into_bytes(),
         whole.replace('\n', "  \n    ").into_bytes(),

@@ -38,7 +38,9 @@ fn an_identity_is_the_one_spiffe_id_or_else_the_first_dns_name() {
 fn a_dns_name_that_spells_a_spiffe_id_is_no_identity() {
     use lanebreak_test_support::certificates::rcgen::SanType;
     let pair = Pair::new();
-    let forged = pair.ca.issue_with(&[], |it| it.subject_alt_names = vec![SanType::DnsName(TRAINER.try_into().unwrap())]);
+    let forged = pair
+        .ca
+        .issue_with(&[], |it| it.subject_alt_names = vec![SanType::DnsName(TRAINER.try_into().unwrap())]);
     assert!(who(&endpoint(&pair.ca.folder(&forged)), &pair.server).is_err());
 }
 
@@ -72,8 +74,10 @@ fn a_hedged_call_demands_the_identity_of_both_servers() {
 #[test]
 fn a_policy_names_any_dns_name_of_a_certificate() {
     let ca = Authority::new("root");
-    let (server, client) = (ca.folder_for(TRAINER), ca.folder(&ca.issue(&[WORKER, "worker.jobs.svc", "worker"])));
-    for (rule, is_allowed) in [("Worker.jobs.svc", true), ("worker", true), ("jobs.svc", false), ("*", true)] {
+    let (server, client) =
+        (ca.folder_for(TRAINER), ca.folder(&ca.issue(&[WORKER, "worker.jobs.svc", "worker"])));
+    for (rule, is_allowed) in [("Worker.jobs.svc", true), ("worker", true), ("jobs.svc", false), ("*", true)]
+    {
         let server = builder(&server).allow(rule, ["who"]).bind("127.0.0.1:0").unwrap();
         assert_eq!(who(&endpoint(&client), &server).is_ok(), is_allowed, "{rule}");
     }
@@ -116,7 +120,9 @@ fn each_bad_certificate_is_refused_with_its_reason_at_either_end() {
     ];
     for (issued, words) in cases {
         let bad = endpoint(&ca.folder(&issued));
-        for (result, whose) in [(who(&bad, &pair.server), "refuses our"), (who(&pair.client, &bad), "the peer's")] {
+        for (result, whose) in
+            [(who(&bad, &pair.server), "refuses our"), (who(&pair.client, &bad), "the peer's")]
+        {
             assert_untrusted(result.clone(), words);
             assert_untrusted(result, whose);
         }
@@ -132,7 +138,10 @@ fn an_endpoint_without_a_certificate_is_refused_and_has_no_tcp_port() {
     for builder in [Endpoint::builder().keys(Key::generate()), Endpoint::builder().without_keys()] {
         // No other test uses this address, so nothing else can have the port on TCP.
         let plain = builder.bind("127.76.0.1:0").unwrap();
-        assert_eq!(who(&plain, &pair.server).unwrap_err().failure, Failure::NotExecuted(Refusal::KeyMismatch));
+        assert_eq!(
+            who(&plain, &pair.server).unwrap_err().failure,
+            Failure::NotExecuted(Refusal::KeyMismatch)
+        );
         assert_untrusted(who(&pair.client, &plain), "give it a certificate");
         assert!(plain.with_server_identity(TRAINER).is_err());
     }
@@ -164,7 +173,8 @@ fn a_restart_costs_no_later_call_and_frees_the_tcp_port() {
 #[test]
 fn a_stale_address_is_asked_again_once_the_right_server_has_it() {
     let Pair { files, client, .. } = Pair::new();
-    let (client, wrong) = (client.with_server_identity(TRAINER).unwrap(), builder(&files[1]).bind("127.76.0.4:0").unwrap());
+    let (client, wrong) =
+        (client.with_server_identity(TRAINER).unwrap(), builder(&files[1]).bind("127.76.0.4:0").unwrap());
     assert_untrusted(who(&client, &wrong), "and not for");
     wrong.close();
     let right = builder(&files[0]).bind(wrong.address()).unwrap();
@@ -174,7 +184,8 @@ fn a_stale_address_is_asked_again_once_the_right_server_has_it() {
 
 #[test]
 fn a_taken_tcp_port_is_named() {
-    let (taken, files) = (TcpListener::bind("127.76.0.5:0").unwrap(), Authority::new("root").folder_for(TRAINER));
+    let (taken, files) =
+        (TcpListener::bind("127.76.0.5:0").unwrap(), Authority::new("root").folder_for(TRAINER));
     assert!(matches!(builder(&files).bind(taken.local_addr().unwrap()), Err(BindError::Tcp { .. })));
 }
 

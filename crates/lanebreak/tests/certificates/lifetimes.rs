@@ -65,7 +65,10 @@ fn a_server_drops_the_key_of_an_expired_caller_by_itself() {
 fn a_revoked_caller_is_expelled_and_no_other() {
     let pair = Pair::new();
     let (kept, kept_accesses) = std::sync::mpsc::channel();
-    pair.server.handle("keep", Handler::inline(move |request| Ok(kept.send(request.access().clone()).map(|()| Bytes::new())?)));
+    pair.server.handle(
+        "keep",
+        Handler::inline(move |request| Ok(kept.send(request.access().clone()).map(|()| Bytes::new())?)),
+    );
     let issued = pair.ca.issue(&[WORKER]);
     let doomed = endpoint(&pair.ca.folder(&issued));
     doomed.call(pair.server.address(), "keep", "").wait().unwrap();
@@ -86,7 +89,11 @@ fn a_caller_leaves_a_server_whose_certificate_or_issuer_is_revoked() {
     let issued = below.issue(&[TRAINER]);
     let server = endpoint(&below.folder(&issued));
     let below_as_ca = &issued.certificate[issued.certificate.rfind("-----BEGIN").unwrap()..];
-    let cases = [("", below.crl(&[&issued.serial])), ("", root.crl(&[&below.serial])), (below_as_ca, root.crl(&[&below.serial]))];
+    let cases = [
+        ("", below.crl(&[&issued.serial])),
+        ("", root.crl(&[&below.serial])),
+        (below_as_ca, root.crl(&[&below.serial])),
+    ];
     for (more_cas, crl) in cases {
         let files = root.folder_for(WORKER);
         files.write("ca.crt", [more_cas, &root.root].concat());

@@ -66,7 +66,10 @@ fn who(client: &Endpoint, server: &Endpoint) -> Result<Bytes, CallError> {
 #[track_caller]
 fn assert_untrusted(result: Result<Bytes, CallError>, words: &str) {
     let failure = result.unwrap_err().failure;
-    assert!(matches!(&failure, Failure::NotExecuted(Refusal::Untrusted(why)) if why.contains(words)), "{failure}");
+    assert!(
+        matches!(&failure, Failure::NotExecuted(Refusal::Untrusted(why)) if why.contains(words)),
+        "{failure}"
+    );
 }
 
 #[track_caller]
@@ -79,7 +82,9 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 }
 
 fn is_untrusted(result: Result<Bytes, CallError>, words: &str) -> bool {
-    result.is_err_and(|it| matches!(it.failure, Failure::NotExecuted(Refusal::Untrusted(why)) if why.contains(words)))
+    result.is_err_and(
+        |it| matches!(it.failure, Failure::NotExecuted(Refusal::Untrusted(why)) if why.contains(words)),
+    )
 }
 
 /// How many pair keys it has agreed as a caller.

@@ -25,7 +25,8 @@ fn each_stage_of_a_move_works_with_the_next_in_both_directions() {
 fn failed_tls_never_falls_back_on_a_key_that_both_hold() {
     let (key, other) = (Key::generate(), Authority::new("another").folder_for(TRAINER));
     let keys = Keys::named([("old", key.clone())]).unwrap();
-    let with_both = |files, stage| builder(files).keys(keys.clone()).shared_keys(stage).bind("127.0.0.1:0").unwrap();
+    let with_both =
+        |files, stage| builder(files).keys(keys.clone()).shared_keys(stage).bind("127.0.0.1:0").unwrap();
     let files = Authority::new("root").folder_for(WORKER);
     let (server, client) = (with_both(&other, SharedKeys::Accept), with_both(&files, SharedKeys::Accept));
     assert_untrusted(who(&client, &server), "not issued");
@@ -46,7 +47,12 @@ fn a_key_never_passes_for_an_identity_nor_a_certificate_for_a_role() {
     let (ca, router, late) = (Authority::new("root"), Key::generate(), Key::generate());
     let files = ca.folder_for(TRAINER);
     let server = |keys| {
-        builder(&files).keys(keys).shared_keys(SharedKeys::Accept).allow("router", ["who"]).allow("a.example", ["who"]).bind("127.0.0.1:0")
+        builder(&files)
+            .keys(keys)
+            .shared_keys(SharedKeys::Accept)
+            .allow("router", ["who"])
+            .allow("a.example", ["who"])
+            .bind("127.0.0.1:0")
     };
     let both = Keys::named([("router", router.clone()), ("a.example", late.clone())]).unwrap();
     assert!(server(both.clone()).unwrap_err().to_string().contains("a role with no dot"));
@@ -67,10 +73,16 @@ fn settings_that_contradict_each_other_are_refused() {
         (builder(&files).keys(Key::generate()), "takes no keys"),
         (builder(&files).without_keys(), "takes no keys"),
         (builder(&files).server_identity("a:7400"), "no wildcard or port"),
-        (builder(&files).keys(Key::generate()).shared_keys(SharedKeys::Call).server_identity(TRAINER), "proves no"),
+        (
+            builder(&files).keys(Key::generate()).shared_keys(SharedKeys::Call).server_identity(TRAINER),
+            "proves no",
+        ),
         (Endpoint::builder().keys(Key::generate()).server_identity(TRAINER), "all three"),
         (Endpoint::builder().certificate(files.path("tls.crt")), "all three"),
-        (Endpoint::builder().keys(Key::generate()).allow(TRAINER, ["*"]), "only an endpoint with a certificate"),
+        (
+            Endpoint::builder().keys(Key::generate()).allow(TRAINER, ["*"]),
+            "only an endpoint with a certificate",
+        ),
     ];
     for (builder, words) in cases {
         let error = builder.bind("127.0.0.1:0").unwrap_err().to_string();

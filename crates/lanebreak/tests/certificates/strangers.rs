@@ -22,7 +22,9 @@ fn connections_that_only_keep_a_place_keep_no_member_out() {
     assert_eq!(who(&member(&pair), &pair.server).unwrap(), WORKER);
     for mut stream in idle {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        assert!(!stream.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock));
+        assert!(
+            !stream.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+        );
     }
 }
 
@@ -31,7 +33,8 @@ fn an_address_that_keeps_failing_is_turned_away_and_no_other() {
     let (pair, start) = (Pair::new(), Instant::now());
     for nth in 0..3_000_u32 {
         let mut stream = TcpStream::connect(pair.server.address()).unwrap();
-        _ = stream.write_all(&[&[22, 3, 1, 0, 4, 1][..], &nth.to_be_bytes()][usize::from(nth % 2 == 0)..].concat());
+        _ = stream
+            .write_all(&[&[22, 3, 1, 0, 4, 1][..], &nth.to_be_bytes()][usize::from(nth % 2 == 0)..].concat());
         _ = stream.shutdown(std::net::Shutdown::Write);
         _ = stream.read_to_end(&mut Vec::new());
     }
@@ -51,7 +54,12 @@ fn another_tls_client_gets_a_key_only_with_version_3_our_protocol_and_a_certific
         command.output().unwrap().stdout.len()
     };
     let proof = "-cert tls.crt -key tls.key";
-    for arguments in ["-alpn lanebreak-pair/1", proof, &format!("{proof} -alpn h2"), &format!("{proof} -alpn lanebreak-pair/1 -tls1_2")] {
+    for arguments in [
+        "-alpn lanebreak-pair/1",
+        proof,
+        &format!("{proof} -alpn h2"),
+        &format!("{proof} -alpn lanebreak-pair/1 -tls1_2"),
+    ] {
         assert_eq!(granted(arguments), 0, "{arguments}");
     }
     assert_eq!(pair.server.certificate_summary().unwrap().pair_keys, [0, 0]);

@@ -233,7 +233,7 @@ impl Keys {
         keys.map(|it| expand(&it.key.0, &[b"lanebreak voucher", claim])).collect()
     }
 
-    #[cfg_attr(not(any(test, feature = "bundles")), allow(dead_code, reason = "for tests"))]
+    #[cfg(any(test, fuzzing))]
     pub(crate) fn first(&self) -> &Credential {
         &self.first
     }
@@ -301,6 +301,12 @@ impl Keys {
         let of_pair =
             || self.pairs.as_ref()?.0.of_caller(id.0).filter(|it| it.id == id || !id.is_of_a_pair());
         self.by_id.get(&id).cloned().or_else(of_pair)
+    }
+
+    /// Whether a call in `role` shows a certificate.
+    #[doc(hidden)]
+    pub fn calls_by_pairs(&self, role: Option<RoleId>) -> bool {
+        self.pairs_for(role).is_some()
     }
 
     /// The pair keys, if `role` calls with them. It then never calls with a shared key.

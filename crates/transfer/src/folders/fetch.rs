@@ -184,7 +184,7 @@ impl<'a> Fetch<'a> {
                     Refusal::UnknownMethod
                     | Refusal::Forbidden
                     | Refusal::KeyMismatch
-| Refusal::Untrusted(_)
+                    | Refusal::Untrusted(_)
                     | Refusal::VersionMismatch { .. },
                 ) => {
                     self.is_outdated = Some(true);
@@ -235,7 +235,11 @@ impl<'a> Fetch<'a> {
 
     /// Other pullers have other identities than the source, and what they give is checked against its manifest.
     fn endpoint_for(&self, host: SocketAddr) -> lanebreak::Endpoint {
-        if host == self.link.peer { self.link.endpoint.clone() } else { self.link.endpoint.for_any_identity() }
+        if host == self.link.peer {
+            self.link.endpoint.clone()
+        } else {
+            self.link.endpoint.for_any_identity()
+        }
     }
 
     /// A host whose offer is `declined` is told so, or it would keep a place for that piece.
