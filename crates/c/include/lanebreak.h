@@ -62,6 +62,8 @@ typedef enum {
   LB_KIND_EXPIRED = 111,
   // This endpoint is closed.
   LB_KIND_CLOSED = 112,
+  // One end does not accept the other's certificate, or the peer has none.
+  LB_KIND_UNTRUSTED = 113,
   // The handler ran, and the call failed for a reason that has no kind of its own.
   LB_KIND_EXECUTED = 200,
   // The handler returned an error, or gave no answer.
@@ -183,6 +185,8 @@ typedef struct {
   const char *role;
   // For how long after lb_poll the caller still waits.
   uint64_t time_left_us;
+  // The SPIFFE ID in the caller's certificate, or else its first DNS name, or "" for a caller with a shared key.
+  const char *identity;
 } lb_request;
 
 // Either something that was submitted has completed, or a request has arrived.
@@ -206,6 +210,8 @@ typedef struct {
   const char *role;
   // For how long after lb_grpc_take the caller still waits, or 0 if it has no deadline.
   uint64_t time_left_us;
+  // The SPIFFE ID in the caller's certificate, or else its first DNS name, or "" for a caller with a shared key.
+  const char *identity;
 } lb_grpc_request;
 
 #ifdef __cplusplus

@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 /// It also bounds the connections that an address has open without paying for them, to 500.
 const DEPOSIT: Duration = Duration::from_millis(1);
 /// What one address may spend on failures: a tenth of a core, and half a second at once.
-const OF_ONE: Allowance = Allowance { parts: 10, burst: Duration::from_millis(500) };
+const OF_ONE: Allowance =
+    Allowance { parts: 10, burst: Duration::from_millis(500), spent_for: Duration::from_millis(500) };
 /// When all together have spent this, any address that is still paying for a failure is turned away.
-const OF_ALL: Allowance = Allowance { parts: 4, burst: Duration::from_secs(1) };
+const OF_ALL: Allowance =
+    Allowance { parts: 4, burst: Duration::from_secs(1), spent_for: Duration::from_secs(10) };
 /// In that state a failure keeps its address out for so long, however little it cost.
 const BARRED_FOR: Duration = Duration::from_secs(1);
 const MAX_ADDRESSES: usize = 65_536;
@@ -23,6 +25,8 @@ struct Allowance {
     /// It earns `1 / parts` of the time that passes.
     parts: u32,
     burst: Duration,
+    /// It is never spent for longer after the last failure, however much that cost.
+    spent_for: Duration,
 }
 
 impl Allowance {
@@ -30,10 +34,9 @@ impl Allowance {
         repaid_at >= now + self.burst * self.parts
     }
 
-    /// The debt is capped, so that an address which has stopped failing is soon let in.
     fn spend(&self, repaid_at: &mut Instant, now: Instant, cost: Duration) {
         *repaid_at =
-            (now.max(*repaid_at) + cost * self.parts).min(now + self.burst * self.parts + BARRED_FOR / 2);
+            (now.max(*repaid_at) + cost * self.parts).min(now + self.burst * self.parts + self.spent_for);
     }
 }
 
