@@ -91,7 +91,7 @@ class Request:
         """The name that this endpoint's keys give to the caller's key, if it has one."""
     @property
     def identity(self) -> str | None:
-        """The SPIFFE ID in the caller's certificate, or else its first DNS name. A caller with a shared key has none."""
+        """The SPIFFE ID in the caller's certificate, or else its first DNS name. None for a shared key."""
     @property
     def metadata(self) -> bytes:
         """What the caller sent beside the request. Empty if nothing."""

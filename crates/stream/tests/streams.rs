@@ -6,6 +6,8 @@ mod address;
 mod blocked;
 #[path = "streams/cancellations.rs"]
 mod cancellations;
+#[path = "streams/certificates.rs"]
+mod certificates;
 #[path = "streams/closes.rs"]
 mod closes;
 #[path = "streams/endings.rs"]

@@ -38,7 +38,9 @@ class Introductions:
         self._endpoint = Endpoint("127.0.0.1:0", **keys)
         if not keys:
             self._endpoint.close()
-            raise ValueError("engines vouch for each other by a shared key, so set LANEBREAK_KEY_FILE beside certificates")
+            raise ValueError(
+                "engines vouch for each other by a shared key, so set LANEBREAK_KEY_FILE beside certificates"
+            )
 
     def introduce(self, engine: Engine, engine_id: str) -> str:
         return f"{engine_id}@{engine.host}@{'.'.join(self._vouchers(engine))}"

@@ -2,6 +2,7 @@
 
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
+mod certificates;
 mod changes;
 mod checkpoints;
 mod copying;

@@ -1,0 +1,47 @@
+//! Whose certificate a transfer checks.
+
+use lanebreak::Service;
+use lanebreak_test_support::certificates::{self, Authority};
+
+use super::*;
+
+fn certified(files: &certificates::Folder) -> Builder {
+    Endpoint::builder()
+        .certificate(files.path("tls.crt"))
+        .private_key(files.path("tls.key"))
+        .ca(files.path("ca.crt"))
+}
+
+fn host(builder: Builder) -> Host {
+    Host { endpoint: builder.bind("127.0.0.1:0").unwrap(), root: TempDir::new().unwrap() }
+}
+
+#[test]
+fn hosts_that_demand_an_identity_of_their_source_still_serve_each_other() {
+    let ca = Authority::new("root");
+    let [trainer, worker] = ["trainer", "worker"].map(|name| ca.folder_for(name));
+    let server = Host::server(certified(&trainer).link_gbps(0.2));
+    (0..4).for_each(|shard| write(server.path(&format!("model/shard-{shard}")), 6 * MIB));
+    let hosts = [(); 4].map(|()| host(certified(&worker).server_identity("trainer")));
+    let mut pulls = hosts.each_ref().map(|host| host.pull(&server, "model", "copy"));
+    let _shares = pulls.each_mut().map(|pull| pull.wait().unwrap());
+    assert!(hosts.iter().all(|host| host.has("copy", &contents(&server.path("model")))));
+    assert!(hosts.iter().any(|host| host.endpoint.stats().counters.requests_dispatched > 0));
+}
+
+#[test]
+fn a_transfer_checks_the_name_of_its_server_or_of_its_services_member() {
+    let ca = Authority::new("root");
+    for (name, is_right) in [("localhost", true), ("elsewhere", false)] {
+        let (files, root) = (ca.folder_for(name), TempDir::new().unwrap());
+        write(root.path().join("model/shard"), MIB);
+        let server = certified(&files).serve(Folder::open(&root).unwrap()).bind("127.0.0.1:0").unwrap();
+        let (client, peer) = (host(certified(&files)), format!("localhost:{}", server.address().port()));
+        let service = Service::new([&peer]).unwrap();
+        assert_eq!(client.endpoint.pull_folder(&peer, "model", client.path("a")).wait().is_ok(), is_right);
+        assert_eq!(
+            client.endpoint.pull_folder(service.any(), "model", client.path("b")).wait().is_ok(),
+            is_right
+        );
+    }
+}
