@@ -3,6 +3,7 @@ package lanebreak_test
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -31,12 +32,12 @@ func authority(t *testing.T) func(id string) Config {
 	start, end := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 	root := &x509.Certificate{Subject: pkix.Name{CommonName: "root"}, NotBefore: start, NotAfter: end, IsCA: true, BasicConstraintsValid: true}
 	rootPublic, rootKey, _ := ed25519.GenerateKey(nil)
-	der, err := x509.CreateCertificate(nil, root, root, rootPublic, rootKey)
+	der, err := x509.CreateCertificate(rand.Reader, root, root, rootPublic, rootKey)
 	ca := write("CERTIFICATE", der, err)
 	return func(id string) Config {
 		uri, _ := url.Parse(id)
 		public, key, _ := ed25519.GenerateKey(nil)
-		der, err := x509.CreateCertificate(nil, &x509.Certificate{URIs: []*url.URL{uri}, NotBefore: start, NotAfter: end}, root, public, rootKey)
+		der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{URIs: []*url.URL{uri}, NotBefore: start, NotAfter: end}, root, public, rootKey)
 		certificate := write("CERTIFICATE", der, err)
 		der, err = x509.MarshalPKCS8PrivateKey(key)
 		return Config{Certificate: certificate, PrivateKey: write("PRIVATE KEY", der, err), CA: ca}

@@ -214,7 +214,7 @@ impl Endpoint {
     }
 
     fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
-        Ok(one(Loans::default(), None, self.on((timeout, None, None))?.connect(&peer), nothing))
+        Ok(one(Loans::default(), None, self.on((timeout, None, None, None))?.connect(&peer), nothing))
     }
 
     fn drain(&self) -> PyResult<Operation> {
@@ -312,7 +312,7 @@ impl Endpoint {
     fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {
         let mut loans = Loans::of(calls.iter().map(|call| &call.request));
         let common = terms.2.as_deref().map(Bytes::copy_from_slice).unwrap_or_default();
-        let endpoint = self.on((terms.0, terms.1, None))?;
+        let endpoint = self.on((terms.0, terms.1, None, terms.3.clone()))?;
         // A mistake in any call must stop the step before the first has left.
         let checked = calls.iter().map(|StepCall { target, method, request, metadata }| {
             Ok((target, method.0, loans.payload(request)?, metadata.as_ref().unwrap_or(&common).clone()))

@@ -78,7 +78,7 @@ def test_a_handler_sees_the_identity_and_a_policy_names_it(ca):
 
 
 def test_each_kind_of_call_can_demand_its_servers_identity(ca):
-    store = lanebreak.MemoryStore()
+    store = lanebreak.MemoryStore(1 << 20)
     with (
         lanebreak.Endpoint("127.0.0.1:0", {"who": who, "twice": who_twice}, **ca.issue(WORKER)) as server,
         lanebreak.Endpoint(**ca.issue("router")) as client,
@@ -90,11 +90,13 @@ def test_each_kind_of_call_can_demand_its_servers_identity(ca):
         for attempt in [
             lambda: client.call(peer, "who", server_identity=TRAINER),
             lambda: list(client.stream(peer, "twice", server_identity=TRAINER)),
+            lambda: client.send(peer, "who", b"", server_identity=TRAINER),
             lambda: client.pull(peer, "weights", server_identity=TRAINER),
             lambda: client.push(peer, "other", b"", server_identity=TRAINER),
         ]:
             with pytest.raises(errors.Untrusted, match=f"is for {WORKER}, and not for {TRAINER}"):
                 attempt()
+        assert isinstance(client.step([(peer, "who", b"")], server_identity=TRAINER)[0], errors.Untrusted)
         with pytest.raises(errors.Untrusted, match="not for localhost"):
             client.pull(peer.replace("127.0.0.1", "localhost"), "weights")
         with pytest.raises(errors.SetupError, match="no wildcard"):
