@@ -141,7 +141,8 @@ impl<T> Caller<T> {
                 || silent_for >= UNMARK_AFTER
                     && (doubts.are_all_silent(now, silent_for) || doubts.try_take(now, silent_for)));
         // A peer that has a session may just be behind, and the monitor's probes are rationed, so those get only the twin.
-        let usual = Some(is_marked).filter(|_| !(tries_other && (peer.link.is_some() || peer.bundles == 0)));
+        let is_rationed = || peer.bundles == 0 || self.peers.directory.monitor.is_suspect(peer.address);
+        let usual = Some(is_marked).filter(|_| !(tries_other && (peer.link.is_some() || is_rationed())));
         usual.into_iter().chain(tries_other.then_some(!is_marked)).collect()
     }
 
