@@ -3,6 +3,8 @@
 //! A probe is a `SETTINGS` frame that changes nothing, which a server must acknowledge. gRPC's servers close a
 //! connection that sends `PING`s so often. Each connection is probed for itself, since a server that is draining, or
 //! one of several behind a port, answers on some and not on others.
+//!
+//! Many connections take turns, so that idle calls cost little. As soon as one is silent, all are probed.
 
 use std::future::poll_fn;
 use std::io;
@@ -20,7 +22,7 @@ use h2::{Reason, SendStream};
 use http::Request;
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use super::socket::{H2_MAX_HEAD_BYTES, Socket, Tap};
@@ -30,6 +32,28 @@ use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
+
+/// So many connections are probed in an interval. A frozen process that has a sixteenth of a port's connections is then
+/// nearly always found in the first.
+const PROBES_PER_INTERVAL: usize = 64;
+
+/// With the wait for a turn and the time that a probe may take, this is still under two seconds.
+const ALARM_AFTER: Duration = Duration::from_millis(100);
+
+/// The turns of one server's connections.
+#[derive(Debug)]
+pub struct Turns {
+    /// A connection holds a permit for the interval after its probe.
+    permits: Semaphore,
+    /// A connection has been slow to answer in its turn.
+    alarm: Notify,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { permits: Semaphore::new(PROBES_PER_INTERVAL), alarm: Notify::new() }
+    }
+}
 
 /// The connection closes once this and its calls have been dropped.
 #[derive(Debug)]
@@ -71,7 +95,11 @@ impl Probing {
 
 impl Connection {
     /// Returns once the server has spoken. Until then only its kernel has taken the connection, and it may never do so.
-    pub async fn open(address: &str, descriptor: OwnedSemaphorePermit) -> io::Result<Self> {
+    pub async fn open(
+        address: &str,
+        descriptor: OwnedSemaphorePermit,
+        turns: Arc<Turns>,
+    ) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         // Each cancelled call closes a connection. In `TIME_WAIT`, 470 a second would take every port from the others.
@@ -100,7 +128,7 @@ impl Connection {
         })
         .await?;
         let probing = Arc::<Probing>::default();
-        tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
+        tokio::spawn(drive(driver, probing.clone(), tap.clone(), turns).map(|()| drop(descriptor)));
         Ok(Self { sender, probing, tap, reports_cuts: OnceCell::new(), unsent: Arc::default() })
     }
 
@@ -131,23 +159,44 @@ impl Connection {
     }
 }
 
-async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>, tap: Arc<Tap>) {
-    let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
+async fn drive(
+    mut driver: h2::client::Connection<Socket>,
+    probing: Arc<Probing>,
+    tap: Arc<Tap>,
+    turns: Arc<Turns>,
+) {
+    let (mut unanswered, mut turn) = (0, None);
     while unanswered < MAX_UNANSWERED_INTERVALS {
-        // An interval lasts while there is more to read, which may have the answer.
-        let interval_ends =
-            poll_fn(|context| if tap.take_yield() { Poll::Pending } else { interval.as_mut().poll(context) });
+        let interval = async {
+            let mut ends = pin!(sleep(PROBE_INTERVAL));
+            let turn = turn.take();
+            if turn.is_some() {
+                sleep(ALARM_AFTER).await;
+                if !tap.has_settings_ack.load(Relaxed) {
+                    turns.alarm.notify_waiters();
+                }
+            }
+            // An interval lasts while there is more to read, which may have the answer.
+            poll_fn(|context| if tap.take_yield() { Poll::Pending } else { ends.as_mut().poll(context) })
+                .await
+        };
         tokio::select! {
             biased;
             _ = &mut driver => return,
-            () = interval_ends => {}
+            () = interval => {}
         }
-        let needs_none = unanswered == 0 && probing.is_idle.load(Relaxed);
-        // h2 refuses while the last `SETTINGS` has not been acknowledged.
-        let is_answered = needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
-        unanswered = if is_answered { 0 } else { unanswered + 1 };
+        unanswered = if tap.has_settings_ack.load(Relaxed) { 0 } else { unanswered + 1 };
         probing.unanswered_intervals.store(unanswered, Relaxed);
-        interval.set(sleep(PROBE_INTERVAL));
+        if unanswered == 0 && !probing.is_idle.load(Relaxed) {
+            turn = tokio::select! {
+                biased;
+                _ = &mut driver => return,
+                permit = turns.permits.acquire() => permit.ok(),
+                () = turns.alarm.notified() => None,
+            };
+            let is_sent = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
+            tap.has_settings_ack.store(!is_sent, Relaxed);
+        }
     }
     probing.giving_up.notify_waiters();
     let _ = driver.await;
