@@ -67,27 +67,32 @@ func (r *Request) Lend(onReturn func()) {
 
 var noAnswer = &Status{Message: "the handler gave no answer"}
 
-// dispatch gives a request to an idle goroutine, or else to a new one.
+// dispatch gives a request to an idle goroutine, or else to a new one. With no job, it is the next request of gRPC.
 func (e *Endpoint) dispatch(job *C.lb_job) {
 	e.unstarted.Add(1)
 	select {
 	case e.requests <- job:
 	default:
-		go func(job *C.lb_job) {
-			for ; job != nil; e.idle.Add(-1) {
-				e.serve(job)
-				if job = nil; e.idle.Add(1) <= maxIdle {
-					job = <-e.requests
-				}
-			}
-		}(job)
+		go e.work(job)
+	}
+}
+
+func (e *Endpoint) work(job *C.lb_job) {
+	for goesOn := true; goesOn; e.idle.Add(-1) {
+		if e.unstarted.Add(-1); job != nil {
+			e.serve(job)
+		} else {
+			e.serveGRPC()
+		}
+		if goesOn = e.idle.Add(1) <= maxIdle; goesOn {
+			job, goesOn = <-e.requests
+		}
 	}
 }
 
 // serve runs a request's handler, and answers once however that ends. A goroutine may begin long after it was made, so it starts
 // its request itself.
 func (e *Endpoint) serve(job *C.lb_job) {
-	e.unstarted.Add(-1)
 	started, raw := time.Now(), C.lb_start(job)
 	if raw == nil {
 		return
@@ -103,9 +108,7 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	failure := noAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
-			text := describe(reason)
-			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", text, "stack", string(debug.Stack()))
-			failure = &Status{Message: "panic: " + text}
+			failure = panicked(request.Method, reason)
 		}
 		// The end of the context may set off a reuse of the response. A short one waits in a batch, so it is copied even if lent.
 		release := func() {}
@@ -124,6 +127,12 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	response, err := e.handlers[request.Method](ctx, request)
 	// An error's methods are the user's code too, and may panic.
 	failure = statusOf(err)
+}
+
+func panicked(method string, reason any) *Status {
+	text := describe(reason)
+	slog.Error("lanebreak: a handler panicked", "method", method, "panic", text, "stack", string(debug.Stack()))
+	return &Status{Message: "panic: " + text}
 }
 
 func statusOf(err error) *Status {
