@@ -36,6 +36,11 @@ const MAX_CALLERS_BYTES: u64 = 24 << 10;
 /// A host that is replaced in mid-handshake resets the connection only when it is sent something.
 const KEEPALIVE: Duration = Duration::from_secs(1);
 
+/// TCP backs off through an outage, and would stay silent for seconds after it. A new connection does not.
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_millis(900);
+/// TCP takes a second to repeat a lost SYN, which is half of a call's time. So a second connection is begun after this.
+const SECOND_SYN_AFTER: Duration = Duration::from_millis(200);
+
 /// What a server says of a new pair key.
 #[derive(Clone, Copy)]
 pub struct Grant {
@@ -150,12 +155,25 @@ pub async fn serve(
 }
 
 async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+    let second = async {
+        tokio::time::sleep(SECOND_SYN_AFTER).await;
+        connect_once(local, peer).await
+    };
+    tokio::select! {
+        biased;
+        stream = connect_once(local, peer) => stream,
+        stream = second => stream,
+    }
+}
+
+async fn connect_once(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
     let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // Otherwise our port would be closed for a minute to a server of this host that is given it.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
     if !local.is_unspecified() {
         socket.bind((local, 0).into())?;
     }

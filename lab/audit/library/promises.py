@@ -83,7 +83,7 @@ TABLE = [
     ("P144", "whole.* once.* ends.* moves.* process.crash", "shared"),
     ("P200", "whole.* stripes.used", "stripes"),
     ("P201", "moves.*", "stripes"),
-    ("P220", "restart.heir once.*", "heirs"),
+    ("P220", "restart.heir once.*", "*heirs"),
     ("P221", "quiet.packets", "*"),
     ("P222", "drain.goodbye", "*"),
     ("P223", "drain.finish", "*"),
