@@ -37,6 +37,11 @@ pub struct Issued {
     pub serial: SerialNumber,
 }
 
+/// As SPIRE's are.
+fn new_key() -> KeyPair {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap()
+}
+
 fn parameters(common_name: &str) -> CertificateParams {
     static SERIALS: AtomicU64 = AtomicU64::new(1);
     let mut parameters = CertificateParams::default();
@@ -59,7 +64,7 @@ impl Authority {
     }
 
     fn below(above: Option<&Self>, name: &str) -> Self {
-        let (mut parameters, key) = (parameters(name), KeyPair::generate().unwrap());
+        let (mut parameters, key) = (parameters(name), new_key());
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let (root, chain) = match above {
             None => (parameters.self_signed(&key).unwrap().pem(), String::new()),
@@ -87,7 +92,7 @@ impl Authority {
 
     /// One with whatever `change` makes of it.
     pub fn issue_with(&self, names: &[&str], change: impl FnOnce(&mut CertificateParams)) -> Issued {
-        let (mut parameters, key) = (parameters("an endpoint"), KeyPair::generate().unwrap());
+        let (mut parameters, key) = (parameters("an endpoint"), new_key());
         let kind = |name: &str| if name.contains("://") { SanType::URI } else { SanType::DnsName };
         parameters.subject_alt_names =
             names.iter().map(|&name| kind(name)(name.try_into().unwrap())).collect();
