@@ -128,7 +128,7 @@ impl Given {
         let tls = Tls::new(paths, read, given.server_identity.as_deref());
         let tls =
             tls.map_err(|it| BindError::CertificateFile { what: it.what, path: it.path, reason: it.reason })?;
-        Ok(Some(Prepared { tls, shared_keys }))
+        Ok(Some(Prepared { tls, shared_keys, has_demand: given.server_identity.is_some() }))
     }
 
     /// A variable that is empty counts as unset.
@@ -164,6 +164,7 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
 pub(crate) struct Prepared {
     tls: Arc<Tls>,
     pub shared_keys: SharedKeys,
+    has_demand: bool,
 }
 
 impl Prepared {
@@ -202,6 +203,7 @@ impl Prepared {
             tls: self.tls.clone(),
             threads,
             shared_keys: self.shared_keys,
+            has_demand: self.has_demand,
         });
         Ok(endpoint)
     }
@@ -212,6 +214,8 @@ pub(crate) struct Certified {
     pub tls: Arc<Tls>,
     pub threads: Threads,
     shared_keys: SharedKeys,
+    /// Whether it demands one identity of every server.
+    pub has_demand: bool,
 }
 
 impl Certified {

@@ -118,13 +118,14 @@ impl Lanes {
         if let Some(admin) = self.admin.get() {
             admin.stop();
         }
-        self.keyring.close();
         self.express.threads.ask_to_stop();
         let join = || {
             self.express.threads.join();
             self.bulk.close(&self.inert);
         };
         let has_joined = self.crew.try_join(join);
+        // Only now, or a caller that a lane had just rejected would think that we have no certificate.
+        self.keyring.close();
         if !has_joined {
             self.bulk.ask_to_stop();
         }

@@ -2,18 +2,23 @@
 
 import asyncio
 import os
+import re
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import kubernetes_validate
 import pytest
-from conftest import BINARY, PEER
+import yaml
+from conftest import BINARY, PEER, own_address
+from support import run_python
 
 import lanebreak
 from lanebreak import errors
 
 TRAINER, WORKER = "spiffe://example.org/trainer", "spiffe://example.org/worker"
+ROOT = Path(__file__).parents[3]
 NEW_KEY = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 
 
@@ -167,3 +172,37 @@ def test_the_commands_check_the_name_and_never_serve_the_files(ca, start, tmp_pa
         for words in [["ping"], ["doctor"]]:
             code, said = command(*words, other.address.replace("127.0.0.1", "localhost"), *worker)
             assert code == 1 and "not for localhost" in said, said
+
+
+def test_the_guide_works_as_written(tmp_path, monkeypatch):
+    host = own_address().split(":")[0]
+    page = re.sub(r"127\.0\.0\.1|0\.0\.0\.0", host, (ROOT / "docs/certificates.md").read_text())
+    (script,), (program,) = (
+        re.findall(rf"```{kind}\n(.*?)```", page, re.DOTALL) for kind in ["sh", "python"]
+    )
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PATH", f"{Path(BINARY).parent}:{os.environ['PATH']}")
+    # The first line stops the server even if a command fails.
+    subprocess.run(
+        ["bash", "-euc", f"trap 'kill %1 2>&- || true; wait' EXIT\n{script}"], check=True, timeout=60
+    )
+    run_python(f"import lanebreak\n{program}")
+
+
+def test_the_manifests_cache_keeps_its_rules(ca, start):
+    (_, policy), (patch,) = (
+        yaml.safe_load_all((ROOT / "deploy" / name).read_text())
+        for name in ["certificates.yaml", "certificates.patch.yaml"]
+    )
+    assert kubernetes_validate.validate(policy, "1.33", strict=True) == "1.33"
+    (container,) = patch["spec"]["template"]["spec"]["containers"]
+    arguments = [
+        it.replace("/etc/lanebreak", str(ca.folder)) for it in container["args"] if "0.0.0.0" not in it
+    ]
+    ca.issue("tls")
+    address = start(BINARY, *arguments).address
+    with lanebreak.Cache([address], timeout=2, **ca.issue("spiffe://cluster.local/engine")) as engine:
+        assert engine.set(["page"], [b"value"]) == [True]
+    with lanebreak.Cache([address], timeout=2, **ca.issue("spiffe://cluster.local/router")) as router:
+        assert not router.clear()
+        assert router.exists(["page"]) == [True]

@@ -14,7 +14,7 @@ use webpki::EndEntityCert;
 use crate::trust::Verified;
 use crate::{read, write};
 
-const SPIFFE: &str = "spiffe://";
+pub const SPIFFE: &str = "spiffe://";
 /// The SPIFFE standard's limit.
 const MAX_SPIFFE_BYTES: usize = 2_048;
 /// Host names may come from strangers. After so many new ones, those that were not used meanwhile are forgotten.

@@ -11,7 +11,7 @@ use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
 use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
 
-use crate::check_identity;
+use crate::demands::{SPIFFE, check_identity};
 use crate::revocations::{Crl, Issued};
 
 /// A longer chain would let a stranger have many paths tried.
@@ -75,7 +75,7 @@ impl Facts {
         }
         // The SPIFFE standard has a certificate with several URIs name no workload.
         let spiffe_id =
-            uris.iter().filter(|uri| uris.len() == 1 && uri.contains(':')).map(|uri| uri.to_string());
+            uris.iter().filter(|uri| uris.len() == 1 && uri.starts_with(SPIFFE)).map(|uri| uri.to_string());
         let is_plain = |name: &String| check_identity(name.strip_prefix("*.").unwrap_or(name)).is_ok();
         let time = |at: ASN1Time| UNIX_EPOCH + Duration::from_secs(at.timestamp().max(0).unsigned_abs());
         Ok(Self {

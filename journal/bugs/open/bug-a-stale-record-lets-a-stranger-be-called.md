@@ -6,7 +6,7 @@ Kind: Wrong answers
 
 Users see: If a server's IP address passes to another server with the same key while DNS still gives the old record, calls to the first server's name run on the other server until DNS is updated. That can also happen while DNS is down or takes over half of a call's timeout, if a caller with no session is routed to a standby that has had the address all along.
 
-What to do: Give [each service its own key](../../../docs/roles.md#a-key-for-each-service). A server of another service then refuses the calls.
+What to do: Use [certificates](../../../docs/certificates.md#identities), with which a call checks the name. Or give [each service its own key](../../../docs/roles.md#a-key-for-each-service). A server of another service then refuses the calls.
 
 Proof: A server that restarts at its old address must get calls at once. A different server at that address shows the caller the same things: the same DNS answer, a new process and the right key.
 

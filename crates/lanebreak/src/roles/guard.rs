@@ -30,6 +30,12 @@ impl RoleGuard {
         if lanes.keyring.keys().fingerprints().iter().all(|&(held, _)| held != Some(role)) {
             return Err(BindError::NoSuchRole(role.into()));
         }
+        #[cfg(feature = "tls")]
+        if lanes.keyring.certified.get().is_some_and(|it| it.has_demand) {
+            return Err(BindError::Setting(
+                "a shared key proves no `server_identity`, so this endpoint cannot call with one".into(),
+            ));
+        }
         let claimant = lanes.keyring.new_claimant(role, is_service);
         // With no peers, the partitions must still learn of the role.
         lanes.change_claims(|claims| claims.claim(claimant, peers) || peers.is_empty());

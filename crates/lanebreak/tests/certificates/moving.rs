@@ -33,6 +33,11 @@ fn failed_tls_never_falls_back_on_a_key_that_both_hold() {
     client.set_keys(keys.clone().also(Key::generate()));
     assert_untrusted(who(&client, &server), "not issued");
 
+    let demanding =
+        builder(&files).keys(keys.clone()).shared_keys(SharedKeys::Accept).server_identity(TRAINER);
+    let error = demanding.bind("127.0.0.1:0").unwrap().call_as("old", [server.address()]).unwrap_err();
+    assert!(error.to_string().contains("proves no"), "{error}");
+
     // Only a role that is asked for by name shows a key, and never against a demand.
     let (service, client) = (Service::new([server.address()]).unwrap(), with_both(&files, SharedKeys::Call));
     service.call_as(&client, "old").unwrap();
