@@ -11,11 +11,12 @@ use super::terms::Awaited;
 use crate::express::bundles::FIRST_PUSH_WINDOW;
 use crate::express::bundles::block::{Answer, must_copy, parse_long_response, take_answer};
 use crate::express::caller::budget::Earning;
+use crate::express::caller::rto::Rto;
 use crate::failure::{Failure, Fault, Status, Verdict};
 use crate::handoff::Order;
 use crate::path::Path;
 use crate::units::{SessionId, Time};
-use crate::wire::bundle::{Echo, Frame, Mask, Says};
+use crate::wire::bundle::{Frame, Mask, Says};
 use crate::wire::frame::Gap;
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
@@ -23,6 +24,8 @@ use super::Caller;
 
 /// The server's clock, by which it says how long it has held a frame, may gain one part in so many.
 const DRIFT_PARTS: u32 = 1_024;
+/// A packet waits longer than this in a socket only if its reader lacks a core.
+const LATE_READ: Duration = Duration::from_micros(500);
 
 impl<T> Caller<T> {
     pub(super) fn handle_frames(
@@ -40,7 +43,12 @@ impl<T> Caller<T> {
         self.network.on_packet(now, path);
         link.heard_at = now;
         let losses = link.channel.take_losses();
-        link.has_lost = losses.lost > 0;
+        if losses.lost > 0 {
+            link.pace.lost_at = now;
+        }
+        if link.overdue.is_some() {
+            self.end_silence(peer);
+        }
         self.counters.packets_lost += u64::from(losses.lost);
         self.peers.all[peer].path.count(losses);
         self.peers.monitor().on_packet(self.peers.all[peer].address);
@@ -87,25 +95,25 @@ impl<T> Caller<T> {
             _ => return Err(Dropped::Malformed),
         };
         let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
-        let (Some(key), address) = (link.find(first), *address) else { return Ok(()) };
-        let (bundle, asked_at) = (&mut self.bundles[key], echo.stamp.before(now));
+        let (address, asked_at) = (*address, echo.stamp.before(now));
+        link.pace.on_echo((asked_at, arrived_at), &echo);
+        let Some(key) = link.find(first) else { return Ok(()) };
+        let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
         link.session.clock.on_reading(now, echo.clock);
         link.session.trust.prove(asked_at);
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
-        link.channel.on_round_trip(
-            (arrived_at - asked_at).saturating_sub(echo.held - echo.held / DRIFT_PARTS + echo.waited),
-        );
-        let (is_push, age) = (flight.is_push(), now - flight.left_at);
         // The time until a later try counts as the server's only if that has said that it was working.
         let since = if flight.is_working() { flight.left_at } else { asked_at };
         bundle.timing.served = (asked_at - since) + echo.held;
-        let heard = Heard { echo, waited: now - arrived_at, left_at: flight.left_at };
+        let (heard, age) =
+            (Heard { echo, waited: now - arrived_at, left_at: flight.left_at }, now - flight.left_at);
+        let earning = flight.earning(asked_at, link.pace.lost_at);
         match says {
             Says::Answers(..) if flight.hears_head_again(now, mask) => {
-                self.keep_course(peer, path, Earning::StillWorking);
+                self.learn(now, key, (heard, path), Some(Earning::StillWorking));
                 self.review_terms(now, peer, (age, Awaited::LongResponse));
                 Ok(())
             }
@@ -114,22 +122,18 @@ impl<T> Caller<T> {
                     return Ok(());
                 };
                 bundle.timing.answered_at = Some(arrived_at);
-                bundle.timing.was_repaired |= matches!(flight.earning(asked_at), Some(Earning::Repair));
-                match flight.earning(asked_at) {
-                    Some(Earning::Repair) => self.rto.on_loss(link.channel.id),
-                    Some(_) if is_push => {}
-                    Some(_) => link.response_time = now - flight.left_at,
-                    None => self.rto.on_needless_retry(now, link.channel.id, now - flight.left_at),
+                if earning != Some(Earning::Repair)
+                    && !flight.is_push()
+                    && (earning.is_some() || !super::pace::off(32))
+                {
+                    link.pace.response_time = arrived_at - flight.left_at;
                 }
-                let earning = flight.earning(asked_at).unwrap_or(Earning::FirstTry);
                 let head = parse_long_response(&block);
                 if link.trust_terms(now, [flight.block.len(), block.len()]) || head.is_some() {
                     let awaited = if head.is_some() { Awaited::LongResponse } else { Awaited::Nothing };
                     self.review_terms(now, peer, (Duration::ZERO, awaited));
                 }
-                self.budget.earn(earning);
-                self.keep_course(peer, path, earning);
-                self.sample(now, asked_at, echo);
+                self.learn(now, key, (heard, path), earning);
                 self.sample_gates(now, key, heard, true);
                 match head {
                     Some(head) => self.take_head(key, mask, head),
@@ -137,29 +141,24 @@ impl<T> Caller<T> {
                 }
             }
             Says::Status { lacks, working, answered, .. } => {
-                let awaited = flight.awaited((lacks, answered & bundle.open), bundle.class.priority);
-                // A retry is a probe that found a loss, or a copy that has got through.
-                let was_copied = flight.earning(asked_at) == Some(Earning::Repair) && link.has_lost;
-                let finds_loss = lacks != Gap::NONE || !answered.is_empty();
-                self.keep_course(
-                    peer,
-                    path,
-                    if finds_loss {
-                        Earning::LossFound
-                    } else if was_copied {
-                        Earning::Repair
-                    } else {
-                        Earning::StillWorking
-                    },
+                let (gone, awaited) = (
+                    working & answered,
+                    flight.awaited((lacks, answered & bundle.open), bundle.class.priority),
                 );
-                self.review_terms(now, peer, (age, awaited));
-                self.sample(now, asked_at, echo);
-                self.sample_gates(now, key, heard, false);
-                let gone = working & answered;
-                let earning = self.with_flight(now, key, |flight, sender| {
+                let (was_retried, was_repaired) = (flight.was_retried(), earning == Some(Earning::Repair));
+                let finds_loss = self.with_flight(now, key, |flight, sender| {
                     flight.on_status(asked_at, (lacks, answered - gone), sender)
                 });
-                earning.into_iter().for_each(|earning| self.budget.earn(earning));
+                let earning = match finds_loss {
+                    Some(true) => Some(Earning::LossFound),
+                    _ if was_repaired => earning,
+                    // A server that reads a request and its copy together answers the copy first.
+                    _ if earning.is_none() && echo.waited > LATE_READ => None,
+                    _ => Some(if was_retried { Earning::StillWorking } else { Earning::FirstTry }),
+                };
+                self.learn(now, key, (heard, path), earning);
+                self.review_terms(now, peer, (age, awaited));
+                self.sample_gates(now, key, heard, false);
                 self.set_timer(now, key);
                 let forgotten = if lacks == Gap::NONE { mask - working - answered } else { Mask::NONE };
                 let (bundle, calls, counters) = (&mut self.bundles[key], &mut self.calls, &mut self.counters);
@@ -171,8 +170,43 @@ impl<T> Caller<T> {
         }
     }
 
-    fn sample(&mut self, now: Time, asked_at: Time, echo: Echo) {
-        self.rto.sample(now, (now - asked_at).saturating_sub(echo.held));
+    /// Tells the timeout, the retry budget and the choice of path what an answer by `path` has shown. It has no `earning` if the
+    /// bundle's first try was only late.
+    #[inline]
+    fn learn(&mut self, now: Time, key: BundleKey, (heard, path): (Heard, Path), earning: Option<Earning>) {
+        let (Heard { echo, waited, left_at }, bundle) = (heard, &mut self.bundles[key]);
+        let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &mut self.peers.all[bundle.peer].link)
+        else {
+            return;
+        };
+        let (channel, round_trip) =
+            (link.channel.id, (now - echo.stamp.before(now)).saturating_sub(echo.held));
+        link.channel
+            .on_round_trip((round_trip + echo.held / DRIFT_PARTS).saturating_sub(waited + echo.waited));
+        if !super::pace::off(64) {
+            flight.ceiling = Rto::ceiling(round_trip);
+        }
+        // A late server says nothing of the others.
+        match round_trip < self.rto.own_floor(channel).min(2 * echo.waited) && !super::pace::off(2) {
+            true => self.rto.on_lateness(now, round_trip),
+            false => self.rto.sample(now, round_trip),
+        }
+        match earning {
+            Some(Earning::Repair) => {
+                bundle.timing.was_repaired = true;
+                self.rto.on_loss(channel);
+            }
+            None => self.rto.on_needless_retry(
+                now - waited,
+                channel,
+                (now - left_at).saturating_sub(waited + echo.held),
+            ),
+            Some(_) => {}
+        }
+        let (earning, peer, has_lost) =
+            (earning.unwrap_or(Earning::FirstTry), bundle.peer, link.pace.lost_at > left_at);
+        self.retries.budget.earn(earning);
+        self.keep_course(peer, path, earning, has_lost);
     }
 
     /// Ends the `calls` that a whole block answers.

@@ -37,6 +37,10 @@ pub struct Flight {
     pub active_at: Time,
     /// Probes since the server last said anything of it.
     unanswered: u32,
+    /// Its timeout has passed, and it waits for its turn to retry.
+    pub is_overdue: bool,
+    /// The most that its timeout need be, since it has itself been answered.
+    pub ceiling: Duration,
     progress: Progress,
     request: Request,
     /// The calls whose responses the bulk lane is fetching, and whether those are all that are open.
@@ -91,6 +95,8 @@ impl Flight {
             left_at: now,
             active_at: now,
             unanswered: 0,
+            is_overdue: false,
+            ceiling: Duration::MAX,
             progress,
             request: Request::Short,
             receiving: Mask::NONE,
@@ -106,12 +112,14 @@ impl Flight {
     #[inline]
     pub fn probe_at(&self, rto: &Rto, link: &Link, timeout: Duration) -> Time {
         let is_in_bulk = self.is_working() && (self.only_receives || self.request == Request::Sending);
-        let wait = match self.progress {
-            Progress::Working if self.unanswered == 0 && !is_in_bulk => rto.timeout().max(MAX_BACKOFF),
-            _ => rto.timeout_for(link.response_time),
-        };
+        if self.is_overdue {
+            return Time::NEVER;
+        }
+        let wait = link.pace.timeout(rto, link.channel.id).min(self.ceiling);
+        let wait = if self.polls() && !is_in_bulk { wait.max(MAX_BACKOFF) } else { wait };
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
+        let due = due.max(link.pace.holds_until(self.active_at));
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
         if is_in_bulk { due.max(self.poll_at(link, timeout)) } else { due }
@@ -147,7 +155,8 @@ impl Flight {
     }
 
     pub fn on_request_sent(&mut self, now: Time) {
-        (self.active_at, self.unanswered, self.progress) = (now, 0, Progress::Expected);
+        (self.active_at, self.unanswered, self.progress, self.is_overdue) =
+            (now, 0, Progress::Expected, false);
     }
 
     /// Whether a block for these `calls` only repeats the head of a response that is being fetched. That answers a poll.
@@ -163,6 +172,11 @@ impl Flight {
     /// Whether the probe that has fallen due only polls a slow handler, and so is no retry.
     pub fn polls(&self) -> bool {
         self.progress == Progress::Working && self.unanswered == 0
+    }
+
+    /// Whether a token of the retry budget has been spent on it since it was last heard.
+    pub fn was_retried(&self) -> bool {
+        self.unanswered > u32::from(self.is_working()) || self.progress == Progress::Retried
     }
 
     pub fn is_working(&self) -> bool {
@@ -210,6 +224,7 @@ impl Flight {
         }
         self.say(sender.cancelled, Says::Cancel(stamp), sender);
         (self.active_at, self.unanswered) = (sender.now, self.unanswered + 1);
+        self.is_overdue = false;
         if self.progress == Progress::FirstTry {
             self.progress = Progress::Retried;
         }
@@ -221,17 +236,18 @@ impl Flight {
         (self.active_at, self.unanswered) = (sender.now, self.unanswered.max(1));
     }
 
-    /// Takes a status that answers the frame which left at `asked_at`, and repairs what it shows to be lost.
+    /// Takes a status that answers the frame which left at `asked_at`, and repairs what it shows to be lost. Returns whether
+    /// there is any.
     pub fn on_status(
         &mut self,
         asked_at: Time,
         (lacks, answered): (Gap, Mask),
         sender: &mut Sender<'_>,
-    ) -> Earning {
+    ) -> bool {
         let answered = (answered & sender.open) - self.receiving;
         if lacks == Gap::NONE && answered.is_empty() {
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Working);
-            return Earning::StillWorking;
+            return false;
         }
         if self.repaired_at.is_none_or(|at| asked_at >= at) {
             self.raise_if_starved(sender);
@@ -246,7 +262,7 @@ impl Flight {
             }
             self.say(absent, Says::Fetch(stamp, Gap::ALL), sender);
         }
-        Earning::LossFound
+        true
     }
 
     /// Takes a piece of the block that answers `calls`, and returns the block once it is whole.
@@ -271,11 +287,16 @@ impl Flight {
         Ok(block.inspect(|_| _ = self.arriving.swap_remove(at)))
     }
 
-    /// What a whole block shows of the tries before it, if it answers the frame that left at `asked_at`. `None` if the first try
-    /// was only late.
-    pub fn earning(&self, asked_at: Time) -> Option<Earning> {
+    /// What an answer to the frame that left at `asked_at` shows of the tries before it, in a channel that last lost a packet at
+    /// `lost_at`. `None` if the first try was only late.
+    pub fn earning(&self, asked_at: Time, lost_at: Time) -> Option<Earning> {
         match self.progress {
-            Progress::Retried if asked_at <= self.left_at => None,
+            // A server that reads a request and its copy together echoes the copy.
+            Progress::Retried
+                if asked_at <= self.left_at || lost_at <= self.left_at && !super::pace::off(16) =>
+            {
+                None
+            }
             Progress::Retried => Some(Earning::Repair),
             Progress::FirstTry | Progress::Working | Progress::Expected => Some(Earning::FirstTry),
         }

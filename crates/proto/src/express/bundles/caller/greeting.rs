@@ -11,6 +11,7 @@ use zerocopy::FromBytes;
 use super::bundle::PeerKey;
 use super::handshake::Stage;
 use super::peers::{Named, Peer, Welcomed};
+use super::retries::backed_off;
 use super::{Caller, FORGET_AFTER, Timer};
 use crate::crypto::Keys;
 use crate::express::caller::budget::Earning;
@@ -113,7 +114,8 @@ impl<T> Caller<T> {
         if handshake.stage == Stage::Out && !self.socket_wait.is_zero() && now < may_lie_until {
             return Some(may_lie_until.min(now + MAX_BACKOFF));
         }
-        let is_missed = handshake.stage == Stage::Out && !handshake.is_rejected();
+        let is_rejected = handshake.is_rejected();
+        let is_missed = handshake.stage == Stage::Out && !is_rejected;
         handshake.stage = if is_needed { Stage::Overdue } else { Stage::Dormant };
         if is_missed {
             self.report_timeout(now, key, sent_at);
@@ -131,7 +133,11 @@ impl<T> Caller<T> {
             return Some(now + MAX_BACKOFF);
         }
         if !silence.needs_a_try() {
-            let ready_at = self.hello_budget.ready_at(hellos > 2);
+            let oldest = unsent.first().map_or(Time::NEVER, |&it| self.bundles[it].class.deadline);
+            let backs_off =
+                hellos > 2 && !is_rejected && !self.hello_budget.repairs_often() && !super::pace::off(128);
+            let ready_at = if backs_off { backed_off((began, sent_at), 1, oldest) } else { now };
+            let ready_at = ready_at.max(self.hello_budget.ready_at(hellos > 2));
             if now < ready_at {
                 return Some(ready_at.clamp(now + (now - began).min(MAX_BACKOFF), now + MAX_BACKOFF));
             }
@@ -153,6 +159,7 @@ impl<T> Caller<T> {
         }
         let Welcomed { peer, sent_at, began, session } =
             self.peers.on_welcome(now, (key, welcome), &mut self.outbox)?;
+        self.end_silence(peer);
         self.learn_from_welcome((now, sent_at), peer, (welcome, to));
         self.rto.sample(now, now - sent_at);
         self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
@@ -163,7 +170,7 @@ impl<T> Caller<T> {
                 if let Some(link) = replaced {
                     self.counters.sessions_lost += 1;
                     if link.bundles().len() > 0 {
-                        self.budget.earn(Earning::Successor);
+                        self.retries.budget.earn(Earning::Successor);
                     }
                     link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
                 }

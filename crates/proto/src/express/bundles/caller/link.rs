@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
+use super::pace::Pace;
+use super::retries::Overdue;
 use super::terms::Checks;
 
 use crate::config::Config;
@@ -33,8 +35,8 @@ pub struct Link {
 
     /// When the server last welcomed or answered this shard.
     pub heard_at: Time,
-    /// How long the latest bundle that lost nothing took, with its handlers.
-    pub response_time: Duration,
+    pub pace: Pace,
+    pub overdue: Option<Box<Overdue>>,
     /// How long the server has lately said that calls wait there, if that has lasted.
     pub stated_wait: Duration,
     /// A reset has hinted that the server lacks the session. Only a welcome clears that.
@@ -44,8 +46,6 @@ pub struct Link {
     /// The server has asked for fewer pushes than one with time and room takes.
     pub is_crowded: bool,
     pub checks: Checks,
-    /// The latest packet has shown that one was lost, either way.
-    pub has_lost: bool,
     next: Seq,
     /// In the order of their numbers.
     open: VecDeque<(Seq, BundleKey)>,
@@ -76,18 +76,18 @@ impl Link {
             session.theirs,
         );
         session.findings.apply(&mut channel);
-        let (response_time, is_doubted, stays, next, unacknowledged) = Default::default();
+        let (pace, overdue, is_doubted, stays, next, unacknowledged) = Default::default();
         Some(Self {
             channel,
 
             session,
             heard_at: now,
-            response_time,
+            pace,
+            overdue,
             stated_wait: Duration::ZERO,
             is_doubted,
             stays,
             checks: Checks::default(),
-            has_lost: false,
             is_crowded: false,
             next,
             // Most peers of a large fleet never have two (P116).

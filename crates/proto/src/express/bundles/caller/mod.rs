@@ -22,8 +22,10 @@ mod link;
 mod long;
 mod monitor;
 mod network;
+mod pace;
 mod peers;
 mod pushes;
+mod retries;
 mod server_clock;
 mod silence;
 mod terms;
@@ -50,6 +52,7 @@ use self::monitor::Patience;
 use self::network::Network;
 use self::peers::Peers;
 use self::pushes::Pushes;
+use self::retries::Retries;
 use super::outbox::Outbox;
 use super::outbox::orders::Orders;
 use crate::MAX_TIMEOUT;
@@ -101,7 +104,7 @@ pub struct Caller<T> {
     socket_wait: Duration,
     timers: Timers<Timer>,
     rto: Rto,
-    budget: Budget,
+    retries: Retries,
     /// Apart from the probes', which a silent peer would otherwise use up before the hello that finds its successor.
     hello_budget: Budget,
     outbox: Outbox,
@@ -122,7 +125,7 @@ impl<T> Caller<T> {
     pub fn new(config: Config, keys: Keys, seed: [u8; 32], directory: Arc<Directory>) -> Self {
         let rto = Rto::new(config.tuning.fixed_rto, u64::from_be_bytes(expand(&seed, &[b"jitter"])));
         let (ours, scratch) = (config.parameters_for(([0; 4], 0).into()), vec![0; config.max_mtu()].into());
-        let (calls, ready, welcomed, timers, budget, hello_budget, outbox, pool, counters) =
+        let (calls, ready, welcomed, timers, retries, hello_budget, outbox, pool, counters) =
             Default::default();
         let network = Network::new(&config);
         let (bundles, peers) = (SlotMap::with_key(), Peers::new(config, keys, &seed, directory));
@@ -139,7 +142,7 @@ impl<T> Caller<T> {
             socket_wait: Duration::ZERO,
             timers,
             rto,
-            budget,
+            retries,
             hello_budget,
             outbox,
             orders: Orders::default(),
@@ -301,6 +304,7 @@ impl<T> Caller<T> {
         }
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
+            self.send_retries(now);
         }
         self.review_gates(now);
         self.release_pushes(now);
@@ -328,6 +332,7 @@ impl<T> Caller<T> {
         self.timers
             .next(due_of(&self.bundles, &self.peers, &self.holds, self.ticks_at))
             .min(self.admission.poll_timeout())
+            .min(self.retries.poll_timeout())
     }
 
     /// Totals so far.

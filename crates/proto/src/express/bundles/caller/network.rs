@@ -103,9 +103,10 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Takes an answer that was still needed and has come by `path`, with what it shows of the tries before it.
+    /// Takes an answer that was still needed and has come by `path`, with what it shows of the tries before it, and
+    /// whether the channel `has_lost` a packet since the first of them.
     #[inline]
-    pub(super) fn keep_course(&mut self, key: PeerKey, path: Path, earning: Earning) {
+    pub(super) fn keep_course(&mut self, key: PeerKey, path: Path, earning: Earning, has_lost: bool) {
         let peer = &mut self.peers.all[key];
         if peer.steering.is_settled() {
             return;
@@ -113,7 +114,7 @@ impl<T> Caller<T> {
         let Some(link) = &mut peer.link else { return };
         // A late server answers by the path of the latest retry, though the first one works.
         if !matches!(earning, Earning::Repair | Earning::LossFound)
-            && !link.has_lost
+            && !has_lost
             && path != peer.steering.settled()
         {
             peer.steering.call_off();

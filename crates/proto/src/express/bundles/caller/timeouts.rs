@@ -1,6 +1,6 @@
 //! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
-use super::bundle::{BundleKey, Stage};
+use super::bundle::{Bundle, BundleKey, Stage};
 use crate::express::caller::rto::MAX_BACKOFF;
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
@@ -64,32 +64,46 @@ impl<T> Caller<T> {
             (Stage::Sent(flight), Some(link))
                 if now >= flight.probe_at(&self.rto, link, bundle.class.timeout) =>
             {
-                if !flight.polls() {
-                    let (peer, is_silent, tried_at, age) =
-                        (bundle.peer, flight.is_silent(), flight.active_at, now - flight.left_at);
-                    if is_silent {
-                        self.knock(now, peer, age);
-                    }
-                    let (bundle, ready_at) = (&mut self.bundles[key], self.budget.ready_at(is_silent));
-                    if now < ready_at {
-                        // Every overdue bundle would otherwise wake for each token.
-                        let at = ready_at.max(now + age.min(MAX_BACKOFF));
-                        return self.timers.set(
-                            Timer::Bundle(key),
-                            &mut bundle.due,
-                            at.min(bundle.last_deadline),
-                        );
-                    }
-                    self.budget.spend(now);
-                    self.counters.retries_sent += 1;
-                    self.steer(now, peer, tried_at);
+                if flight.polls() {
+                    self.counters.probes_sent += 1;
+                    self.with_flight(now, key, |flight, sender| flight.probe(sender));
+                } else {
+                    self.queue_retry(now, key);
                 }
-                self.counters.probes_sent += 1;
-                self.with_flight(now, key, |flight, sender| flight.probe(sender));
             }
             _ => {}
         }
         self.set_timer(now, key);
+    }
+
+    /// Retries a bundle whose turn has come, unless it has moved on or its timeout has grown meanwhile. Returns whether it did.
+    pub(super) fn retry(&mut self, now: Time, key: BundleKey, peer_is_silent: bool) -> bool {
+        let Some(Bundle { stage: Stage::Sent(flight), peer, class, .. }) = self.bundles.get_mut(key) else {
+            return false;
+        };
+        let Some(link) =
+            self.peers.all[*peer].link.as_ref().filter(|_| std::mem::take(&mut flight.is_overdue))
+        else {
+            return false;
+        };
+        // Its answer may lie in our own socket.
+        let due = flight.probe_at(&self.rto, link, class.timeout)
+            + if super::pace::off(8) { Default::default() } else { self.socket_wait };
+        if now < due {
+            self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due);
+            return false;
+        }
+        let (peer, is_silent, tried_at, age) =
+            (*peer, peer_is_silent || flight.is_silent(), flight.active_at, now - flight.left_at);
+        self.steer(now, peer, tried_at);
+        self.with_flight(now, key, |flight, sender| flight.probe(sender));
+        self.counters.probes_sent += 1;
+        self.counters.retries_sent += 1;
+        if is_silent {
+            self.knock(now, peer, age);
+        }
+        self.set_timer(now, key);
+        true
     }
 
     /// Makes sure that a bundle's timer fires in time for the next thing that it has to do.
