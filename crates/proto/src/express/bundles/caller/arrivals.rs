@@ -122,10 +122,7 @@ impl<T> Caller<T> {
                     return Ok(());
                 };
                 bundle.timing.answered_at = Some(arrived_at);
-                if earning != Some(Earning::Repair)
-                    && !flight.is_push()
-                    && (earning.is_some() || !super::pace::off(32))
-                {
+                if earning == Some(Earning::FirstTry) && !flight.is_push() {
                     link.pace.response_time = arrived_at - flight.left_at;
                 }
                 let head = parse_long_response(&block);
@@ -183,11 +180,9 @@ impl<T> Caller<T> {
             (link.channel.id, (now - echo.stamp.before(now)).saturating_sub(echo.held));
         link.channel
             .on_round_trip((round_trip + echo.held / DRIFT_PARTS).saturating_sub(waited + echo.waited));
-        if !super::pace::off(64) {
-            flight.ceiling = Rto::ceiling(round_trip);
-        }
+        flight.ceiling = Rto::ceiling(round_trip);
         // A late server says nothing of the others.
-        match round_trip < self.rto.own_floor(channel).min(2 * echo.waited) && !super::pace::off(2) {
+        match round_trip < self.rto.own_floor(channel).min(2 * echo.waited) {
             true => self.rto.on_lateness(now, round_trip),
             false => self.rto.sample(now, round_trip),
         }

@@ -292,11 +292,7 @@ impl Flight {
     pub fn earning(&self, asked_at: Time, lost_at: Time) -> Option<Earning> {
         match self.progress {
             // A server that reads a request and its copy together echoes the copy.
-            Progress::Retried
-                if asked_at <= self.left_at || lost_at <= self.left_at && !super::pace::off(16) =>
-            {
-                None
-            }
+            Progress::Retried if asked_at <= self.left_at || lost_at <= self.left_at => None,
             Progress::Retried => Some(Earning::Repair),
             Progress::FirstTry | Progress::Working | Progress::Expected => Some(Earning::FirstTry),
         }

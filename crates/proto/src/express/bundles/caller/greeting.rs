@@ -134,8 +134,7 @@ impl<T> Caller<T> {
         }
         if !silence.needs_a_try() {
             let oldest = unsent.first().map_or(Time::NEVER, |&it| self.bundles[it].class.deadline);
-            let backs_off =
-                hellos > 2 && !is_rejected && !self.hello_budget.repairs_often() && !super::pace::off(128);
+            let backs_off = hellos > 2 && !is_rejected && !self.hello_budget.repairs_often();
             let ready_at = if backs_off { backed_off((began, sent_at), 1, oldest) } else { now };
             let ready_at = ready_at.max(self.hello_budget.ready_at(hellos > 2));
             if now < ready_at {

@@ -10,12 +10,6 @@ use crate::express::caller::rto::{MAX_RTO, Rto};
 use crate::units::{SessionId, Time};
 use crate::wire::bundle::Echo;
 
-pub static X: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("LONG_X").ok().and_then(|it| it.parse().ok()).unwrap_or(0));
-pub fn off(bit: u32) -> bool {
-    *X & bit != 0
-}
-
 #[derive(Default)]
 pub struct Pace {
     /// How long the latest bundle that lost nothing took, with its handlers.
@@ -45,16 +39,14 @@ impl Pace {
     #[inline]
     pub fn timeout(&self, rto: &Rto, channel: SessionId) -> Duration {
         // This peer may lie behind a longer queue than most.
-        let queued =
-            if off(1) { Duration::ZERO } else { self.round_trip.min(2 * rto.timeout().min(MAX_RTO)) * 5 / 4 };
-        let own = if off(2) { Duration::ZERO } else { rto.own_floor(channel) };
-        rto.timeout_for(self.response_time).max(queued).max(own)
+        let queued = self.round_trip.min(2 * rto.timeout().min(MAX_RTO)) * 5 / 4;
+        rto.timeout_for(self.response_time).max(queued).max(rto.own_floor(channel))
     }
 
     /// Until when the queue in the server's socket explains that a try which left at `sent_at` has had no answer.
     #[inline]
     pub fn holds_until(&self, sent_at: Time) -> Time {
-        if sent_at < self.sent_at || off(4) {
+        if sent_at < self.sent_at {
             return sent_at;
         }
         (sent_at.max(self.read_at) + MAX_RTO).min(self.read_at + 2 * self.waited)

@@ -87,8 +87,7 @@ impl<T> Caller<T> {
             return false;
         };
         // Its answer may lie in our own socket.
-        let due = flight.probe_at(&self.rto, link, class.timeout)
-            + if super::pace::off(8) { Default::default() } else { self.socket_wait };
+        let due = flight.probe_at(&self.rto, link, class.timeout) + self.socket_wait;
         if now < due {
             self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due);
             return false;
