@@ -207,6 +207,8 @@ pub(crate) struct Echo {
     pub waited: Duration,
     /// How long the requests then waited for their handlers.
     pub queued: Duration,
+    /// From when the requests were whole until they were answered, or until now if they have not been.
+    pub served: Duration,
     /// From the reading of that frame to the sending of this one.
     pub held: Duration,
     /// The server's clock.
@@ -274,8 +276,8 @@ struct RawTry {
 #[repr(C)]
 struct RawEcho {
     stamp: Stamp,
-    /// Waited, queued and held.
-    spans_us: [U32; 3],
+    /// Waited, queued, served and held.
+    spans_us: [U32; 4],
     clock: Clock,
 }
 
@@ -404,15 +406,15 @@ impl Frame {
 }
 
 impl From<Echo> for RawEcho {
-    fn from(Echo { stamp, waited, queued, held, clock }: Echo) -> Self {
-        Self { stamp, spans_us: [waited, queued, held].map(to_micros), clock: clock.into() }
+    fn from(Echo { stamp, waited, queued, served, held, clock }: Echo) -> Self {
+        Self { stamp, spans_us: [waited, queued, served, held].map(to_micros), clock: clock.into() }
     }
 }
 
 impl From<RawEcho> for Echo {
     fn from(RawEcho { stamp, spans_us, clock }: RawEcho) -> Self {
-        let [waited, queued, held] = spans_us.map(from_micros);
-        Self { stamp, waited, queued, held, clock: clock.into() }
+        let [waited, queued, served, held] = spans_us.map(from_micros);
+        Self { stamp, waited, queued, served, held, clock: clock.into() }
     }
 }
 

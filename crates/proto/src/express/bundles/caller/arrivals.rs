@@ -105,9 +105,7 @@ impl<T> Caller<T> {
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
-        // The time until a later try counts as the server's only if that has said that it was working.
-        let since = if flight.is_working() { flight.left_at } else { asked_at };
-        bundle.timing.served = (asked_at - since) + echo.held;
+        bundle.timing.served = bundle.timing.served.max(echo.waited + echo.served);
         let (heard, age) =
             (Heard { echo, waited: now - arrived_at, left_at: flight.left_at }, now - flight.left_at);
         let earning = flight.earning(asked_at, link.pace.lost_at);

@@ -15,7 +15,7 @@ use super::retries::backed_off;
 use super::{Caller, FORGET_AFTER, Timer};
 use crate::crypto::Keys;
 use crate::express::caller::budget::Earning;
-use crate::express::caller::rto::MAX_BACKOFF;
+use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::express::idle::expire_at;
 use crate::failure::Refusal;
 use crate::units::{SessionId, Time};
@@ -70,7 +70,7 @@ impl<T> Caller<T> {
         self.counters.hellos_sent += marks.len() as u64;
         let (peer, at) = (&mut self.peers.all[key], self.rto.due(self.rto.timeout(), now, hellos));
         peer.defers_since = Time::NEVER;
-        self.timers.set(Timer::Peer(key), &mut peer.due, at);
+        self.timers.set(Timer::Peer(key), &mut peer.due, at.min(now + MAX_RTO));
         if hellos > 1 {
             self.peers.directory.claim_hello(
                 now,
@@ -110,9 +110,10 @@ impl<T> Caller<T> {
         };
         let (address, handshake) = (peer.address, peer.handshake.as_mut()?);
         let (sent_at, began, hellos) = (handshake.sent_at, handshake.began, handshake.hellos);
-        let may_lie_until = sent_at + self.socket_wait + self.rto.timeout();
-        if handshake.stage == Stage::Out && !self.socket_wait.is_zero() && now < may_lie_until {
-            return Some(may_lie_until.min(now + MAX_BACKOFF));
+        // The timeout may have changed since, and the welcome may lie in our socket.
+        let due = self.rto.due(self.rto.timeout(), sent_at, hellos) + self.socket_wait;
+        if handshake.stage == Stage::Out && now < due {
+            return Some(due.min(now + MAX_BACKOFF));
         }
         let is_rejected = handshake.is_rejected();
         let is_missed = handshake.stage == Stage::Out && !is_rejected;

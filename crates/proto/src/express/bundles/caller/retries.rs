@@ -20,8 +20,8 @@ use crate::units::Time;
 const SILENT_AFTER: u32 = 2;
 /// The gap before a silent channel's next retry is as long as its silence, up to this. A call then waits under half a second for two more.
 const MAX_GAP: Duration = Duration::from_millis(200);
-/// It gets one more retry in each gap for so many open bundles, since that adds little to what its server has of ours.
-const BUNDLES_PER_RETRY: usize = 32;
+/// It gets one more retry in each gap for so many open calls, since that adds little to what its server has of ours.
+const CALLS_PER_RETRY: u32 = 32;
 /// There is no gap this close to a deadline, so that a call succeeds if its peer returns while it may still start.
 const LAST_MOMENTS: Duration = Duration::from_millis(140);
 
@@ -53,8 +53,8 @@ impl Overdue {
 
 /// When a silent peer may next be tried for a call with this `deadline`, if the first and the `latest` of its unanswered tries left
 /// then. It gets so many `shares` of a try in each gap.
-pub fn backed_off((since, latest): (Time, Time), shares: usize, deadline: Time) -> Time {
-    (deadline - LAST_MOMENTS).clamp(latest, latest + MAX_GAP.min(latest - since) / shares as u32)
+pub fn backed_off((since, latest): (Time, Time), shares: u32, deadline: Time) -> Time {
+    (deadline - LAST_MOMENTS).clamp(latest, latest + MAX_GAP.min(latest - since) / shares)
 }
 
 impl Retries {
@@ -141,8 +141,8 @@ impl<T> Caller<T> {
 
     /// Gives a channel the place that it should now have, if any.
     fn line_up(&mut self, key: PeerKey) {
+        let shares = 1 + self.peers.all[key].gate.open / CALLS_PER_RETRY;
         let Some(link) = &mut self.peers.all[key].link else { return };
-        let shares = 1 + link.bundles().len() / BUNDLES_PER_RETRY;
         let Some(overdue) = &mut link.overdue else {
             return;
         };

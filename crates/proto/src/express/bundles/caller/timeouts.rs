@@ -1,7 +1,7 @@
 //! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
 use super::bundle::{Bundle, BundleKey, Stage};
-use crate::express::caller::rto::MAX_BACKOFF;
+use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
 use crate::units::{Priority, Seq, Time};
@@ -112,7 +112,9 @@ impl<T> Caller<T> {
         let at = match (&bundle.stage, &self.peers.all[bundle.peer].link) {
             (Stage::Forming(..) | Stage::Returned(_), _) => bundle.leave_by(),
             (Stage::Sent(flight), Some(link)) => {
-                flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance(link))
+                let at = flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance(link));
+                // A longer timeout may fall long before it has passed.
+                if flight.is_working() || flight.is_overdue { at } else { at.min(now + MAX_RTO) }
             }
             _ => now + self.rto.timeout().max(MAX_BACKOFF),
         };

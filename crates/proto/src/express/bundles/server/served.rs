@@ -63,6 +63,8 @@ struct Block {
     starved_at: Time,
     /// How long its requests waited for their handlers.
     queued: Duration,
+    /// And for their answers.
+    served: Duration,
     /// Empty if there was no room to keep it.
     bytes: Bytes,
     /// The outbox's mark when it was last put there.
@@ -206,7 +208,15 @@ impl Served {
             &mut way.cx.work.orders,
         );
         let starved_at = way.cx.now + STARVED_AFTER.min((self.deadline - way.cx.now) / 4);
-        let mut block = Block { calls, priority, starved_at, queued, bytes, mark: Cell::new(0) };
+        let mut block = Block {
+            calls,
+            priority,
+            starved_at,
+            queued,
+            served: way.cx.now - self.accepted_at,
+            bytes,
+            mark: Cell::new(0),
+        };
         block.send((self.first, self.asked), Gap::ALL, way);
         if !is_kept {
             block.bytes = Bytes::new();
@@ -226,7 +236,7 @@ impl Served {
             return;
         }
         for block in self.blocks.iter().filter(|block| block.answers(calls) && !block.bytes.is_empty()) {
-            let echo = self.asked.echo(way.cx.now, block.queued);
+            let echo = self.asked.echo(way.cx.now, block.queued, block.served);
             let says = Says::Status { echo, lacks: Gap::NONE, working: Mask::NONE, answered: block.calls };
             let frame = Frame { first: self.first, mask: block.calls, says };
             way.cx
@@ -273,9 +283,10 @@ impl Served {
             let lacks = if unrecorded.is_empty() { Gap::NONE } else { self.arriving.gap() };
             // Calls start in about the order of their coming, so one that is still unanswered has waited as long as the latest to start.
             let waits = !(self.running - self.in_bulk.arriving()).is_empty();
-            let queued =
-                if waits { way.cx.latest_queued.min(way.cx.now - self.accepted_at) } else { Duration::ZERO };
-            let says = Says::Status { echo: self.asked.echo(way.cx.now, queued), lacks, working, answered };
+            let served = if waits { way.cx.now - self.accepted_at } else { Duration::ZERO };
+            let queued = way.cx.latest_queued.min(served);
+            let says =
+                Says::Status { echo: self.asked.echo(way.cx.now, queued, served), lacks, working, answered };
             let frame = Frame { first: self.first, mask: untold, says };
             way.cx.outbox.reply(way.channel, |outbox| outbox.say(way.channel.id, priority, frame));
         }
@@ -290,8 +301,8 @@ impl Served {
 }
 
 impl Asked {
-    fn echo(self, now: Time, queued: Duration) -> Echo {
-        Echo { stamp: self.stamp, waited: self.waited, queued, held: now - self.read_at, clock: now }
+    fn echo(self, now: Time, queued: Duration, served: Duration) -> Echo {
+        Echo { stamp: self.stamp, waited: self.waited, queued, served, held: now - self.read_at, clock: now }
     }
 }
 
@@ -315,7 +326,7 @@ impl Block {
 
     #[inline]
     fn send(&self, (first, asked): (Seq, Asked), gap: Gap, way: &mut Way<'_, '_>) {
-        let (echo, priority) = (asked.echo(way.cx.now, self.queued), self.priority(way.cx.now));
+        let (echo, priority) = (asked.echo(way.cx.now, self.queued, self.served), self.priority(way.cx.now));
         self.mark.set(way.cx.outbox.mark());
         let frame = |piece| Frame { first, mask: self.calls, says: Says::Answers(echo, piece) };
         way.cx
