@@ -16,8 +16,9 @@ mod lane;
 mod outbox;
 mod server;
 
-#[cfg(test)]
-mod tests;
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(fuzzing, allow(unused, reason = "the fuzzers use only a part of it"))]
+pub(crate) mod tests;
 
 pub use self::block::Request;
 pub use self::caller::{Call, Caller, Directory, Ended, Monitor, Recipient};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub(super) struct Input<'a>(pub &'a [u8]);
+pub(crate) struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
     pub fn is_spent(&self) -> bool {

@@ -3,7 +3,7 @@
 //! Each panics if the attack did harm. In the two on a live endpoint, host 0 is the victim and host 1 is its honest
 //! peer, and their calls to each other must all succeed.
 
-mod input;
+pub(crate) mod input;
 mod insider;
 pub(super) mod member;
 mod outsider;

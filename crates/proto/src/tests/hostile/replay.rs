@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::{fs, panic};
 
+use crate::bundles::tests::attacks;
+
 fn withstands(target: &str, attack: fn(&[u8])) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../lab/fuzz/kept").join(target);
     for file in fs::read_dir(folder).expect("the kept inputs are there").map(|entry| entry.unwrap().path()) {
@@ -31,4 +33,19 @@ fn an_endpoint_withstands_an_outsider() {
 #[test]
 fn an_endpoint_withstands_a_member_that_follows_no_rules() {
     withstands("insider", super::attack_with_key);
+}
+
+#[test]
+fn the_parser_of_bundles_withstands_any_bytes() {
+    withstands("bundle-parser", attacks::attack_bundle_parser);
+}
+
+#[test]
+fn the_lane_of_bundles_withstands_an_outsider() {
+    withstands("bundle-outsider", attacks::attack_bundles_without_key);
+}
+
+#[test]
+fn the_lane_of_bundles_withstands_a_member_that_follows_no_rules() {
+    withstands("bundle-insider", attacks::attack_bundles_with_key);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 
-use super::hostile::ATTACKER;
+use super::arena::ATTACKER;
 use super::member::{Member, encode, seal};
 use super::world::{MS, SECOND, SERVER};
 use crate::express::bundles::block::{put_request, take_answer};

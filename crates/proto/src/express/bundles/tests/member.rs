@@ -8,7 +8,7 @@ use fastrand::Rng;
 use zerocopy::IntoBytes;
 
 use crate::crypto::{TRAILER_BYTES, TokenKey};
-use crate::express::bundles::block::put_request;
+use crate::express::bundles::block::{Extent, long_request, long_response, put_request};
 use crate::express::bundles::{Answer, Mask, channel_of};
 use crate::express::channel::{Addressing, Channel};
 use crate::express::return_address::ReturnAddress;
@@ -174,6 +174,12 @@ impl Member {
             1 => Says::Cancel(stamp),
             2 => Says::Ack { end: self.seq() },
             3 => Says::Fetch(stamp, self.gap()),
+            5 => {
+                let block =
+                    long_request(Method(self.pick([0, 50_000])), self.rng.bool(), (&[7; 64], self.extent()));
+                mask = self.pick([Mask(1), Mask(1), mask]);
+                Says::Requests(self.this_try(now, first), self.piece(&block, &mut data))
+            }
             4 => Says::Inherit { channel: SessionId(self.rng.u64(..)), check: self.rng.u64(..) },
             _ => {
                 let (calls, mut block) = (self.pick([1, 2, 3, 32, 33]), BytesMut::new());
@@ -189,16 +195,7 @@ impl Member {
                 if self.rng.bool() {
                     mask = mask & (0..Mask::CALLS.min(calls)).collect();
                 }
-                let this_try = Try {
-                    stamp,
-                    floor: Seq(first.0.saturating_sub(self.pick([0, 40, u64::MAX, u64::MAX]))),
-                    time_left: self.span(),
-                    start_by: self.time(now + Duration::from_secs(1)),
-                    round_trip: Duration::ZERO,
-                    is_copy: self.rng.bool(),
-                    is_idempotent: self.rng.bool(),
-                };
-                Says::Requests(this_try, self.piece(&block, &mut data))
+                Says::Requests(self.this_try(now, first), self.piece(&block, &mut data))
             }
         };
         (Frame { first, mask, says }, data)
@@ -210,7 +207,19 @@ impl Member {
         let (mask, mut data) = (if self.rng.bool() { open & self.mask() } else { self.mask() }, Vec::new());
         let [waited, queued, held] = [(); 3].map(|()| self.span());
         let echo = Echo { stamp: self.stamp(now), waited, queued, served: held, held, clock: self.time(now) };
-        let says = match self.rng.u8(..8) {
+        let says = match self.rng.u8(..12) {
+            8 => {
+                let window = Says::PushWindow(self.pick([0, 1, 100_000]));
+                self.pick([Says::Closed, Says::Draining, window])
+            }
+            9 => {
+                data.resize(self.rng.usize(..100), 0);
+                Says::Relay
+            }
+            10 => {
+                let block = long_response(&[7; 64], self.extent());
+                Says::Answers(echo, self.piece(&block, &mut data))
+            }
             0 => {
                 let channel = self.serving.as_ref().map_or(SessionId(1), |channel| channel.id);
                 Says::Watermark { channel, watermark: self.rng.bool().then(|| self.seq()) }
@@ -227,6 +236,25 @@ impl Member {
             }
         };
         (Frame { first, mask, says }, data)
+    }
+
+    fn this_try(&mut self, now: Time, first: Seq) -> Try {
+        Try {
+            stamp: self.stamp(now),
+            floor: Seq(first.0.saturating_sub(self.pick([0, 40, u64::MAX, u64::MAX]))),
+            time_left: self.span(),
+            start_by: self.time(now + Duration::from_secs(1)),
+            round_trip: self.span(),
+            is_copy: self.rng.bool(),
+            is_idempotent: self.rng.bool(),
+        }
+    }
+
+    fn extent(&mut self) -> Extent {
+        Extent {
+            length: self.pick([50_000, 50_000, 64, u32::MAX as usize]),
+            chunk_bytes: self.pick([1_436, 1_436, 0]),
+        }
     }
 
     /// Puts all or some of `block` in `data`, and says where it lies, perhaps falsely.

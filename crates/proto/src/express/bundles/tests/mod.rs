@@ -1,13 +1,26 @@
 //! The new lane on a virtual network. Every test ends by checking Once, Whole and Ends, and that no state is left.
+//!
+//! The fuzzers build `attacks` and its harness too.
 
+mod arena;
+pub mod attacks;
+#[cfg(test)]
 mod bounds;
+#[cfg(test)]
 mod calls;
+#[cfg(test)]
 mod endings;
+#[cfg(test)]
 mod fleet;
+#[cfg(test)]
 mod hostile;
+#[cfg(test)]
 mod liveness;
 mod member;
+#[cfg(test)]
 mod restarts;
+#[cfg(test)]
 mod sessions;
+#[cfg(test)]
 mod weather;
 mod world;
