@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
+use zerocopy::IntoBytes;
 
 use super::arena::ATTACKER;
 use super::member::{Member, encode, seal};
 use super::world::{MS, SECOND, SERVER};
-use crate::express::bundles::block::{put_request, take_answer};
+use crate::express::bundles::block::{Extent, long_request, put_request, take_answer};
 use crate::express::bundles::{Accepted, Acceptor, Answer, Mask, Server, Work};
+use crate::handoff::{Leg, MessageId, Report, ToExpress};
 use crate::units::Seq;
 use crate::wire::bundle::{Echo, Frame, Piece, Says, Try};
 use crate::wire::frame::{Gap, Stamp};
+use crate::wire::handshake::Hello;
 use crate::wire::{Sealed, SessionHeader, kind};
 use crate::{Config, Key, Keys, MAX_TIMEOUT, Method, Read, Sends, Time, Verdict};
 
@@ -30,6 +33,7 @@ struct Rig {
     channel: usize,
     shard: usize,
     work: Work,
+    keys: Keys,
 }
 
 impl Rig {
@@ -38,8 +42,8 @@ impl Rig {
         let acceptor = Acceptor::new(config, keys.clone(), [3; 32], Vec::new());
         let servers = Vec::from_iter((0..8).map(|index| Server::new(acceptor.clone(), index)));
         let (member, (waited, channel, shard, work)) =
-            (Member::new(Rng::with_seed(0), keys), Default::default());
-        let mut rig = Self { now: Time(0) + SECOND, waited, servers, member, channel, shard, work };
+            (Member::new(Rng::with_seed(0), keys.clone()), Default::default());
+        let mut rig = Self { now: Time(0) + SECOND, waited, servers, member, channel, shard, work, keys };
         rig.open_session();
         rig
     }
@@ -422,4 +426,54 @@ fn requests_that_are_kept_pin_few_of_their_blocks() {
         bodies[0].clone()
     }));
     assert!(kept.len() == 10_000 && pinned * block.len() <= 1 << 20, "{pinned}");
+}
+
+#[test]
+fn a_probe_gets_a_copy_of_a_small_block_and_only_a_fetch_gets_a_large_one() {
+    for (bytes, is_copied) in [(400, true), (600, false), (8_000, false)] {
+        let mut rig = Rig::new();
+        rig.request(0);
+        rig.answer(bytes, Duration::ZERO);
+        rig.hear();
+        rig.say(0, ONE, Says::Probe(Stamp::default()));
+        assert_eq!(rig.hear_bytes() > 0, is_copied, "{bytes} bytes");
+        rig.say(0, ONE, Says::Fetch(Stamp::default(), Gap::ALL));
+        assert!(rig.hear_bytes() > bytes);
+    }
+}
+
+#[test]
+fn a_long_request_that_is_arriving_runs_after_a_drain_and_not_after_a_close() {
+    for closes in [false, true] {
+        let mut rig = Rig::new();
+        let block = long_request(Method(1), false, (&[0; 64], Extent { length: 50_000, chunk_bytes: 1_436 }));
+        let says = Says::Requests(rig.try_for(SECOND), Piece { block_bytes: block.len(), offset: 0 });
+        rig.say_with(Frame { first: Seq(0), mask: ONE, says }, &block);
+        let (now, id) =
+            (rig.now, MessageId { session: rig.member.calling[0].id, seq: Seq(0), leg: Leg::Request });
+        rig.server().drain_except(Vec::new());
+        assert_eq!(rig.server().unfinished_requests(), 1);
+        if closes {
+            rig.server().close(now);
+            assert!(rig.hear().iter().any(|(frame, _)| (frame.says, frame.first) == (Says::Closed, Seq(0))));
+        }
+        let report = Report::Received(vec![0; 50_000].into());
+        rig.server().handle_report(now, ToExpress { peer: ATTACKER, id, report });
+        rig.servers[0].settle(now, Read::Skipped, &mut rig.work);
+        assert_eq!(rig.work.accepted.len(), usize::from(!closes));
+        rig.assert_nothing_is_left();
+    }
+}
+
+#[test]
+fn a_handler_is_told_the_port_that_its_caller_states() {
+    let mut rig = Rig::new();
+    let hello = rig.member.hello(Config::default().parameters_for(SERVER));
+    let hello =
+        Hello { ports: [9_000, 9_001].map(Into::into), ..*Sealed::<Hello>::parse(&hello).unwrap().header };
+    rig.inject(&[hello.as_bytes(), &rig.keys.first().sign(hello.as_bytes())].concat());
+    rig.hear();
+    rig.channel = 2;
+    rig.request(0);
+    assert_eq!(rig.work.accepted[0].peer, (ATTACKER.ip(), 9_000).into());
 }

@@ -238,3 +238,19 @@ fn every_outcome_is_true_whenever_each_shard_drains_and_closes_amid_loss() {
     }
     assert!(crossed > 1_000, "{crossed}");
 }
+
+#[test]
+fn a_drain_lasts_until_a_lost_answer_has_got_through() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    world.network = Box::new(|packet| Vec::from_iter((packet[0] == kind::FROM_CALLER).then_some(ONE_WAY)));
+    world.step(0, SECOND, &[SMALL]);
+    world.run(MS);
+    drain(&mut world, &[]);
+    world.run(500 * MS);
+    assert_eq!(unfinished(&world), 1);
+    world.network = Box::new(|_| vec![ONE_WAY]);
+    world.run(300 * MS);
+    assert_eq!((unfinished(&world), world.outcomes(1)), (0, vec![None]));
+    world.check();
+}

@@ -1,5 +1,8 @@
 //! What becomes of calls whose server crashes and is replaced (rule S8).
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use super::world::{MS, ONE_WAY, Order, SECOND, SMALL, World};
 use crate::Outcome;
 
@@ -97,5 +100,54 @@ fn more_bundles_move_than_the_outbox_holds() {
     world.network = Box::new(|_| vec![ONE_WAY]);
     world.run(500 * MS);
     assert!(world.outcomes(0).iter().all(Option::is_none));
+    world.check();
+}
+
+#[test]
+fn a_bundle_that_comes_out_of_order_does_not_lower_the_watermark() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    for delay in [10 * ONE_WAY, ONE_WAY] {
+        world.network = Box::new(move |_| vec![delay]);
+        world.step(0, SECOND, &[SLOW]);
+        world.run(ONE_WAY);
+    }
+    world.run(MS);
+    world.restart(1);
+    world.run(200 * MS);
+    assert_eq!(world.outcomes(1), [Some(Outcome::Unknown); 2]);
+    world.check();
+}
+
+#[test]
+fn a_watermark_outlasts_its_channels_sleep() {
+    let mut world = World::new(1, 1);
+    world.warm();
+    for (order, outcome) in [(SLOW, Some(Outcome::Unknown)), (SMALL, None)] {
+        world.run(10 * SECOND);
+        world.step(0, SECOND, &[order]);
+        // The hello and its welcome, and then the slow request alone.
+        world.run(if outcome.is_some() { MS } else { 2 * ONE_WAY });
+        world.restart(1);
+        world.run(200 * MS);
+        assert_eq!(world.outcomes(world.records.len() - 1), [outcome]);
+    }
+    world.check();
+}
+
+#[test]
+fn a_conversation_that_is_replayed_to_a_successor_runs_nothing() {
+    let (mut world, overheard) = (World::new(1, 1), Rc::new(RefCell::new(Vec::new())));
+    let tap = overheard.clone();
+    world.network = Box::new(move |packet| {
+        tap.borrow_mut().push(packet.to_vec());
+        vec![ONE_WAY]
+    });
+    world.warm();
+    world.restart(1);
+    let now = world.now;
+    world.packets.extend((0..).map(|nth| (now, nth)).zip(overheard.take()));
+    world.run(MS);
+    assert_eq!(world.servers[0].counters().sessions_opened, 1, "CONTROL: the hello was not replayed");
     world.check();
 }
