@@ -133,17 +133,32 @@ def send(
 
 
 def stream(
-    self: Either, peer: Peer, method: Method, request: Message = b"", **options: Unpack[CallOptions]
+    self: Either,
+    peer: Peer,
+    method: Method,
+    request: Message = b"",
+    *,
+    silence: float | None = None,
+    **options: Unpack[CallOptions],
 ) -> "Source[memoryview]":
-    """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default."""
-    return _start(self._native.stream, options, peer, method, request)
+    """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default.
+
+    It outlasts a pause of either end, or an outage, of `silence` seconds. The default and the least is 0.9.
+    """
+    return _start(self._native.stream, options, peer, method, request, silence)
 
 
 def long_call(
-    self: Either, peer: Peer, method: Method, request: Message = b"", **options: Unpack[CallOptions]
+    self: Either,
+    peer: Peer,
+    method: Method,
+    request: Message = b"",
+    *,
+    silence: float | None = None,
+    **options: Unpack[CallOptions],
 ) -> "Operation[memoryview]":
-    """The response of a `long_running` handler, however long it takes. It has no `timeout` by default."""
-    return _start(self._native.long_call, options, peer, method, request)
+    """The response of a `long_running` handler, however long it takes. Its options are those of `stream`."""
+    return _start(self._native.long_call, options, peer, method, request, silence)
 
 
 def connect(self: Either, peer: Peer, *, timeout: float | None = None) -> "Operation[None]":
@@ -151,9 +166,12 @@ def connect(self: Either, peer: Peer, *, timeout: float | None = None) -> "Opera
     return self._native.connect(peer, timeout)
 
 
-def drain(self: Either) -> "Operation[None]":
-    """Refuses new streams until the others have ended, and then does the same for calls, with `Draining`."""
-    return self._native.drain()
+def drain(self: Either, timeout: float | None = None) -> "Operation[None]":
+    """Refuses new streams until the others have ended, and then does the same for calls, with `Draining`.
+
+    Generators see `request.draining`. Those that are left after `timeout` seconds are cancelled.
+    """
+    return self._native.drain(timeout)
 
 
 def push(

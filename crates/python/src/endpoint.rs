@@ -205,23 +205,37 @@ impl Endpoint {
         Ok(one(loans, Some(method.1), async { (&mut { call }.0).await }, nothing))
     }
 
-    fn stream(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Source> {
-        Ok(stream::each_of(self.open(&peer, &method, &request, terms)?, method.1))
+    fn stream(
+        &self,
+        peer: Peer,
+        method: Method,
+        request: Object,
+        silence: Option<f64>,
+        terms: Terms,
+    ) -> PyResult<Source> {
+        Ok(stream::each_of(self.open(&peer, &method, &request, silence, terms)?, method.1))
     }
 
-    fn long_call(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
-        Ok(stream::last_of(self.open(&peer, &method, &request, terms)?, method.1))
+    fn long_call(
+        &self,
+        peer: Peer,
+        method: Method,
+        request: Object,
+        silence: Option<f64>,
+        terms: Terms,
+    ) -> PyResult<Operation> {
+        Ok(stream::last_of(self.open(&peer, &method, &request, silence, terms)?, method.1))
     }
 
     fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
         Ok(one(Loans::default(), None, self.on((timeout, None, None, None))?.connect(&peer), nothing))
     }
 
-    fn drain(&self) -> PyResult<Operation> {
+    fn drain(&self, timeout: Option<f64>) -> PyResult<Operation> {
         let Running { endpoint, requests, streams, .. } = self.0.get()?;
-        requests.set_ready(false);
         // Streams need the endpoint to go on taking calls.
-        let (endpoint, streams) = (endpoint.clone(), streams.drain());
+        let (endpoint, streams) = (endpoint.clone(), streams.drain(timeout)?);
+        requests.set_ready(false);
         let draining = async move {
             streams.await;
             endpoint.drain().await
@@ -272,10 +286,7 @@ impl Endpoint {
     /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
     fn close(&self, py: Python<'_>) {
         if let Ok(Running { endpoint, requests, streams, .. }) = self.0.get() {
-            py.detach(|| {
-                streams.cancel_own();
-                endpoint.close();
-            });
+            py.detach(|| endpoint.close());
             streams.close();
             requests.close();
         }
@@ -301,12 +312,19 @@ impl Endpoint {
         })
     }
 
-    fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {
+    fn open(
+        &self,
+        peer: &Peer,
+        method: &Method,
+        request: &Object,
+        silence: Option<f64>,
+        terms: Terms,
+    ) -> PyResult<Responses> {
         let (timeout, fail_fast, metadata, identity) = terms;
         let client = Client::new(&self.on((None, fail_fast, metadata, identity))?, peer, method.0);
         let too_large = CallError::new(None, Failure::NotExecuted(Refusal::TooLarge));
         let refusal = || shielded(request.py(), || error::call(request.py(), &too_large, Some(&method.1)));
-        self.0.get()?.streams.open(client, stream::copy_of(request)?.ok_or_else(refusal)?, timeout)
+        stream::open(client, stream::copy_of(request)?.ok_or_else(refusal)?, timeout, silence)
     }
 
     fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {

@@ -49,7 +49,7 @@ mod native {
         operation::Operation,
         pages::{Lent, Pages},
         push_source::snapshot_source,
-        queue::Queue,
+        queue::{Bell, Queue},
         request::{Request, Responder},
         service::{Choice, Service, WithBackup},
         settings::{RoleGuard, Settings, generate_key},

@@ -1,7 +1,8 @@
 //! The completion queue of an event loop. A completion is only a token: its result stays in its operation.
 
 use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -10,6 +11,18 @@ use crate::fork::ThisProcess;
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Queue(pub ThisProcess<Arc<lanebreak_completion::Queue<()>>>);
+
+/// Has a queue give a token, each time that it is rung.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Bell(pub Waker);
+
+struct Poster(Weak<lanebreak_completion::Queue<()>>, u64);
+
+impl Wake for Poster {
+    fn wake(self: Arc<Self>) {
+        self.0.upgrade().inspect(|queue| queue.post(self.1, ()));
+    }
+}
 
 #[pymethods]
 impl Queue {
@@ -24,6 +37,10 @@ impl Queue {
 
     fn post(&self, token: u64) -> PyResult<()> {
         self.0.get().map(|queue| queue.post(token, ()))
+    }
+
+    fn bell(&self, token: u64) -> PyResult<Bell> {
+        Ok(Bell(Arc::new(Poster(Arc::downgrade(self.0.get()?), token)).into()))
     }
 
     fn forget(&self, token: u64) -> PyResult<()> {

@@ -37,6 +37,7 @@ pub struct Opening {
     pub metadata: Bytes,
     pub deadline: Option<Instant>,
     pub ending: Ending,
+    pub client: lanebreak_stream::Presence,
 }
 
 impl Request {
@@ -107,6 +108,12 @@ impl Request {
             Source::Call(request) => request.is_cancelled(),
             Source::Stream(opening) => opening.ending.is_closed(),
         })
+    }
+
+    /// For a stream: whether its endpoint has begun to drain. A generator that would never end by itself should end now.
+    #[getter]
+    fn draining(&self) -> PyResult<bool> {
+        Ok(matches!(self.source.get()?, Source::Stream(opening) if opening.client.is_draining()))
     }
 }
 

@@ -5,25 +5,29 @@
 //! complete. A wait lasts until Python has its item, so no second reader can pass one that is then lost.
 
 use std::future::poll_fn;
-use std::sync::{Arc, Mutex};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
+use lanebreak::Reader;
 use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
 use pyo3::prelude::*;
 
 use crate::endpoint::nothing;
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::lock;
 use crate::operation::{Operation, Outcome};
+use crate::queue::Bell;
 
 pyo3::import_exception!(lanebreak.errors, CutShort);
 
 /// For threads it is a generator. That is native, so that no signal's handler can run between an item and its reader.
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Source(ThisProcess<Arc<Mutex<State>>>);
+pub struct Source(ThisProcess<Arc<Mutex<State>>>, Option<Arc<OnceLock<SocketAddr>>>);
 
 struct State {
     /// `None` once it has been closed.
@@ -33,7 +37,7 @@ struct State {
     is_complete: bool,
     /// A wait has ended without giving an item. Its caller may not have closed the source yet.
     is_cut: bool,
-    /// There is one for as long as there is a [`Reading`].
+    /// A thread has one here for as long as it has a [`Reading`].
     reader: Option<Waker>,
 }
 
@@ -51,19 +55,38 @@ impl Source {
         let loans = Arc::new(Operation::new(loans, async {}, nothing));
         let state =
             State { items: Some(items.boxed()), loans, is_complete: false, is_cut: false, reader: None };
-        Self(ThisProcess::new(Arc::new(state.into())))
+        Self(ThisProcess::new(Arc::new(state.into())), None)
+    }
+
+    pub fn with_peer(self, peer: Arc<OnceLock<SocketAddr>>) -> Self {
+        Self(self.0, Some(peer))
+    }
+
+    /// Its result is an item, or `None` after the last. Unless the caller gets an item, it must close the source.
+    fn next(&self) -> PyResult<Operation> {
+        let reading = Reading::begin(self.0.get()?)?;
+        let next = async move { (poll_fn(|context| lock(&reading.state).poll(context)).await, reading) };
+        Ok(Operation::new(Loans::default(), next, |py, (outcome, mut reading)| {
+            outcome(py).inspect(|_| reading.has_given = true)
+        }))
     }
 }
 
 #[pymethods]
 impl Source {
-    /// Its result is an item, or `None` after the last. Unless the caller gets an item, it must close the source.
-    fn next(&self) -> PyResult<Operation> {
-        let reading = Reading::begin(self.0.get()?)?;
-        let next = async move { (poll_fn(|context| reading.poll(context)).await, reading) };
-        Ok(Operation::new(Loans::default(), next, |py, (outcome, mut reading)| {
-            outcome(py).inspect(|_| reading.has_given = true)
-        }))
+    /// The address of the server that took a stream, once its first item or its end has been read.
+    #[getter]
+    fn peer(&self) -> Option<String> {
+        Some(self.1.as_ref()?.get()?.to_string())
+    }
+
+    /// For an event loop: an item, `None` after the last, or `...` if `bell` will ring when it is worth asking again.
+    /// Unless the caller gets an item in the end, it must close the source.
+    fn poll(&self, py: Python<'_>, bell: &Bell) -> PyResult<Py<PyAny>> {
+        let state = self.0.get()?;
+        let polled = Reader::relied_on(|| lock(state).poll(&mut Context::from_waker(&bell.0)));
+        let Poll::Ready(outcome) = polled else { return Ok(py.Ellipsis()) };
+        shielded(py, || outcome(py)).inspect_err(|_| lock(state).is_cut = true)
     }
 
     /// Cancels whatever is left, and waits for the lanes to let go of its buffers, even if another thread came first.
@@ -120,18 +143,19 @@ impl Reading {
         state.reader = Some(Waker::noop().clone());
         Ok(Self { state: shared.clone(), has_given: false })
     }
+}
 
-    fn poll(&self, context: &mut Context<'_>) -> Poll<Outcome> {
-        let mut state = lock(&self.state);
-        state.reader = Some(context.waker().clone());
-        if let State { items: Some(items), is_cut: false, .. } = &mut *state {
+impl State {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
+        self.reader = Some(context.waker().clone());
+        if let Self { items: Some(items), is_cut: false, .. } = self {
             match ready!(items.poll_next_unpin(context)) {
                 Some(item) => return Poll::Ready(item),
-                None => state.is_complete = true,
+                None => self.is_complete = true,
             }
         }
         let why = "the rest was cancelled when this was closed, or when a wait for it failed or was given up";
-        Poll::Ready(match state.is_complete {
+        Poll::Ready(match self.is_complete {
             true => Box::new(|py| Ok(py.None())),
             false => Box::new(move |_| Err(CutShort::new_err(why))),
         })

@@ -210,7 +210,7 @@ def test_a_generator_does_not_begin_once_its_endpoint_has_closed():
             while not streams_threads:
                 for thread in os.listdir("/proc/self/task"):
                     with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/comm") as name:
-                        streams_threads.extend([int(thread)] * (name.read() == "lb-streams\\n"))
+                        streams_threads.extend([int(thread)] * (name.read() == "lb-generators\\n"))
             with lanebreak.Endpoint() as client:
                 streams = [client.stream(server.address, "work") for _ in range(5)]
                 time.sleep(0.2)
@@ -237,7 +237,7 @@ def test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends
             libc.signal(signal.SIGINT, libc.sleep)
             for thread in os.listdir("/proc/self/task"):
                 with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/comm") as name:
-                    if name.read() == "lb-streams\\n":
+                    if name.read() == "lb-generators\\n":
                         libc.tgkill(os.getpid(), int(thread), signal.SIGINT)
 
         async def main():
