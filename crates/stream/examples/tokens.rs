@@ -54,9 +54,13 @@ async fn serve(endpoint: Endpoint) {
 }
 
 async fn read(endpoint: Endpoint, arguments: &[String]) -> Result<(), Box<dyn Error>> {
-    let [streams, kind, silence, shards, peers @ ..] = arguments else { return Err("too few arguments".into()) };
-    let (streams, silence, shards) = (streams.parse()?, Duration::from_secs_f64(silence.parse()?), shards.parse()?);
-    let (delays, shard_bytes, (begin, mut begun)) = (RefCell::new(Vec::new()), RefCell::new(0), mpsc::unbounded_channel());
+    let [streams, kind, silence, shards, peers @ ..] = arguments else {
+        return Err("too few arguments".into());
+    };
+    let (streams, silence, shards) =
+        (streams.parse()?, Duration::from_secs_f64(silence.parse()?), shards.parse()?);
+    let (delays, shard_bytes, (begin, mut begun)) =
+        (RefCell::new(Vec::new()), RefCell::new(0), mpsc::unbounded_channel());
     let (record, mut recorded) = mpsc::unbounded_channel();
     let follow = (0..streams).zip(peers.iter().cycle()).map(|(nth, peer)| {
         let client = Client::new(&endpoint, peer, "tokens");

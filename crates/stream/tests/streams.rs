@@ -75,12 +75,15 @@ struct Counts {
     begun: AtomicU64,
     ended: AtomicU64,
     sent: AtomicU64,
+    /// Those that were dropped by a panic.
+    panicked: AtomicU64,
 }
 
 struct Running(Arc<Counts>);
 
 impl Drop for Running {
     fn drop(&mut self) {
+        self.0.panicked.fetch_add(std::thread::panicking().into(), SeqCst);
         self.0.ended.fetch_add(1, SeqCst);
     }
 }

@@ -3,6 +3,7 @@
 //! The first slot's `Fetch` is held until there is something to say. The others are answered at once, and the client makes them
 //! when it is invited to. No stream is dropped, no waker called and no call answered under the link's lock.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::Wake;
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub struct Link {
 
 struct State {
     mux: Mux<Served>,
+    deadlines: BTreeSet<(Instant, StreamId)>,
     /// The number of each slot's latest `Fetch`.
     numbers: [u64; Slot::COUNT],
     /// A bit for each slot on which a `Fetch` has been invited, and has not come.
@@ -80,8 +82,10 @@ impl Wake for Watcher {
 
 impl Link {
     pub fn new(epoch: u64, standing: Standing) -> Arc<Self> {
-        let (made_at, (mux, numbers, invited, held, emptied_at)) = (Instant::now(), Default::default());
-        let state = Some(State { mux, numbers, invited, held, emptied_at, wakes_at: made_at }).into();
+        let (made_at, (mux, deadlines, numbers, invited, held, emptied_at)) =
+            (Instant::now(), Default::default());
+        let state =
+            Some(State { mux, deadlines, numbers, invited, held, emptied_at, wakes_at: made_at }).into();
         Arc::new(Self {
             epoch,
             made_at,
@@ -129,6 +133,10 @@ impl Link {
         stream.served.client.follow(&self.standing);
         stream.flow.settle(was_answered);
         stream.flow.watch(Arc::new(Watcher(Arc::downgrade(self), id)).into());
+        if let Some(ends_at) = stream.served.ends_at {
+            state.deadlines.insert((ends_at, id));
+            self.wake_by(state, ends_at);
+        }
         state.mux.insert(id, stream.flow, stream.served);
         state.mux.review(id);
         state.emptied_at = None;
@@ -182,8 +190,14 @@ impl Link {
             self.answer(state, slot, most_bytes, responder, &mut afterwards);
         }
         self.answer_if_needed(state, &mut afterwards);
-        if let Some(held) = state.held.as_ref().filter(|held| held.until < state.wakes_at) {
-            state.wakes_at = held.until;
+        if let Some(held) = &state.held {
+            self.wake_by(state, held.until);
+        }
+    }
+
+    fn wake_by(&self, state: &mut State, due: Instant) {
+        if due < state.wakes_at {
+            state.wakes_at = due;
             self.wake_sooner.notify_one();
         }
     }
@@ -235,7 +249,7 @@ impl Link {
         afterwards.answers.push((to, out));
     }
 
-    /// Ends the holds. Returns once the client is silent or expelled, or has had no stream for a while.
+    /// Ends the holds, and the streams whose time is up. Returns once the client is silent or expelled, or has had no stream for a while.
     pub async fn keep_time(&self) {
         let mut planned = Instant::now();
         loop {
@@ -261,6 +275,10 @@ impl Link {
         // It ends under the lock, so that no stream joins it in between.
         guard.take_if(|state| state.emptied_at.is_some_and(|at| now >= at + SILENCE) && state.held.is_none());
         let state = guard.as_mut()?;
+        while let Some(&(_, id)) = state.deadlines.first().filter(|(at, _)| *at <= now) {
+            state.remove(id, &mut afterwards);
+        }
+        let latest = state.deadlines.first().map_or(latest, |&(at, _)| at.min(latest));
         if let Some(held) = state.held.take_if(|held| held.until <= now) {
             self.answer(state, Slot::FIRST, held.most_bytes, held.responder, &mut afterwards);
         }
@@ -271,7 +289,9 @@ impl Link {
 
 impl State {
     fn remove(&mut self, id: StreamId, afterwards: &mut Afterwards) {
-        afterwards.removed.extend(self.mux.remove(id));
+        let Some(removed) = self.mux.remove(id) else { return };
+        removed.rest.ends_at.inspect(|&at| _ = self.deadlines.remove(&(at, id)));
+        afterwards.removed.push(removed);
         self.emptied_at = self.emptied_at.or_else(|| self.mux.is_empty().then(Instant::now));
     }
 

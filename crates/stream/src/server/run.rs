@@ -13,7 +13,7 @@ use futures_util::{FutureExt, TryFutureExt};
 use lanebreak::layers::{Conclusion, Operation, Turn};
 use lanebreak::{Failure, Fault, HandlerError, Refusal, Request};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::places::{Phase, Place};
 use super::table::{Key, Table};
@@ -38,8 +38,6 @@ pub struct Run {
     pub responses: Pipe,
     pub client: Presence,
     pub timeout: Option<Duration>,
-    /// Never sooner than its client gives the stream up, which then knows the reason.
-    pub ends_at: Deadline,
     /// A handler counts as a stream in progress for as long as it runs.
     pub place: Option<Arc<Place>>,
     /// It counts as cancelled unless the handler's result ends the responses.
@@ -73,8 +71,7 @@ impl Run {
         self.has_started = true;
         let (last_write, last) = oneshot::channel();
         let handler = start(self.exchange(call, last_write));
-        let Self { table, key, requests, responses, client, ends_at, place, operation, has_answered, .. } =
-            &mut self;
+        let Self { table, key, requests, responses, client, place, operation, has_answered, .. } = &mut self;
         let mut running = pin!(run(handler, last, responses, place.take(), operation));
         // It is polled after the handler, so that an item and the end that follows it at once travel together.
         let answering = async {
@@ -83,25 +80,17 @@ impl Run {
             table.answer_open(*key);
             std::future::pending().await
         };
-        let sleep_until = |at| (table.helper.enter(), sleep_until(at)).1;
-        let timing_out = async {
-            match ends_at.0 {
-                Some(at) => sleep_until(at).await,
-                None => std::future::pending().await,
-            }
-        };
         let was_reading = tokio::select! {
             biased;
             () = &mut running => return,
             () = answering => false,
             was_reading = forgotten => was_reading == Ok(true),
-            () = timing_out => break_off(requests, responses, None),
             () = client.places().reaches(Phase::Ending) => break_off(requests, responses, None),
         };
         if was_reading {
             tokio::select! {
                 () = running => {}
-                () = sleep_until(Instant::now() + LAST_WORD) => {}
+                _ = table.helper.spawn(async { sleep(LAST_WORD).await }) => {}
             }
         }
     }

@@ -1,5 +1,6 @@
 //! No close hangs, nor any call that it meets. `scripts/check-closes` runs this for longer.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use lanebreak::{Bytes, CallError, Endpoint, Failure, Handler, Refusal};
@@ -73,4 +74,15 @@ async fn until_closed<F: Future<Output = Result<Bytes, CallError>>>(
 
 async fn close(endpoint: Endpoint) {
     spawn_blocking(move || endpoint.close()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_close_drops_the_handlers_of_its_streams_and_none_panics() {
+    let (pair, (mut sender, requests)) = (crate::Pair::new(), lanebreak_stream::channel());
+    sender.send("hang").await.unwrap();
+    let _reading = pair.client().with_timeout(Duration::from_secs(60)).open(requests).await.unwrap();
+    crate::eventually(|| pair.counts.begun.load(SeqCst) == 1).await;
+    pair.serving.close();
+    pair.keeps_nothing().await;
+    assert_eq!(pair.counts.panicked.load(SeqCst), 0);
 }
