@@ -6,6 +6,7 @@
 //! | Keep its calls apart from plain ones | [`Endpoint::for_streams`] and [`Handler::for_streams`] |
 //! | Count its work once, and its calls apart | [`Operation`], [`Endpoint::for_inner_calls`] and [`Handler::for_inner_calls`] |
 //! | Get a heartbeat or a cancellation through an overload | [`Endpoint::urgent`] and [`Handler::with_urgent`] |
+//! | Wait cheaply for what a server has to say | [`Endpoint::for_long_polls`] |
 //! | Get a cancellation through a drain | [`Handler::for_withdrawals`] |
 //! | Answer while a runtime is blocked | [`Turn`] |
 //! | Start a thread that is scheduled as the endpoint's are | [`Host::run_on_worker`] |
@@ -25,7 +26,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
@@ -98,6 +99,15 @@ impl Endpoint {
     pub fn urgent(&self) -> Self {
         let mut endpoint = self.clone();
         endpoint.is_urgent = true;
+        endpoint
+    }
+
+    /// The same endpoint, with calls that their server holds until it has something to say. Those take no place in a congestion
+    /// window once they have left. The loss of such a call, or of its answer, is looked for only after `quiet`.
+    #[must_use]
+    pub fn for_long_polls(&self, quiet: Duration) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.held_ms = quiet.min(crate::MAX_TIMEOUT).as_millis().max(1) as u16;
         endpoint
     }
 

@@ -35,6 +35,7 @@ impl Node {
             movable: false,
             doubts_backup: false,
             needs_member_now: false,
+            held_ms: 0,
             idempotent: false,
             urgent: false,
             inner: false,

@@ -1,4 +1,4 @@
-//! The one thread that an endpoint's streams need. It makes the calls of its links, and keeps their timers at both ends.
+//! The one thread that an endpoint's streams need. It makes the calls of its trunks, and keeps their timers at both ends.
 //!
 //! So no stream depends on the application's runtime, or on its being polled. The first stream starts the thread. It ends when the
 //! endpoint closes, and drops its tasks then.

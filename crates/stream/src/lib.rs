@@ -5,7 +5,7 @@
 //! `docs/streams.md` has examples.
 //!
 //! The client moves streams with Lanebreak calls, and the server only answers. A stream's first call, `Open`, starts the handler
-//! and is never sent twice. A stream that is short and quick needs no other. Any other joins a *link*, whose calls carry all the
+//! and is never sent twice. A stream that is short and quick needs no other. Any other joins a *trunk*, whose calls carry all the
 //! streams between two endpoints. Handlers run on Tokio, and a client needs no runtime.
 
 #![forbid(unsafe_code)]

@@ -1,4 +1,4 @@
-//! The streams of one link at one end, and which of them go in each batch. It has no clock and makes no call.
+//! The streams of one trunk at one end, and which of them go in each batch. It has no clock and makes no call.
 //!
 //! A batch travels in a [`Slot`], which carries one at a time. A stream is in one batch at a time, which keeps its order. Streams
 //! with little to send share short batches, and those with much take turns in long ones, so a large item delays no other's token.

@@ -1,11 +1,12 @@
-//! The clocks of streams: their deadlines, and how long each end of a link bears silence.
+//! The clocks of streams: their deadlines, and how long each end of a trunk bears silence.
 //!
 //! Both ends count silence from when they last knew that both ways worked. For the client that is when it made the last call that
-//! was answered. For the server it is when it sent the last answer whose [stamp](crate::wire::Contact) has come back. An idle link
+//! was answered. For the server it is when it sent the last answer whose [stamp](crate::wire::Contact) has come back. An idle trunk
 //! has one call out, which is answered after a [hold](Terms::hold). So what either end knows is at most two holds old.
 
 use std::time::Duration;
 
+use lanebreak::{Doubt, Failure};
 use tokio::time::Instant;
 
 /// By default, an end that has heard nothing for this long ends its streams: within two seconds of its peer's death.
@@ -20,12 +21,12 @@ pub const HOLD: Duration = Duration::from_millis(400);
 pub const LONGEST_HOLD: Duration = Duration::from_millis(1_600);
 /// How long an `Open` waits for the first responses, give or take a [`SWEEP`].
 pub const FIRST_HOLD: Duration = Duration::from_millis(250);
-/// How often each end looks at the streams that have yet to join a link.
+/// How often each end looks at the streams that have yet to join a trunk.
 pub const SWEEP: Duration = Duration::from_millis(50);
 /// Any longer silence counts as this, which the wire can say.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
-/// How long the ends of a stream bear silence. The streams of a link have the same.
+/// How long the ends of a stream bear silence. The streams of a trunk have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Terms {
     /// For both ends.
@@ -46,7 +47,7 @@ impl Terms {
         Self { silence, patience: silence }
     }
 
-    /// How long an idle link's call is held. It inverts [`outlasting`](Self::outlasting).
+    /// How long an idle trunk's call is held. It inverts [`outlasting`](Self::outlasting).
     pub fn hold(self) -> Duration {
         (self.patience.saturating_sub(RECOVERY) / 12).clamp(HOLD, LONGEST_HOLD)
     }
@@ -104,6 +105,11 @@ impl Deadline {
     /// that it has waited here. Its `start_by` also counts the time on its way.
     pub fn of_stream(timeout: Option<Duration>, open_deadline: Instant) -> Self {
         Self::after(timeout.map(|timeout| timeout.saturating_sub(lanebreak::MAX_TIMEOUT)), open_deadline)
+    }
+
+    /// Once it has passed it is the reason for any failure, whichever end noticed first.
+    pub fn explain(self, failure: Failure) -> Failure {
+        if self.time_left().is_zero() { Failure::Unknown(Doubt::TimedOut) } else { failure }
     }
 
     pub fn time_left(self) -> Duration {

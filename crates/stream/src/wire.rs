@@ -7,10 +7,10 @@
 //! answer = frame
 //! ```
 //!
-//! If that answer does not end it, it joins a link. The calls of links go to [`LINK_METHOD`]:
+//! If that answer does not end it, it joins a trunk. The calls of trunks go to [`TRUNK_METHOD`]:
 //!
 //! ```text
-//! request = kind:u8 link:u64 contact ( Tell: ( chore:u8 stream:u64 )* | Push: batch | Goodbye
+//! request = kind:u8 trunk:u64 contact ( Tell: ( chore:u8 stream:u64 )* | Push: batch | Goodbye
 //!                                    | Fetch: slot:u8 number:u64 received:u64 most_bytes:u32 hold_us:u32 )
 //! answer  = contact ( to Tell: stream:u64* | to Fetch: batch invited:u8 | to the others: nothing )
 //! contact = epoch:u64 stamp:u64
@@ -29,8 +29,8 @@ use crate::frame::{Frame, Malformed, Writer};
 use crate::mux::Slot;
 use crate::timing::Terms;
 
-/// Every endpoint that serves streams serves this too, to any caller. A link reaches only streams that its client was allowed to open.
-pub const LINK_METHOD: Method = Method::named("lanebreak.stream.link");
+/// Every endpoint that serves streams serves this too, to any caller. A trunk reaches only streams that its client was allowed to open.
+pub const TRUNK_METHOD: Method = Method::named("lanebreak.stream.trunk");
 
 /// Earlier releases have the kinds up to 5.
 const OPEN: u8 = 16;
@@ -50,9 +50,9 @@ pub const CHORES_IN_A_TELL: usize = (MAX_URGENT_BYTES - HEADER_BYTES) / CHORE_BY
 pub struct StreamId(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkId(pub u64);
+pub struct TrunkId(pub u64);
 
-/// An endpoint counts its streams, links and epochs from a random number, so that no process that follows it can mistake one for its own.
+/// An endpoint counts its streams, trunks and epochs from a random number, so that no process that follows it can mistake one for its own.
 pub struct Numbers(AtomicU64);
 
 impl Default for Numbers {
@@ -117,12 +117,12 @@ pub fn decode_batch(mut bytes: &[u8]) -> Result<Vec<(StreamId, Frame)>, Malforme
     Ok(frames)
 }
 
-/// What a server says in every answer on a link. Each request returns the latest, which shows when both ways last worked.
+/// What a server says in every answer on a trunk. Each request returns the latest, which shows when both ways last worked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Contact {
-    /// The server's own number for the link, which it never has again once it has forgotten that. It is 0 for none.
+    /// The server's own number for the trunk, which it never has again once it has forgotten that. It is 0 for none.
     pub epoch: u64,
-    /// Microseconds since the server made the link.
+    /// Microseconds since the server made the trunk.
     pub stamp: u64,
 }
 
@@ -140,7 +140,7 @@ impl Contact {
 /// What a client wants done with a stream. Doing it twice changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
-    /// Move it to this link.
+    /// Move it to this trunk.
     Join,
     /// The same, and send again what was in the answer to its `Open`.
     JoinUnanswered,
@@ -161,7 +161,7 @@ pub struct Fetch {
     pub hold: Duration,
 }
 
-/// What a client asks on a link.
+/// What a client asks on a trunk.
 #[derive(Debug, PartialEq)]
 pub enum Ask {
     /// Answered with the streams that could not join. With no chore, it only shows that the client lives.
@@ -173,10 +173,10 @@ pub enum Ask {
     Goodbye,
 }
 
-/// Writes the requests of one link.
+/// Writes the requests of one trunk.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Header {
-    pub link: LinkId,
+    pub trunk: TrunkId,
     pub contact: Contact,
 }
 
@@ -184,7 +184,7 @@ impl Header {
     fn start(self, kind: u8) -> Writer {
         let mut out = Writer::with_capacity(2 * HEADER_BYTES);
         out.tail.put_u8(kind);
-        out.tail.put_u64(self.link.0);
+        out.tail.put_u64(self.trunk.0);
         self.contact.write(&mut out);
         out
     }
@@ -218,8 +218,8 @@ impl Header {
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<(Self, Ask), Malformed> {
-        let (kind, link) = (bytes.try_get_u8()?, LinkId(bytes.try_get_u64()?));
-        let header = Self { link, contact: Contact::read(&mut bytes)? };
+        let (kind, trunk) = (bytes.try_get_u8()?, TrunkId(bytes.try_get_u64()?));
+        let header = Self { trunk, contact: Contact::read(&mut bytes)? };
         let ask = match kind {
             TELL if bytes.len() <= CHORES_IN_A_TELL * CHORE_BYTES => {
                 Ask::Tell(bytes.chunks(CHORE_BYTES).map(decode_chore).collect::<Result<_, _>>()?)

@@ -73,6 +73,7 @@ impl Peer {
             movable: false,
             doubts_backup: false,
             needs_member_now: false,
+            held_ms: 0,
             idempotent: false,
             urgent: false,
             inner: false,

@@ -210,6 +210,7 @@ impl Network {
             movable: false,
             doubts_backup: false,
             needs_member_now: false,
+            held_ms: 0,
             idempotent: false,
             urgent: false,
             inner: false,

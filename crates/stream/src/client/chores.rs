@@ -1,4 +1,4 @@
-//! What a link has yet to tell its server of its streams. A chore is told again until a call that had it is answered.
+//! What a trunk has yet to tell its server of its streams. A chore is told again until a call that had it is answered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::wire::{CHORES_IN_A_TELL, Chore, StreamId};
 
 /// How long a chore that is in no hurry waits for others.
-const GATHER: Duration = Duration::from_millis(5);
+const GATHER: Duration = Duration::from_millis(100);
 
 pub type Told = Vec<(Chore, StreamId)>;
 

@@ -7,19 +7,19 @@ use bytes::Bytes;
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Outcome, Payload, Refusal};
 use tokio::time::Instant;
 
-use super::link::{Joining, Stream};
-use super::links::{Links, News};
+use super::trunk::{Joining, Stream};
+use super::trunks::{News, Trunks};
 use super::{Client, Target};
 use crate::Receiver;
 use crate::flow::{Flow, Incoming, Outgoing};
 use crate::frame::{End, Malformed, Piece, Writer};
 use crate::pipe::{Pipe, Wakes};
 use crate::timing::{Deadline, SILENCE, Terms};
-use crate::wire::{self, Chore, Header, LINK_METHOD, Open, StreamId};
+use crate::wire::{self, Chore, Header, Open, StreamId, TRUNK_METHOD};
 
 pub struct Opening {
     client: Client,
-    links: Arc<Links>,
+    trunks: Arc<Trunks>,
     opened_at: Instant,
     deadline: Deadline,
     requests: Receiver,
@@ -38,7 +38,7 @@ struct Answer {
 }
 
 impl Opening {
-    pub(super) fn new(mut client: Client, links: Arc<Links>, requests: Receiver, responses: Pipe) -> Self {
+    pub(super) fn new(mut client: Client, trunks: Arc<Trunks>, requests: Receiver, responses: Pipe) -> Self {
         // A stream that is over before any silence could end it needs no patience.
         if client.timeout.is_some_and(|timeout| timeout <= SILENCE) {
             client.terms = Terms::USUAL;
@@ -49,14 +49,14 @@ impl Opening {
         outgoing.settle(true);
         let opened_at = Instant::now();
         let deadline = Deadline::after(client.timeout, opened_at);
-        Self { client, links, opened_at, deadline, requests, outgoing, first: out.finish(), responses }
+        Self { client, trunks, opened_at, deadline, requests, outgoing, first: out.finish(), responses }
     }
 
-    /// Gives the server's address, once the responses have their first pieces and a link has the stream if it goes on.
+    /// Gives the server's address, once the responses have their first pieces and a trunk has the stream if it goes on.
     pub async fn finish(mut self) -> Result<Option<SocketAddr>, CallError> {
         loop {
             let mut attempt = self.attempt();
-            let answer = attempt.answer(self.client.terms).await?;
+            let answer = attempt.answer(self.client.terms).await.map_err(|error| self.explain(error))?;
             let refusal = answer
                 .as_ref()
                 .and_then(|answer| answer.end.as_ref()?.as_ref().err().filter(|_| answer.pieces.is_empty()));
@@ -69,9 +69,17 @@ impl Opening {
         }
     }
 
+    fn explain(&self, error: CallError) -> CallError {
+        match error.outcome() {
+            Outcome::Unknown => CallError { failure: self.deadline.explain(error.failure), ..error },
+            _ => error,
+        }
+    }
+
     fn attempt(&self) -> Attempt {
         let Client { endpoint, peer, method, timeout, terms } = &self.client;
-        let (id, timeout) = (StreamId(self.links.numbers.next()), timeout.map(|_| self.deadline.time_left()));
+        let (id, timeout) =
+            (StreamId(self.trunks.numbers.next()), timeout.map(|_| self.deadline.time_left()));
         let header = Bytes::from(Open { stream: id, timeout, terms: *terms }.header());
         let request = Payload::from_iter([header].into_iter().chain(self.first.pieces().iter().cloned()));
         let (endpoint, sent_at) = (endpoint.in_role_of(peer), Instant::now());
@@ -107,7 +115,7 @@ impl Opening {
         let chore = if answer.is_some() { Chore::Join } else { Chore::JoinUnanswered };
         let (Answer { incoming, pieces, end }, terms) = (answer.unwrap_or_default(), self.client.terms);
         let (has_ended, server) = (end.is_some(), attempt.server?);
-        self.responses.add(pieces, end);
+        self.responses.add(pieces, end.map(|end| end.map_err(|error| self.explain(error))));
         if !std::mem::take(&mut attempt.must_close) {
             return Some(server);
         }
@@ -120,7 +128,7 @@ impl Opening {
             let flow = Flow::new(self.outgoing, incoming, self.responses);
             News::Opened(Box::new(Joining { id: attempt.id, chore, sent_at: attempt.sent_at, flow, stream }))
         };
-        self.links.post(&attempt.endpoint, server, terms, news);
+        self.trunks.post(&attempt.endpoint, server, terms, news);
         Some(server)
     }
 }
@@ -139,7 +147,7 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// `None` if the call may have run, and the stream's `terms` let it find out on a link.
+    /// `None` if the call may have run, and the stream's `terms` let it find out on a trunk.
     async fn answer(&mut self, terms: Terms) -> Result<Option<Answer>, CallError> {
         let answer = self.call.as_mut().expect("it is answered once").await;
         self.tie_to_server();
@@ -178,7 +186,7 @@ impl Drop for Attempt {
         self.tie_to_server();
         if let Some(server) = self.server.filter(|_| self.must_close) {
             let close = Header::default().tell(&[(Chore::Close, self.id)]).finish();
-            self.endpoint.with_metadata("").urgent().call(server, LINK_METHOD, close).detached();
+            self.endpoint.with_metadata("").urgent().call(server, TRUNK_METHOD, close).detached();
         }
     }
 }

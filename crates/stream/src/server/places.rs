@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use crate::frame::NO_PLACE;
 
 /// A stream that has ended is kept without a place until its client says that it has the end. So many may be, beside one for each place.
-const ENDED_STREAMS: usize = 4_096;
+const ENDED_STREAMS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -33,7 +33,7 @@ pub struct Places(watch::Sender<Counts>);
 /// Held while a stream's handler runs, or it has something to deliver.
 pub struct Place(Places);
 
-/// Held while a stream is in its endpoint's table or in a link.
+/// Held while a stream is in its endpoint's table or in a trunk.
 pub struct Kept(Places);
 
 impl Places {

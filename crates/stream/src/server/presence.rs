@@ -23,17 +23,17 @@ pub struct Presence(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     first: Standing,
-    of_link: OnceLock<Arc<Mutex<Standing>>>,
+    of_trunk: OnceLock<Arc<Mutex<Standing>>>,
     places: Places,
 }
 
 impl Presence {
     pub(super) fn new(first: Standing, places: Places) -> Self {
-        Self(Arc::new(Shared { first, of_link: OnceLock::new(), places }))
+        Self(Arc::new(Shared { first, of_trunk: OnceLock::new(), places }))
     }
 
-    pub(super) fn follow(&self, link: &Arc<Mutex<Standing>>) {
-        self.0.of_link.get_or_init(|| link.clone());
+    pub(super) fn follow(&self, trunk: &Arc<Mutex<Standing>>) {
+        self.0.of_trunk.get_or_init(|| trunk.clone());
     }
 
     pub(super) fn places(&self) -> &Places {
@@ -43,7 +43,7 @@ impl Presence {
     /// Whether the client's key has been removed, or it has been silent for so long that it has given the stream up. After a pause
     /// of the process, another thread may run before the timers that drop the handler.
     pub fn is_lost(&self) -> bool {
-        let latest = self.0.of_link.get().map(|link| lock(link).clone());
+        let latest = self.0.of_trunk.get().map(|trunk| lock(trunk).clone());
         let Standing { lease, access } = latest.as_ref().unwrap_or(&self.0.first);
         access.is_expelled() || Instant::now() >= lease.given_up_at()
     }

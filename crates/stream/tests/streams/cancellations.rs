@@ -3,7 +3,7 @@
 use lanebreak::Service;
 use tokio::sync::mpsc;
 
-use crate::forged::{CLOSE, FINISHED, JOIN, LINK};
+use crate::forged::{CLOSE, FINISHED, JOIN, TRUNK};
 use crate::*;
 
 /// An endpoint that answers no call, and passes each on to the test.
@@ -30,7 +30,7 @@ async fn open_and_close(is_patient: bool) -> [Bytes; 2] {
 async fn a_stream_whose_close_overtook_its_open_never_runs() {
     for is_patient in [false, true] {
         let (pair, [open, close]) = (Pair::new(), open_and_close(is_patient).await);
-        pair.forge(LINK, close).await.unwrap();
+        pair.forge(TRUNK, close).await.unwrap();
         pair.forge("obey", open).await.unwrap();
         assert_eq!((pair.server.open_streams(), pair.counts.begun.load(SeqCst)), (0, 0));
     }
@@ -42,7 +42,7 @@ async fn a_stream_that_is_closed_while_its_open_is_held_ends() {
     let (pair, [open, close]) = (Pair::new(), open_and_close(true).await);
     let _opening = pair.forge("obey", open);
     eventually(|| pair.counts.begun.load(SeqCst) == 1).await;
-    pair.forge(LINK, close).await.unwrap();
+    pair.forge(TRUNK, close).await.unwrap();
     assert_eq!(pair.server.open_streams(), 0);
     pair.keeps_nothing().await;
 }
@@ -68,13 +68,13 @@ async fn the_close_of_an_unanswered_stream_goes_to_the_member_that_has_its_open(
 
 /// As when the answer to its `Open` and its `Close` are both lost.
 #[tokio::test]
-async fn a_live_link_keeps_no_stream_that_its_client_has_not_named() {
+async fn a_live_trunk_keeps_no_stream_that_its_client_has_not_named() {
     let pair = Pair::new();
     let _live = pair.client().stream("hang").await.unwrap();
     pair.forge("obey", forged::open(1, &forged::frame(0, &[(0, b"hang"), FINISHED]))).await.unwrap();
     eventually(|| pair.counts.ended.load(SeqCst) == 1).await;
     assert_eq!(pair.server.open_streams(), 1);
-    let absent = pair.forge(LINK, forged::tell(JOIN, 1)).await.unwrap();
+    let absent = pair.forge(TRUNK, forged::tell(JOIN, 1)).await.unwrap();
     assert_eq!(absent[16..], 1_u64.to_be_bytes());
 }
 

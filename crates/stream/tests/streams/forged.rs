@@ -4,7 +4,7 @@ use bytes::BufMut;
 
 use crate::*;
 
-pub const LINK: &str = "lanebreak.stream.link";
+pub const TRUNK: &str = "lanebreak.stream.trunk";
 /// The first byte of these calls.
 pub const OPEN: u8 = 16;
 pub const TELL: u8 = 17;
@@ -46,7 +46,7 @@ pub fn open(stream: u64, frame: &[u8]) -> Vec<u8> {
     [&[OPEN][..], &stream.to_be_bytes(), &[255; 8], &silence, &silence, frame].concat()
 }
 
-/// A request on link 1, from a client that has heard `contact`.
+/// A request on trunk 1, from a client that has heard `contact`.
 pub fn request(kind: u8, contact: &[u8], rest: &[u8]) -> Vec<u8> {
     [&[kind][..], &1_u64.to_be_bytes(), &contact[..16], rest].concat()
 }
@@ -64,7 +64,7 @@ pub fn stream_of(open: &[u8]) -> u64 {
     u64::from_be_bytes(open[1..9].try_into().unwrap())
 }
 
-/// A server's answer on a link.
+/// A server's answer on a trunk.
 pub fn answer(rest: &[u8]) -> Bytes {
     [&1_u64.to_be_bytes()[..], &[0; 8], rest].concat().into()
 }

@@ -2,7 +2,7 @@
 
 use lanebreak_test_support::in_own_process;
 
-use crate::forged::{CONTINUES, GRANULE, JOIN, LINK, OF_END, batch, frame};
+use crate::forged::{CONTINUES, GRANULE, JOIN, OF_END, TRUNK, batch, frame};
 use crate::*;
 
 const PADDING_BYTES: usize = 1_000_000;
@@ -27,7 +27,7 @@ fn padded_batch(stream: u64, nth: usize, padding_bytes: usize) -> Vec<u8> {
     [batch(stream, &frame(nth * (1 + GRANULE), &[(0, &[0])])), batch(0, &padding)].concat()
 }
 
-/// A member that has opened stream 1 and named it on a link.
+/// A member that has opened stream 1 and named it on a trunk.
 struct Pusher {
     member: Endpoint,
     server: SocketAddr,
@@ -38,14 +38,14 @@ impl Pusher {
     async fn to(serving: &Endpoint) -> Self {
         let (member, server) = (builder().bind("127.0.0.1:0").unwrap().for_streams(), serving.address());
         member.call(server, "talk", forged::open(1, &frame(0, &[]))).await.unwrap();
-        let contact = member.call(server, LINK, forged::tell(JOIN, 1)).await.unwrap();
+        let contact = member.call(server, TRUNK, forged::tell(JOIN, 1)).await.unwrap();
         Self { member, server, contact }
     }
 
     async fn push(&mut self, batch: &[u8]) {
         let push = forged::request(PUSH, &self.contact, batch);
-        self.contact = self.member.call(self.server, LINK, push).await.unwrap();
-        assert_ne!(self.contact[..8], [0; 8], "the link was forgotten");
+        self.contact = self.member.call(self.server, TRUNK, push).await.unwrap();
+        assert_ne!(self.contact[..8], [0; 8], "the trunk was forgotten");
     }
 }
 

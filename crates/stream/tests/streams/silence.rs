@@ -137,7 +137,7 @@ async fn idle_streams_share_the_calls_of_one() {
     assert!(streams.iter_mut().all(|stream| stream.as_mut().unwrap().recv().now_or_never().is_none()));
 }
 
-/// The successor's link has the same name, and must not pass for the first one's.
+/// The successor's trunk has the same name, and must not pass for the first one's.
 #[tokio::test]
 async fn a_new_stream_to_a_successor_lives_and_keeps_no_old_one_waiting() {
     let pair = Pair::new();

@@ -102,6 +102,7 @@ impl Application {
                 movable: false,
                 doubts_backup: false,
                 needs_member_now: false,
+                held_ms: 0,
                 idempotent: false,
                 urgent: false,
                 inner: false,

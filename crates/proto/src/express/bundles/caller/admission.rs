@@ -128,7 +128,9 @@ impl Admission {
     /// Counts the calls of a bundle that have ended, if so many are `left`.
     #[inline]
     pub fn on_end(&mut self, (share, left): (&mut Share, usize), (peer, gate): (Callee, &mut Gate)) {
-        let ended = std::mem::replace(&mut share.calls, left as u32) - left as u32;
+        // Calls that their server holds were never counted.
+        let ended = share.calls.saturating_sub(left as u32);
+        share.calls -= ended;
         gate.open -= ended;
         self.shared.open -= ended;
         if !self.queues.is_empty() {

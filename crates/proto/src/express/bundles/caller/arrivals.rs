@@ -120,7 +120,7 @@ impl<T> Caller<T> {
                     return Ok(());
                 };
                 bundle.timing.answered_at = Some(arrived_at);
-                if earning == Some(Earning::FirstTry) && !flight.is_push() {
+                if earning == Some(Earning::FirstTry) && !flight.is_push() && bundle.class.held_ms == 0 {
                     link.pace.response_time = arrived_at - flight.left_at;
                 }
                 let head = parse_long_response(&block);

@@ -36,6 +36,7 @@ slotmap::new_key_type! {
 pub struct Class {
     pub priority: Priority,
     pub is_idempotent: bool,
+    pub held_ms: u16,
     pub errand: Errand,
     pub deadline: Time,
     pub timeout: Duration,
@@ -111,6 +112,7 @@ impl Bundle {
         matches!(&self.stage, Stage::Forming(block, _) if block.len() + MAX_PREFIX_BYTES + bytes <= FULL_BYTES)
             && self.places.len() < Mask::CALLS
             && (self.class.priority, self.class.is_idempotent) == (class.priority, class.is_idempotent)
+            && self.class.held_ms == class.held_ms
             && self.class.errand == class.errand
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::bundle::Class;
 use super::link::Link;
 use super::terms::Awaited;
 use crate::express::Pool;
@@ -110,7 +111,7 @@ impl Flight {
 
     /// When the next probe falls due, if nothing is heard from now on.
     #[inline]
-    pub fn probe_at(&self, rto: &Rto, link: &Link, timeout: Duration) -> Time {
+    pub fn probe_at(&self, rto: &Rto, link: &Link, Class { timeout, held_ms, .. }: Class) -> Time {
         let is_in_bulk = self.is_working() && (self.only_receives || self.request == Request::Sending);
         if self.is_overdue {
             return Time::NEVER;
@@ -122,6 +123,7 @@ impl Flight {
         let due = due.max(link.pace.holds_until(self.active_at));
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
+        let due = due.max(self.left_at + Duration::from_millis(held_ms.into()));
         if is_in_bulk { due.max(self.poll_at(link, timeout)) } else { due }
     }
 

@@ -197,6 +197,7 @@ impl<T> Caller<T> {
         let class = Class {
             priority: self.ours.priority(head_bytes),
             is_idempotent: request.idempotent && !request.one_way,
+            held_ms: request.held_ms,
             errand: Errand { patience: Patience::of(&request), looked_up_at, only_connects },
             deadline: request.issued + timeout,
             timeout,
@@ -212,7 +213,9 @@ impl<T> Caller<T> {
             bundle
         });
         self.bundles[bundle].add(handle, &class, &mut request, head_bytes < bytes);
-        self.admission.on_start(&mut self.bundles[bundle].share, &mut peer.gate);
+        if class.held_ms == 0 {
+            self.admission.on_start(&mut self.bundles[bundle].share, &mut peer.gate);
+        }
         self.calls.open[handle].bundle = Some(bundle);
         if head_bytes < bytes {
             self.queue_push(bundle, bytes);

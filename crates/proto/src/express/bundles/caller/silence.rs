@@ -19,7 +19,7 @@ impl<T> Caller<T> {
         let bundle = &self.bundles[key];
         if let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link)
             && !flight.polls()
-            && now >= flight.probe_at(&self.rto, link, bundle.class.timeout)
+            && now >= flight.probe_at(&self.rto, link, bundle.class)
         {
             self.report_timeout(now, bundle.peer, flight.active_at);
         }

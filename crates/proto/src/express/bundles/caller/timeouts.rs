@@ -62,7 +62,7 @@ impl<T> Caller<T> {
                 );
             }
             (Stage::Sent(flight), Some(link))
-                if now >= flight.probe_at(&self.rto, link, bundle.class.timeout) =>
+                if now >= flight.probe_at(&self.rto, link, bundle.class) =>
             {
                 if flight.polls() {
                     self.counters.probes_sent += 1;
@@ -112,7 +112,7 @@ impl<T> Caller<T> {
         let at = match (&bundle.stage, &self.peers.all[bundle.peer].link) {
             (Stage::Forming(..) | Stage::Returned(_), _) => bundle.leave_by(),
             (Stage::Sent(flight), Some(link)) => {
-                let at = flight.probe_at(&self.rto, link, bundle.class.timeout).min(bundle.last_chance(link));
+                let at = flight.probe_at(&self.rto, link, bundle.class).min(bundle.last_chance(link));
                 // A longer timeout may fall long before it has passed.
                 if flight.is_working() || flight.is_overdue { at } else { at.min(now + MAX_RTO) }
             }

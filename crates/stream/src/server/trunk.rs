@@ -1,7 +1,7 @@
-//! A server's end of a link. Its calls are answered where they are read, or where a handler writes: no task is in between.
+//! A server's end of a trunk. Its calls are answered where they are read, or where a handler writes: no task is in between.
 //!
 //! The first slot's `Fetch` is held until there is something to say. The others are answered at once, and the client makes them
-//! when it is invited to. No stream is dropped, no waker called and no call answered under the link's lock.
+//! when it is invited to. No stream is dropped, no waker called and no call answered under the trunk's lock.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, Weak};
@@ -27,7 +27,7 @@ const CHECK_KEY_EVERY: Duration = Duration::from_millis(500);
 /// No `Fetch` gets less room than this, so that every batch can carry something.
 const LEAST_BATCH_BYTES: usize = 512;
 
-pub struct Link {
+pub struct Trunk {
     epoch: u64,
     made_at: Instant,
     standing: Arc<Mutex<Standing>>,
@@ -72,15 +72,15 @@ impl Drop for Afterwards {
 }
 
 /// Is told by a stream's pipes.
-struct Watcher(Weak<Link>, StreamId);
+struct Watcher(Weak<Trunk>, StreamId);
 
 impl Wake for Watcher {
     fn wake(self: Arc<Self>) {
-        self.0.upgrade().inspect(|link| link.flush(Some(self.1)));
+        self.0.upgrade().inspect(|trunk| trunk.flush(Some(self.1)));
     }
 }
 
-impl Link {
+impl Trunk {
     pub fn new(epoch: u64, standing: Standing) -> Arc<Self> {
         let (made_at, (mux, deadlines, numbers, invited, held, emptied_at)) =
             (Instant::now(), Default::default());
@@ -103,7 +103,7 @@ impl Link {
         lock(&self.standing).lease.heard_at
     }
 
-    /// Takes the news in a request. Returns whether that is for this link, and not for an earlier one of the same name.
+    /// Takes the news in a request. Returns whether that is for this trunk, and not for an earlier one of the same name.
     pub fn hear(&self, contact: Contact, access: &Access) -> bool {
         if contact.epoch == self.epoch {
             let mut standing = lock(&self.standing);
@@ -115,11 +115,15 @@ impl Link {
         [0, self.epoch].contains(&contact.epoch)
     }
 
+    pub fn has_ended(&self) -> bool {
+        lock(&self.state).is_none()
+    }
+
     pub fn has(&self, id: StreamId) -> bool {
         lock(&self.state).as_mut().is_some_and(|state| state.mux.get(id).is_some())
     }
 
-    /// Gives the stream back if the link has ended. It sends nothing before a [`flush`](Self::flush).
+    /// Gives the stream back if the trunk has ended. It sends nothing before a [`flush`](Self::flush).
     pub fn join(
         self: &Arc<Self>,
         id: StreamId,
@@ -223,7 +227,7 @@ impl Link {
         self.answer_if_needed(state, &mut afterwards);
     }
 
-    /// A link without streams holds no call, so that it does not delay its endpoint's drain.
+    /// A trunk without streams holds no call, so that it does not delay its endpoint's drain.
     fn answer_if_needed(&self, state: &mut State, afterwards: &mut Afterwards) {
         if state.held.is_some()
             && (state.mux.has_work_for(Slot::FIRST) || state.to_invite() != 0 || state.mux.is_empty())

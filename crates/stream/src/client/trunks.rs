@@ -1,6 +1,6 @@
-//! An endpoint's links to its servers, and the streams that it is opening.
+//! An endpoint's trunks to its servers, and the streams that it is opening.
 //!
-//! It has one link for each server, role and [`Terms`], for as long as that has streams. Each is a task of the [helper's](crate::helper).
+//! It has one trunk for each server, role and [`Terms`], for as long as that has streams. Each is a task of the [helper's](crate::helper).
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -14,15 +14,15 @@ use lanebreak::{CallError, Endpoint};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use super::link::{Joining, Link};
+use super::trunk::{Joining, Trunk};
 use crate::timing::{SWEEP, Terms};
-use crate::wire::{Header, LINK_METHOD, Numbers, StreamId};
+use crate::wire::{CHORES_IN_A_TELL, Header, Numbers, StreamId, TRUNK_METHOD};
 use crate::{helper, lock};
 
 type Route = (SocketAddr, Option<RoleId>, Terms);
 type Opening = BoxFuture<'static, Result<Option<SocketAddr>, CallError>>;
 
-pub struct Links {
+pub struct Trunks {
     pub numbers: Numbers,
     helper: Handle,
     by_route: Mutex<HashMap<Route, Arc<Mailbox>>>,
@@ -30,7 +30,7 @@ pub struct Links {
     openings: Mutex<Option<Vec<WeakShared<Opening>>>>,
 }
 
-/// What a link's task is told.
+/// What a trunk's task is told.
 pub enum News {
     Opened(Box<Joining>),
     /// The answer to its `Open` was its last, and the server keeps that until it is told. There is no hurry.
@@ -39,7 +39,7 @@ pub enum News {
     Changed(StreamId),
 }
 
-/// A link, as others see it.
+/// A trunk, as others see it.
 pub struct Mailbox {
     /// It does not keep the endpoint open.
     pub endpoint: Endpoint,
@@ -56,14 +56,14 @@ struct Inbox {
     is_expected: bool,
 }
 
-impl Links {
+impl Trunks {
     pub fn of(host: &Host) -> Arc<Self> {
         let make = || {
             let (numbers, by_route, openings) = Default::default();
-            let links = Arc::new(Self { numbers, helper: helper::runtime_of(host), by_route, openings });
-            let closing = links.clone();
+            let trunks = Arc::new(Self { numbers, helper: helper::runtime_of(host), by_route, openings });
+            let closing = trunks.clone();
             host.on_close(move || closing.say_goodbye());
-            links
+            trunks
         };
         host.extension::<OnceLock<_>>().get_or_init(make).clone()
     }
@@ -96,7 +96,7 @@ impl Links {
         }
     }
 
-    /// Gives `news` to the link with `server`, and starts one if there is none. `endpoint` has the role.
+    /// Gives `news` to the trunk with `server`, and starts one if there is none. `endpoint` has the role.
     pub fn post(self: &Arc<Self>, endpoint: &Endpoint, server: SocketAddr, terms: Terms, news: News) {
         let (route, mut by_route) = ((server, endpoint.kept_role(), terms), lock(&self.by_route));
         if let Some(mailbox) = by_route.get(&route) {
@@ -109,21 +109,21 @@ impl Links {
         let mailbox = Arc::new(Mailbox { endpoint, server, terms, inbox });
         by_route.insert(route, mailbox.clone());
         drop(by_route);
-        self.helper.spawn(Registered { links: self.clone(), route, mailbox }.run());
+        self.helper.spawn(Registered { trunks: self.clone(), route, mailbox }.run());
     }
 
     /// So that the servers drop their handlers now, and not after a silence.
     fn say_goodbye(&self) {
         let mailboxes = Vec::from_iter(lock(&self.by_route).values().cloned());
         for Mailbox { endpoint, server, .. } in mailboxes.iter().map(Arc::as_ref) {
-            endpoint.urgent().call(server, LINK_METHOD, Header::default().goodbye().finish()).detached();
+            endpoint.urgent().call(server, TRUNK_METHOD, Header::default().goodbye().finish()).detached();
         }
     }
 }
 
-/// A link's entry among its endpoint's. If the helper drops its task, the streams in its mailbox end too.
+/// A trunk's entry among its endpoint's. If the helper drops its task, the streams in its mailbox end too.
 struct Registered {
-    links: Arc<Links>,
+    trunks: Arc<Trunks>,
     route: Route,
     mailbox: Arc<Mailbox>,
 }
@@ -131,8 +131,8 @@ struct Registered {
 impl Registered {
     async fn run(self) {
         loop {
-            Link::new(self.mailbox.clone(), self.links.numbers.next()).run().await;
-            let mut by_route = lock(&self.links.by_route);
+            Trunk::new(self.mailbox.clone(), self.trunks.numbers.next()).run().await;
+            let mut by_route = lock(&self.trunks.by_route);
             if lock(&self.mailbox.inbox).news.iter().all(|news| matches!(news, News::Changed(_))) {
                 return drop(by_route.remove(&self.route));
             }
@@ -142,7 +142,7 @@ impl Registered {
 
 impl Drop for Registered {
     fn drop(&mut self) {
-        let mut by_route = lock(&self.links.by_route);
+        let mut by_route = lock(&self.trunks.by_route);
         if by_route.get(&self.route).is_some_and(|known| Arc::ptr_eq(known, &self.mailbox)) {
             by_route.remove(&self.route);
         }
@@ -155,7 +155,8 @@ impl Mailbox {
     /// Gives the task, if that has to be woken.
     pub fn put(&self, news: News) -> Option<Waker> {
         let mut inbox = lock(&self.inbox);
-        let can_wait = inbox.is_expected && matches!(news, News::Received(_));
+        let can_wait =
+            inbox.is_expected && matches!(news, News::Received(_)) && inbox.news.len() < CHORES_IN_A_TELL;
         inbox.news.push(news);
         inbox.task.take_if(|_| !can_wait)
     }

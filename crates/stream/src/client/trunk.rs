@@ -1,4 +1,4 @@
-//! A client's end of a link: the task that moves all of its streams with one server.
+//! A client's end of a trunk: the task that moves all of its streams with one server.
 //!
 //! Each slot has at most one `Fetch` and one `Push` out. One that fails is made again, as long or as short as its [`Pace`] says.
 //! The first slot's `Fetch` is always out, and its answers show that the server lives. While that is late, `Tell`s do, which pass
@@ -19,15 +19,15 @@ use lanebreak::{Call, CallError, Doubt, Failure, Fault, Refusal};
 use tokio::time::{Instant, sleep_until};
 
 use super::chores::{Chores, Told};
-use super::links::{Mailbox, News};
 use super::pace::{self, Pace};
+use super::trunks::{Mailbox, News};
 use crate::Receiver;
 use crate::flow::Flow;
 use crate::frame::{Malformed, Writer};
 use crate::mux::{Entry, Mux, SHORT_BATCH_BYTES, Slot};
 use crate::pipe::{Pipe, Wakes};
 use crate::timing::{Deadline, HOLD};
-use crate::wire::{self, CHORES_IN_A_TELL, Chore, Contact, Fetch, Header, LINK_METHOD, LinkId, StreamId};
+use crate::wire::{self, CHORES_IN_A_TELL, Chore, Contact, Fetch, Header, StreamId, TRUNK_METHOD, TrunkId};
 
 /// Before a failed call is made again, unless the peer has said when.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -35,12 +35,15 @@ const PAUSE: Duration = Duration::from_millis(20);
 const LATE_AFTER: Duration = Duration::from_millis(100);
 /// Between `Tell`s while that is late, or while chores are not confirmed. In an overload a lost call's retry waits too.
 const TELL_AGAIN: Duration = Duration::from_millis(150);
-/// Holds end at multiples of this on our clock, so that the answers of many idle links are read together.
+/// A trunk that has carried nothing for this long is idle. Its `Fetch` is not asked after during the hold, which would take more packets
+/// than the call itself. So a lost packet delays its next item by up to a hold.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// Holds end at multiples of this on our clock, so that the answers of many idle trunks are read together.
 const HOLD_GRID: Duration = Duration::from_millis(50);
-/// A link with this many streams rests between its first slot's `Fetch`es, so that each brings more. That is a tick of the helper's
+/// A trunk with this many streams rests between its first slot's `Fetch`es, so that each brings more. That is a tick of the helper's
 /// timer, about a millisecond. A stream that may be waiting to reply cancels the rest.
 const MANY_STREAMS: usize = 64;
-/// A link ends once one direction has spent this long on calls that got no answer, while `Tell`s did. A refusal does not count, since an
+/// A trunk ends once one direction has spent this long on calls that got no answer, while `Tell`s did. A refusal does not count, since an
 /// overload is waited out.
 const STALL_LIMIT: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 60 });
 
@@ -52,7 +55,7 @@ pub struct Stream {
     deadline: Deadline,
     /// It counts for its service's member.
     _load: Option<Arc<()>>,
-    /// The server is known to have it on this link.
+    /// The server is known to have it on this trunk.
     has_joined: bool,
 }
 
@@ -71,10 +74,8 @@ impl Stream {
         self.responses.add([], Some(Err(self.error(failure))));
     }
 
-    /// Once the deadline has passed it is the reason, whichever end noticed first.
     fn error(&self, failure: Failure) -> CallError {
-        let is_over = self.deadline.time_left().is_zero();
-        CallError::new(Some(self.server), if is_over { Failure::Unknown(Doubt::TimedOut) } else { failure })
+        CallError::new(Some(self.server), self.deadline.explain(failure))
     }
 }
 
@@ -146,9 +147,9 @@ impl Direction {
     }
 }
 
-/// Why a link ends.
+/// Why a trunk ends.
 enum Over {
-    /// The server has none of the streams that had joined. The others may join another link.
+    /// The server has none of the streams that had joined. The others may join another trunk.
     Forgotten,
     Failed(Failure),
 }
@@ -159,7 +160,7 @@ impl From<Malformed> for Over {
     }
 }
 
-pub struct Link {
+pub struct Trunk {
     mailbox: Arc<Mailbox>,
     header: Header,
     mux: Mux<Stream>,
@@ -178,18 +179,20 @@ pub struct Link {
     late_at: Instant,
     /// When every chore was last told, or there was none.
     told_at: Instant,
-    /// When the server's epoch became known. A `Tell` from before then may have found no link there yet.
-    linked_at: Instant,
+    /// When the server's epoch became known. A `Tell` from before then may have found no trunk there yet.
+    known_at: Instant,
+    /// When a call last did more than keep the trunk alive.
+    carried_at: Instant,
     /// When it last had a stream or a chore.
     used_at: Instant,
 }
 
-impl Link {
+impl Trunk {
     pub fn new(mailbox: Arc<Mailbox>, number: u64) -> Self {
         let now = Instant::now();
         Self {
             mailbox,
-            header: Header { link: LinkId(number), contact: Contact::default() },
+            header: Header { trunk: TrunkId(number), contact: Contact::default() },
             mux: Mux::default(),
             chores: Chores::default(),
             deadlines: BTreeSet::new(),
@@ -201,12 +204,13 @@ impl Link {
             heard_at: None,
             late_at: now,
             told_at: now,
-            linked_at: now,
+            known_at: now,
+            carried_at: now,
             used_at: now,
         }
     }
 
-    /// Returns once it has had nothing to do for a while, or cannot go on. Any stream that may join another link is back in the mailbox then.
+    /// Returns once it has had nothing to do for a while, or cannot go on. Any stream that may join another trunk is back in the mailbox then.
     pub async fn run(mut self) {
         let mut timer = pin!(sleep_until(Instant::now()));
         let over = loop {
@@ -214,7 +218,7 @@ impl Link {
                 Ok(wake_at) => wake_at,
                 Err(over) => break over,
             };
-            // A timer that is early only costs a turn, so a busy link leaves it alone.
+            // A timer that is early only costs a turn, so a busy trunk leaves it alone.
             if timer.is_elapsed() || wake_at < timer.deadline() {
                 timer.as_mut().reset(wake_at);
             }
@@ -325,17 +329,22 @@ impl Link {
     fn call(&mut self, request: Writer, purpose: Purpose, now: Instant) {
         let (Mailbox { endpoint, server, .. }, request) = (&*self.mailbox, request.finish());
         let call = match purpose {
-            Purpose::Tell(_) => endpoint.urgent().call(server, LINK_METHOD, request),
-            _ => endpoint.call(server, LINK_METHOD, request),
+            Purpose::Tell(_) => endpoint.urgent().call(server, TRUNK_METHOD, request),
+            Purpose::Fetch(Fetch { hold, .. }) if !hold.is_zero() => {
+                let quiet =
+                    if now >= self.carried_at + IDLE_AFTER { hold + HOLD_GRID } else { Duration::ZERO };
+                endpoint.for_long_polls(quiet).call(server, TRUNK_METHOD, request)
+            }
+            _ => endpoint.call(server, TRUNK_METHOD, request),
         };
         self.calls.push(Pending { call, made_at: now, purpose: Some(purpose) });
     }
 
     fn tell(&mut self, now: Instant, wake_at: &mut Instant) {
         let again = TELL_AGAIN.mul_f32(self.mailbox.terms.hold().div_duration_f32(HOLD));
-        let repeat_at = |link: &Self| match link.chores.is_empty() {
-            true => link.late_at.max(link.told_at + again),
-            false => link.told_at + again,
+        let repeat_at = |trunk: &Self| match trunk.chores.is_empty() {
+            true => trunk.late_at.max(trunk.told_at + again),
+            false => trunk.told_at + again,
         };
         let repeats = now >= repeat_at(self);
         if repeats || self.chores.due_at.is_some_and(|at| at <= now) {
@@ -390,16 +399,19 @@ impl Link {
         };
         let mut body = &answer[..];
         let (contact, known) = (Contact::read(&mut body)?, self.header.contact);
-        let is_first_tell = matches!(purpose, Purpose::Tell(_)) && made_at <= self.linked_at;
+        let is_first_tell = matches!(purpose, Purpose::Tell(_)) && made_at <= self.known_at;
         if known.epoch == 0 || contact.epoch == known.epoch {
-            self.linked_at = if known.epoch == 0 { now } else { self.linked_at };
+            self.known_at = if known.epoch == 0 { now } else { self.known_at };
             self.header.contact = Contact { stamp: contact.stamp.max(known.stamp), ..contact };
         } else if contact.epoch != 0 || !is_first_tell {
             return Err(Over::Forgotten);
         }
         self.heard_at = self.heard_at.max(Some(made_at));
+        if !matches!(purpose, Purpose::Fetch(_)) || body.len() > size_of::<u8>() {
+            self.carried_at = now;
+        }
         match purpose {
-            Purpose::Tell(told) => self.handle_told(told, body, now),
+            Purpose::Tell(told) => self.handle_told(told, body, contact.epoch != 0, now),
             Purpose::Fetch(fetch) => self.handle_fetched(fetch, body, made_at, now)?,
             Purpose::Push(slot, bytes) => {
                 (self.pushing.is_out[slot.index()], self.pushing.stalled_since) = (false, None);
@@ -410,15 +422,20 @@ impl Link {
         Ok(())
     }
 
-    fn handle_told(&mut self, told: Told, absent: &[u8], now: Instant) {
+    /// Streams have joined only if the server says that the trunk `is_known` to it.
+    fn handle_told(&mut self, told: Told, absent: &[u8], is_known: bool, now: Instant) {
         for id in wire::decode_streams(absent) {
             self.remove(id).inspect(|stream| stream.fail(Failure::Unknown(Doubt::SessionLost)));
         }
         for (chore, id) in told {
-            self.chores.confirm(chore, id);
-            if let Some(entry) = self.mux.get(id) {
-                entry.rest.has_joined = true;
-                self.review(id, now);
+            match self.mux.get(id) {
+                None => self.chores.confirm(chore, id),
+                Some(entry) if is_known => {
+                    entry.rest.has_joined = true;
+                    self.chores.confirm(chore, id);
+                    self.review(id, now);
+                }
+                Some(_) => {}
             }
         }
     }
@@ -498,7 +515,7 @@ fn on_grid(most: Duration, now: Instant) -> Duration {
     most - Duration::from_micros((since_origin.as_micros() % HOLD_GRID.as_micros()) as u64)
 }
 
-/// When a call that has failed may be made again. If it is clear that none will be answered, the error ends the link.
+/// When a call that has failed may be made again. If it is clear that none will be answered, the error ends the trunk.
 fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
     match failure {
         Failure::NotExecuted(Refusal::Closed) => Err(Failure::Unknown(Doubt::Closed)),
@@ -512,5 +529,5 @@ fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
 }
 
 #[cfg(test)]
-#[path = "link_tests.rs"]
+#[path = "trunk_tests.rs"]
 mod tests;
