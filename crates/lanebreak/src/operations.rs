@@ -5,6 +5,8 @@
 #[cfg(feature = "metrics")]
 mod tally;
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -55,6 +57,7 @@ struct Running {
     kind: Kind,
     method: Option<Method>,
     began_at: Instant,
+    has_had_item: AtomicBool,
     conclusion: Mutex<Option<Conclusion>>,
 }
 
@@ -67,16 +70,32 @@ impl Operation {
             *known = Some(conclusion);
         }
     }
+
+    /// Says that a stream has given an item. Only the first counts.
+    pub fn note_item(&self) {
+        if let Some(running) = self.0.as_ref().filter(|it| !it.has_had_item.load(Relaxed)) {
+            running.has_had_item.store(true, Relaxed);
+            #[cfg(feature = "metrics")]
+            running.count_first_item();
+        }
+    }
 }
 
-/// Those of one endpoint that are over.
+/// Those of one endpoint.
 #[derive(Debug, Default)]
-pub(crate) struct Operations(#[cfg(feature = "metrics")] Mutex<tally::ByKind>);
+pub(crate) struct Operations {
+    /// By their kind.
+    open: [AtomicI64; 3],
+    #[cfg(feature = "metrics")]
+    tally: Mutex<tally::ByKind>,
+}
 
 impl Operations {
     pub fn begin(self: &Arc<Self>, kind: Kind, method: Option<Method>) -> Operation {
-        let (operations, began_at, conclusion) = (self.clone(), Instant::now(), Mutex::default());
-        Operation(Some(Arc::new(Running { operations, kind, method, began_at, conclusion })))
+        self.open[kind as usize].fetch_add(1, Relaxed);
+        let (operations, began_at, (has_had_item, conclusion)) =
+            (self.clone(), Instant::now(), Default::default());
+        Operation(Some(Arc::new(Running { operations, kind, method, began_at, has_had_item, conclusion })))
     }
 }
 

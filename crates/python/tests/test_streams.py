@@ -168,6 +168,48 @@ def test_draining_finishes_streams_and_refuses_new_ones(client):
         draining.result()
 
 
+def test_a_drain_tells_its_generators_and_cancels_those_that_are_left_at_its_timeout():
+    ended = []
+
+    async def events(request):
+        try:
+            yield b"subscribed"
+            while not (request.body == b"heeds" and request.draining):
+                await asyncio.sleep(0.001)
+        finally:
+            ended.append(bytes(request.body))
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"events": events}) as endpoint:
+            heeding, deaf = (endpoint.stream(endpoint.address, "events", it) for it in [b"heeds", b"deaf"])
+            assert await anext(heeding) == await anext(deaf) == b"subscribed"
+            with pytest.raises(ValueError, match="a drain cannot last -1 s"):
+                await endpoint.drain(-1)
+            await endpoint.drain(timeout=LONG_SECONDS)
+            assert [event async for event in heeding] == []
+            with pytest.raises(lanebreak.OutcomeUnknown):
+                await anext(deaf)
+            await asyncio.to_thread(eventually, lambda: ended == [b"heeds", b"deaf"])
+
+    asyncio.run(main())
+
+
+def test_a_stream_outlasts_a_freeze_as_long_as_its_silence_and_says_who_took_it(client, either_peer):
+    anyone = lanebreak.Service([either_peer.address]).any()
+    items, hasty = (client.stream(anyone, "numbers", b"10000", silence=it) for it in [30, None])
+    expect(items, range(10))
+    expect(hasty, range(10))
+    assert items.peer == either_peer.address
+    either_peer.send_signal(signal.SIGSTOP)
+    expect_until_broken(hasty, 10)
+    time.sleep(LONG_SECONDS)
+    either_peer.send_signal(signal.SIGCONT)
+    expect(items, range(10, 2_000))
+    for silence in [-1, float("nan"), float("inf")]:
+        with pytest.raises(ValueError, match="cannot outlast a silence"):
+            client.long_call(anyone, "numbers", silence=silence)
+
+
 def check_never_complete(items):
     for _ in range(2):
         with pytest.raises(errors.CutShort):

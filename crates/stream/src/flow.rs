@@ -65,6 +65,9 @@ impl Outgoing {
 
     /// About how many bytes wait, or 0 if none may be sent.
     fn backlog_bytes(&self) -> usize {
+        if self.has_sent_end() {
+            return 0;
+        }
         let (of_pipe, first) = (self.pipe.backlog(), self.unconfirmed.front());
         let is_item_next = first.map_or(of_pipe.has_pieces, |piece| !piece.is_of_end);
         if is_item_next && self.position >= self.credit

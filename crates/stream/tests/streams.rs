@@ -10,6 +10,8 @@ mod cancellations;
 mod certificates;
 #[path = "streams/closes.rs"]
 mod closes;
+#[path = "streams/drains.rs"]
+mod drains;
 #[path = "streams/endings.rs"]
 mod endings;
 #[path = "streams/forged.rs"]
@@ -412,4 +414,27 @@ async fn a_services_streams_leave_a_draining_server_and_run_once() {
 
     let client = Client::new(&live.calling, service.member(&draining.serving.address().to_string()), "obey");
     assert_eq!(client.call("echo").await.unwrap_err().failure, Failure::NotExecuted(Refusal::Draining));
+}
+
+/// Of two members that are drawn, the one with fewer is taken. So the new one gets three in four, where chance would give it half.
+#[tokio::test]
+async fn any_counts_open_streams_and_each_says_which_member_took_it() {
+    let (busy, new) = (Pair::new(), Pair::new());
+    let service = lanebreak::Service::new([busy.serving.address()]).unwrap();
+    let client = Client::new(&busy.calling, service.any(), "obey");
+    let _open = join_all((0..500).map(|_| client.stream("hang"))).await;
+    service.set_members([&busy, &new].map(|pair| pair.serving.address())).unwrap();
+    let streams = join_all((0..400).map(|_| client.stream("hang"))).await;
+    let at_new =
+        streams.iter().filter(|it| it.as_ref().unwrap().peer() == Some(new.serving.address())).count();
+    assert!(at_new > 250, "{at_new}");
+    eventually(|| new.counts.begun.load(SeqCst) == at_new as u64).await;
+}
+
+#[test]
+fn a_client_needs_no_runtime() {
+    let servers = tokio::runtime::Runtime::new().unwrap();
+    let pair = servers.block_on(async { Pair::new() });
+    let echoing = std::pin::pin!(echo(pair.client(), 16));
+    assert!(lanebreak::block_for(echoing, 20 * LONG).is_some());
 }

@@ -66,3 +66,20 @@ async fn methods_past_the_limit_share_one_series_and_a_name_stays_text() {
     assert!(page.contains(r#"_count{method="a\"b\n0",outcome="not_executed"} 1"#), "{page}");
     assert!(page.contains(r#"_count{method="other",outcome="not_executed"} 36"#), "{page}");
 }
+
+#[tokio::test]
+async fn open_streams_are_counted_at_both_ends_and_a_first_item_as_it_is_read() {
+    let pair = Pair::new();
+    let shows = |endpoint: &Endpoint, line: &str| endpoint.metrics().to_string().lines().any(|it| it == line);
+    let (mut counting, silent) =
+        (pair.client().stream("count").await.unwrap(), pair.client().stream("hang").await);
+    expect(&mut counting, 0..3).await;
+    assert!(
+        shows(&pair.calling, "lanebreak_open_streams 2")
+            && shows(&pair.serving, "lanebreak_open_served_streams 2")
+    );
+    assert!(shows(&pair.calling, r#"lanebreak_stream_first_item_seconds_count{method="obey"} 1"#));
+    drop((counting, silent));
+    assert!(shows(&pair.calling, "lanebreak_open_streams 0"));
+    eventually(|| shows(&pair.serving, "lanebreak_open_served_streams 0")).await;
+}
