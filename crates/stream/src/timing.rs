@@ -13,9 +13,10 @@ use tokio::time::Instant;
 pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
 /// The pause that streams outlast by default.
 const PAUSE: Duration = Duration::from_millis(900);
-/// What is left for the first round trips after a pause.
-const RECOVERY: Duration = Duration::from_millis(200);
-/// The longest hold with which [`SILENCE`] covers a [`PAUSE`].
+/// What is left after a longer pause, in which the calls that were out have ended: for the endpoint's monitor to find the peer
+/// again, and for the next `Tell`.
+const RECOVERY: Duration = Duration::from_millis(1_100);
+/// The longest hold with which [`SILENCE`] covers a [`PAUSE`], and leaves 200 ms for the round trips after that.
 pub const HOLD: Duration = Duration::from_millis(400);
 /// A call's deadline allows no more.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(1_600);
@@ -42,7 +43,10 @@ impl Terms {
 
     /// Those that outlast a `pause` of either end, or of the network.
     pub fn outlasting(pause: Duration) -> Self {
-        let pause = pause.clamp(PAUSE, LONGEST_PAUSE);
+        if pause <= PAUSE {
+            return Self::USUAL;
+        }
+        let pause = pause.min(LONGEST_PAUSE);
         let silence = pause + RECOVERY + 2 * (pause / 10).clamp(HOLD, LONGEST_HOLD);
         Self { silence, patience: silence }
     }

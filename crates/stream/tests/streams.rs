@@ -304,6 +304,8 @@ async fn dropping_either_half_or_a_timeout_drops_the_handler() {
     let (mut sender, requests) = channel();
     sender.send("hang").await.unwrap();
     let mut responses = pair.client().open(requests).await.unwrap();
+    // A stream that is cancelled before its handler has begun never starts it.
+    eventually(|| pair.counts.begun.load(SeqCst) == 2).await;
     drop(sender);
     assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::BrokenOff));
 
