@@ -61,9 +61,7 @@ impl<T> Caller<T> {
                     Frame::apart(Says::Inherit { channel, check }),
                 );
             }
-            (Stage::Sent(flight), Some(link))
-                if now >= flight.probe_at(&self.rto, link, bundle.class) =>
-            {
+            (Stage::Sent(flight), Some(link)) if now >= flight.probe_at(&self.rto, link, bundle.class) => {
                 if flight.polls() {
                     self.counters.probes_sent += 1;
                     self.with_flight(now, key, |flight, sender| flight.probe(sender));
@@ -87,7 +85,7 @@ impl<T> Caller<T> {
             return false;
         };
         // Its answer may lie in our own socket.
-        let due = flight.probe_at(&self.rto, link, class.timeout) + self.socket_wait;
+        let due = flight.probe_at(&self.rto, link, *class) + self.socket_wait;
         if now < due {
             self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due);
             return false;
