@@ -307,8 +307,8 @@ impl<T> Caller<T> {
         }
         if let Some(at) = read.fires(self.poll_timeout()) {
             self.handle_timeout(at, now);
-            self.send_retries(now);
         }
+        self.send_retries(now);
         self.review_gates(now);
         self.release_pushes(now);
         while let Some((peer, as_of)) = self.welcomed.pop() {
