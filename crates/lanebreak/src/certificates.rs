@@ -237,7 +237,7 @@ impl Host for Ties {
         (self.hook)(Role::Worker);
     }
 
-    fn on_pair_key(&self, peer: SocketAddr) {
+    fn on_tls_ended(&self, peer: SocketAddr) {
         if let Some(lanes) = self.lanes.upgrade() {
             lanes.callers_in_use().for_each(|caller| caller.queue(Command::PairKey(peer)));
         }

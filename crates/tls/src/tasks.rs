@@ -18,7 +18,7 @@ use crate::servers::Wish;
 use crate::trust::{End, PROVIDER};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// Handshakes have half of the cores, and at most these.
+/// Handshakes have a thread for each core, up to these. With half as many, a restart under 19,200 callers failed calls.
 const MAX_WORKERS: usize = 8;
 /// The most connections that are made at once for calls that wait, and for renewals.
 const MAX_DIALS: [usize; 2] = [128, 16];
@@ -30,8 +30,8 @@ pub trait Host: Send + Sync {
     /// Runs first on each thread.
     fn on_thread_start(&self);
 
-    /// There is a new key for calls to `peer`.
-    fn on_pair_key(&self, peer: SocketAddr);
+    /// There is a new key for calls to `peer`, or news of why there is none.
+    fn on_tls_ended(&self, peer: SocketAddr);
 
     /// Some callers' keys have gone, and their sessions must go too.
     fn on_keys_gone(&self);
@@ -70,7 +70,7 @@ impl Tls {
         self.files.in_use().complaint.iter().for_each(|complaint| tracing::warn!("{complaint}"));
         let starter = host.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((cores / 2).clamp(1, MAX_WORKERS))
+            .worker_threads(cores.clamp(1, MAX_WORKERS))
             .thread_name("lb-tls")
             .on_thread_start(move || starter.on_thread_start())
             .enable_all()
@@ -164,7 +164,5 @@ async fn dial(tls: &Tls, local: IpAddr, wish: Wish, turns: &[Semaphore; 2], host
         outcome.as_ref().inspect_err(|failure| tracing::debug!(%peer, "TLS has failed: {failure}")).is_ok();
     tls.count(End::Caller, !has_key);
     tls.servers.finish(peer, &files.own, outcome);
-    if has_key {
-        host.on_pair_key(peer);
-    }
+    host.on_tls_ended(peer);
 }

@@ -18,8 +18,12 @@ use crate::revocations::{Crl, Issued};
 const MAX_CHAIN: usize = 8;
 
 /// It is passed by name, so the application's choice of a default for the process does not matter.
-pub static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| rustls::crypto::aws_lc_rs::default_provider().into());
+pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // Processors have instructions for SHA-256. SHA-384 took 8% of a server's handshake.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.into()
+});
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum End {

@@ -196,3 +196,13 @@ async fn an_endpoint_starts_and_closes_within_a_runtime_and_on_a_wildcard() {
     let both = builder(&files).bind("0.0.0.0:0").unwrap();
     assert_eq!(both.call(both.address(), "who", "").await.unwrap(), WORKER);
 }
+
+/// Thousands of such callers wait for a server that has restarted, which must read all that they send.
+#[test]
+fn a_caller_that_waits_for_tls_sends_few_hellos() {
+    let (pair, stalled) = (Pair::new(), TcpListener::bind("127.76.0.6:0").unwrap());
+    let server = Endpoint::builder().keys(Key::generate()).bind(stalled.local_addr().unwrap()).unwrap();
+    assert_eq!(who(&pair.client, &server).unwrap_err().failure, Failure::NotExecuted(Refusal::TlsUnfinished));
+    let hellos = pair.client.stats().counters.hellos_sent;
+    assert!(hellos <= 8, "{hellos}");
+}

@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use aws_lc_rs::{constant_time, hmac};
 use lanebreak_cipher::Width;
@@ -18,6 +19,10 @@ use super::cipher::{self, Secret, Trailer};
 use super::{Key, RoleId, expand};
 use crate::failure::Refusal;
 use crate::units::WireAddress;
+
+/// While TLS is under way, a rejected hello is repeated only after this long, since the driver says when TLS ends. At the usual pace,
+/// the 19,200 callers of a restarted server would send it 780,000 hellos a second.
+pub(crate) const WAIT_FOR_TLS: Duration = Duration::from_millis(500);
 
 /// A key's fingerprint, which names it in a hello without revealing it. Zero stands for no key.
 // A pair key's is chosen by its server instead. It also has a serial number, which does not travel.

@@ -11,6 +11,7 @@ mod tokens;
 mod unguessable;
 
 pub(crate) use cipher::{Cipher, Purpose, Secret, TRAILER_BYTES, Trailer};
+pub(crate) use credential::WAIT_FOR_TLS;
 pub use credential::{Credential, KeyId, PairKeys, SharedKeys};
 pub use keys::{Damage, Key, Keys, ParseKeyError, RoleId};
 pub(crate) use replay::ReplayWindow;

@@ -13,7 +13,7 @@ use super::handshake::Stage;
 use super::peers::{Named, Peer, Welcomed};
 use super::retries::backed_off;
 use super::{Caller, FORGET_AFTER, Timer};
-use crate::crypto::Keys;
+use crate::crypto::{Keys, WAIT_FOR_TLS};
 use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::express::idle::expire_at;
@@ -35,7 +35,7 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Learns that there is a new key for `peer`, so that the hellos which lacked one need not wait for their timers.
+    /// Learns that TLS with `peer` has ended, so that the hellos which lacked a key need not wait for their timers.
     pub fn on_pair_key(&mut self, now: Time, peer: SocketAddr) {
         self.peers.greeting(peer).into_iter().for_each(|key| self.send_hello(now, key));
     }
@@ -112,6 +112,8 @@ impl<T> Caller<T> {
         let (sent_at, began, hellos) = (handshake.sent_at, handshake.began, handshake.hellos);
         // The timeout may have changed since, and the welcome may lie in our socket.
         let due = self.rto.due(self.rto.timeout(), sent_at, hellos) + self.socket_wait;
+        let waits_for_tls = handshake.is_rejected() && handshake.trouble == Refusal::TlsUnfinished;
+        let due = if waits_for_tls { sent_at + WAIT_FOR_TLS } else { due };
         if handshake.stage == Stage::Out && now < due {
             return Some(due.min(now + MAX_BACKOFF));
         }
