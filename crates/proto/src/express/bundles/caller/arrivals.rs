@@ -24,6 +24,8 @@ use super::Caller;
 
 /// The server's clock, by which it says how long it has held a frame, may gain one part in so many.
 const DRIFT_PARTS: u32 = 1_024;
+/// A queue this long, in the network or in a socket, explains stuck calls better than a fault of their path. It lies above ordinary jitter.
+const CONGESTED_AFTER: Duration = Duration::from_millis(110);
 /// A packet waits longer than this in a socket only if its reader lacks a core.
 const LATE_READ: Duration = Duration::from_micros(500);
 
@@ -179,6 +181,7 @@ impl<T> Caller<T> {
         link.channel
             .on_round_trip((round_trip + echo.held / DRIFT_PARTS).saturating_sub(waited + echo.waited));
         flight.ceiling = Rto::ceiling(round_trip);
+        self.network.doubts.on_answer(now, round_trip > link.channel.path_round_trip() + CONGESTED_AFTER);
         // A late server says nothing of the others.
         match round_trip < self.rto.own_floor(channel).min(2 * echo.waited) {
             true => self.rto.on_lateness(now, round_trip),

@@ -16,9 +16,10 @@ use crate::express::SHED;
 use crate::express::bundles::{FIRST_PUSH_WINDOW, LEAST_PUSH_WINDOW};
 use crate::units::Time;
 
-/// A waiting push is shed unless it would have this part of its time left, if it took as long as the latest. A load that fits leaves
-/// more, and with less any delay at the server would waste all the pushes that are out.
+/// A waiting push is shed if it has hardly more time left than the latest took. The load then does not fit, so for a while the next must have
+/// this part of their time to spare. With less, any delay at the server would waste all the pushes that are out.
 const SPARE: f32 = 0.3;
+const OVERLOAD_LASTS: Duration = Duration::from_millis(100);
 
 /// Each kind may have one part in so many of the window, whatever the others have.
 const OWN_PARTS: usize = 16;
@@ -49,6 +50,7 @@ struct Queue {
     waiting: VecDeque<BundleKey>,
     /// When the push that was done last had left.
     left_at: Option<Time>,
+    overloaded_until: Time,
 }
 
 /// A push's place in a window.
@@ -141,7 +143,13 @@ impl<T> Caller<T> {
                     && let Some(key) = queue.waiting.pop_front()
                 {
                     let Some(bundle) = self.bundles.get_mut(key) else { continue };
-                    if bundle.class.deadline - now < needed + bundle.class.timeout.mul_f32(SPARE) {
+                    let spare = if now < queue.overloaded_until {
+                        bundle.class.timeout.mul_f32(SPARE)
+                    } else {
+                        needed / 4
+                    };
+                    if bundle.class.deadline - now < needed + spare {
+                        queue.overloaded_until = now + OVERLOAD_LASTS;
                         late.push(key);
                         continue;
                     }

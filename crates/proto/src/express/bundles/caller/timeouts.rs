@@ -1,6 +1,7 @@
 //! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
 use super::bundle::{Bundle, BundleKey, Stage};
+use super::retries::backed_off;
 use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
@@ -113,6 +114,11 @@ impl<T> Caller<T> {
                 let at = flight.probe_at(&self.rto, link, bundle.class).min(bundle.last_chance(link));
                 // A longer timeout may fall long before it has passed.
                 if flight.is_working() || flight.is_overdue { at } else { at.min(now + MAX_RTO) }
+            }
+            // A successor is most likely behind, with all its predecessor's callers.
+            (Stage::Lost { .. }, Some(link)) => {
+                backed_off((link.session.opened_at, now), 1, bundle.class.deadline)
+                    .max(now + self.rto.timeout().max(MAX_BACKOFF))
             }
             _ => now + self.rto.timeout().max(MAX_BACKOFF),
         };

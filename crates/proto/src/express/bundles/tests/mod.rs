@@ -16,6 +16,8 @@ mod fleet;
 mod hostile;
 #[cfg(test)]
 mod liveness;
+#[cfg(test)]
+mod long;
 mod member;
 #[cfg(test)]
 mod restarts;
