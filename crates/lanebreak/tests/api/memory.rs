@@ -154,3 +154,40 @@ fn requests_count_for_as_long_as_their_handlers_run_even_if_they_are_one_way() {
     running.lock().unwrap().clear();
     assert!(send().is_ok());
 }
+
+/// The lane counts a request until it has been answered, so the driver must answer even those that nobody wants.
+#[test]
+fn calls_that_are_cancelled_or_run_out_of_time_leave_nothing_counted_whatever_their_handlers() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let _inside = runtime.enter();
+    let slow = |_| {
+        std::thread::sleep(Duration::from_millis(100));
+        Ok(Bytes::new())
+    };
+    let handlers = [
+        ("blocking", Handler::blocking(slow)),
+        ("inline", Handler::inline(slow)),
+        ("tokio", Handler::tokio(|_| std::future::pending())),
+        (
+            "deferred",
+            Handler::deferred(move |request, responder| {
+                std::thread::spawn(move || (slow(request), drop(responder)));
+            }),
+        ),
+    ];
+    let methods = Vec::from_iter(handlers.iter().map(|&(method, _)| method));
+    let server =
+        bind(handlers.into_iter().fold(builder(), |all, (method, handler)| all.handle(method, handler)));
+    let caller = bind(builder());
+    caller.connect(server.address()).wait().unwrap();
+    for (method, length) in methods.into_iter().flat_map(|method| [(method, 100), (method, 100_000)]) {
+        let call = |millis| {
+            caller.with_timeout(Duration::from_millis(millis)).call(server.address(), method, payload(length))
+        };
+        let (hasty, dropped) = ([(); 4].map(|()| call(30)), [(); 4].map(|()| call(1_000)));
+        hasty.into_iter().for_each(|call| _ = call.wait());
+        drop(dropped);
+    }
+    assert!(server.stats().counters.requests_dispatched > 0);
+    eventually("nothing is held", || server.stats().held_bytes == 0);
+}

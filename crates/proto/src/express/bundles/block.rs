@@ -25,7 +25,7 @@ const MAX_HOLES: usize = 128;
 const HAS_METHOD: u8 = 1;
 const ONE_WAY: u8 = 2;
 const IS_LONG: u8 = 4;
-const IS_URGENT: u8 = 32;
+const IS_URGENT: u8 = 16;
 
 const RESPONSE: u8 = 0;
 const ERROR: u8 = 1;
