@@ -247,7 +247,7 @@ impl From<Time> for Clock {
 
 impl From<Clock> for Time {
     fn from(clock: Clock) -> Self {
-        Self(clock.0.get().saturating_mul(1_000))
+        Self(clock.0.get().min(u64::MAX / 1_000) * 1_000)
     }
 }
 

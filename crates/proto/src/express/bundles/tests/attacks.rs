@@ -8,11 +8,13 @@ use fastrand::Rng;
 use super::arena::{ATTACKER, Arena, forge};
 use super::member::{encode, seal};
 use super::world::{CALLER, MS, ONE_WAY, SERVER};
+use crate::crypto::TRAILER_BYTES;
 use crate::express::Pool;
 use crate::express::bundles::block::{
     Assembly, has_requests, parse_long_request, parse_long_response, requests, take_answer, urgent_requests,
 };
 use crate::tests::hostile::input::Input;
+use crate::wire::SessionHeader;
 use crate::wire::bundle::{Frame, Mask, Says};
 use crate::{Config, MAX_TIMEOUT};
 
@@ -113,6 +115,8 @@ pub fn attack_bundles_without_key(bytes: &[u8]) {
                 None
             }
         };
+        // An earlier forgery may have been cut short.
+        let packet = packet.filter(|it| it.bytes.len() > size_of::<SessionHeader>() + TRAILER_BYTES);
         packet.into_iter().for_each(|packet| arena.packets.push_front(forge(&mut rng, packet)));
     }
     arena.check();
