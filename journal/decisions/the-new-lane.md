@@ -59,15 +59,13 @@ Each of these must be there before an endpoint may use the lane.
 |---|---|
 | Long messages | Any request or response over 8 KiB is refused. Heads, hand-offs to the bulk lane and pages |
 | Congestion | No gate and no window. A flood of steps is sent as it comes, up to 8,192 open bundles a channel |
-| A server's memory | Handlers that outlive their bundle are not counted (O7). No shedding. Unconfirmed sessions do not displace each other. A member can make one packet cost 1.7 ms, by bundles that belong amid 16,000 others |
-| Endings | No drain, CLOSED or RELAY, no fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3). Dead peers' hellos share one budget with a returning peer's |
+| Endings | No fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3). Dead peers' hellos share one budget with a returning peer's |
 | Networks | One path, and packets of one size. A caller answers no challenge (V1, V3), and tests no terms (T) |
 | Keys | Only the first key calls. No roles, policy, rotation or revocation |
 | Hedging | No `twin`, and the welcome's tenure is zero |
 | Sessions | Shards that begin together each send a hello, and those that always have a bundle open keep their own sessions |
-| Idle peers | An idle channel keeps its keys and windows, against P116. A kept response keeps its whole block alive |
 | The driver | Only Tokio, with its timers of 1 ms. No watchdog or takeover, blocking handlers, polling, `fork`, metrics or spans. Shards are fixed at the start. A step of the wall clock is not told from a wait in the socket |
-| Checks | The simulator, the endpoint tests, the audit, the fuzzers and the planted bugs do not reach it |
+| Checks | The simulator, the endpoint tests, the audit and the caller's planted bugs do not reach it |
 
 ## What a review found
 

@@ -57,10 +57,10 @@ answer      kind:1 length:2 [long] body
 long        total:4 chunk_bytes:2
 ```
 
-- A request's flags say which optional fields follow: 1 method, 4 long, 8 credit. Flag 2 is *one-way*. A request with no method has that of the one before.
+- A request's flags say which optional fields follow: 1 method, 4 long, 8 credit. Flag 2 is *one-way*, and flag 16 *urgent*. A request with no method has that of the one before.
 - An answer's kind is 0 for a response, 1 for a handler's error and 2 for a verdict, whose body is `code:1 retry_after:4`. With 128 added, `long` follows. So a verdict is saved and repeated as any answer is.
 - One STATUS replaces MISSING, WORKING and ANSWERED. Its `gap` is what the server lacks of the requests. A call of its `mask` that is in neither `working` nor `answered`, with no gap, is *forgotten*. One that is in both has run, and its answer is gone: a block cannot be rewritten to say so.
-- CLOSED names one above the highest number that its channel has *recorded*. The watermark would not do, since declared calls raise none.
+- CLOSED names one above the highest number that its channel has *accepted*, and its `mask` has the session's opened channels. The watermark would not do, since declared calls raise none. [Endings](endings-of-the-new-lane.md) has the rule.
 - Invitations go. A long response's head is an answer like any other.
 - REQUESTS' flag 1 says that it is a copy, and flag 2 that its calls are declared idempotent.
 
