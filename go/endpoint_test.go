@@ -230,6 +230,25 @@ func TestACloseEndsEveryCallAndHandlerAndKeepsNoDescriptor(t *testing.T) {
 	}
 }
 
+func TestACallToASuspectFailsFastUnlessItWaitsForReady(t *testing.T) {
+	dead, nobody := open(t, echo)
+	dead.Close()
+	for _, waits := range []bool{false, true} {
+		endpoint, _ := openWith(t, Config{WithoutKeys: true, WaitForReady: waits})
+		for range 3 {
+			_, err := endpoint.Call(t.Context(), nobody, "echo", nil)
+			matches(t, err, ErrUnreachable)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := endpoint.Call(ctx, nobody, "echo", nil)
+		cancel()
+		matches(t, err, ErrNotExecuted)
+		if errors.Is(err, context.DeadlineExceeded) != waits {
+			t.Fatalf("with WaitForReady %v: %v", waits, err)
+		}
+	}
+}
+
 func TestAServiceMovesCallsOffAMemberThatDrains(t *testing.T) {
 	name := func(name string) Handler {
 		return func(context.Context, *Request) ([]byte, error) { return []byte(name), nil }
