@@ -30,7 +30,7 @@ class CallOptions(TypedDict, total=False):
     timeout: float | None
     """In seconds."""
     fail_fast: bool | None
-    """`False` waits for a suspect peer, and `True` not even for a restarting member. By default, as the endpoint was told."""
+    """`False` waits for a suspect, and `True` not even for a restarting member. By default, as the endpoint says."""
     metadata: bytes | None
     """Reaches the handler as `request.metadata`, beside the request: a W3C `traceparent`, for instance."""
     server_identity: str | None
