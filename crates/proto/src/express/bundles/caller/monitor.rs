@@ -31,6 +31,8 @@ use crate::units::Time;
 pub const TICK: Duration = Duration::from_millis(100);
 /// The endpoint's whole ration. It keeps the evidence against 40 ports recent.
 const PROBES_PER_TICK: usize = 10;
+/// A port that is not yet suspect may only be behind, and must read all of its callers' probes. This keeps its silence counting.
+const EARLY_PROBE_GAP: Duration = Duration::from_millis(300);
 /// A try is recent for this long. That is under the second in which a peer that returns is served (P40).
 const RECENT: Duration = Duration::from_millis(950);
 /// Calls to any further ports wait as if those were not silent.
@@ -240,7 +242,7 @@ impl Monitor {
         for (name, port) in ports.iter_mut() {
             let mut host = hosts.get_mut(&name.0);
             self.judge(now, port, host.as_deref_mut());
-            if now >= port.silence.tried_at + TICK {
+            if now >= port.silence.tried_at + if port.is_suspect { TICK } else { EARLY_PROBE_GAP } {
                 due.push((port.silence.tried_at, port.callee));
             }
             if let Some(host) = host.filter(|host| (TICK..CALL_LIFETIME).contains(&host.silence.length))
