@@ -28,6 +28,8 @@ use crate::wire::{Dropped, Transmit, kind};
 /// Whoever forges a reject cannot hold back the true welcome. So a reject is believed once this many hellos have drawn one, which
 /// is more than chance would lose, and the call has waited for the longest timeout (rule F3).
 const HELLOS_TO_DISPROVE: u32 = 8;
+/// A reject is forgotten once later hellos have drawn none for this long.
+const REJECT_LASTS: Duration = Duration::from_millis(500);
 
 pub struct Handshake {
     pub nonce: [u8; 16],
@@ -43,6 +45,8 @@ pub struct Handshake {
     /// How many hellos have drawn a reject, and how many have left since the latest that did.
     rejected: u32,
     since_reject: u32,
+    /// When that one left.
+    rejected_at: Time,
     previous: Option<Arc<Session>>,
 }
 
@@ -75,6 +79,7 @@ impl Handshake {
             trouble,
             rejected,
             since_reject,
+            rejected_at: now,
             previous,
         }
     }
@@ -110,7 +115,7 @@ impl Handshake {
         }
         self.hellos = if self.stage == Stage::Dormant { 1 } else { self.hellos + 1 };
         (self.sent_at, self.stage, self.since_reject) = (now, Stage::Out, self.since_reject + 1);
-        if self.since_reject > HELLOS_TO_DISPROVE {
+        if self.since_reject > 1 && now > self.rejected_at + REJECT_LASTS {
             // Whoever sent the rejects has fallen silent too.
             (self.trouble, self.rejected) = (Refusal::Unreachable, 0);
         }
@@ -125,6 +130,7 @@ impl Handshake {
     pub fn on_reject(&mut self, trouble: Refusal) -> bool {
         let is_news = std::mem::take(&mut self.since_reject) > 0 && self.rejected < HELLOS_TO_DISPROVE;
         (self.trouble, self.rejected) = (trouble, self.rejected + u32::from(is_news));
+        self.rejected_at = self.sent_at;
         is_news
     }
 
