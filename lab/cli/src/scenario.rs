@@ -21,7 +21,7 @@ pub struct ScenarioArguments {
     /// Open the sessions before time zero
     #[arg(long)]
     pub warm: bool,
-    /// Have every call end at once if its peer is suspect
+    /// Have every call end at once if its peer is suspect. Real hosts do so by default, and simulated ones wait
     #[arg(long)]
     pub fail_fast: bool,
     /// Make every port one FIFO

@@ -61,10 +61,12 @@ pub struct Fleet {
     count: usize,
 }
 
+type End = (Time, Result<Bytes, Failure>);
+
 #[derive(Default)]
 pub struct Log {
     /// When each call began, and when and how it ended.
-    calls: Vec<(Time, Option<(Time, Result<Bytes, Failure>)>)>,
+    calls: Vec<(Time, Option<End>)>,
     pub held: Vec<Held>,
     pub hanging: Vec<RequestId>,
     pub executed: usize,
