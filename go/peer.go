@@ -57,7 +57,7 @@ type Service struct {
 	handle *C.lb_service
 }
 
-// NewService makes a service of members: "dns:HOST:PORT", "file:PATH", or each HOST:PORT with commas between them.
+// NewService makes a service of members: "dns:HOST:PORT", "srv:NAME", "file:PATH", or each HOST:PORT with commas between them.
 // It blocks while names are looked up, for at most two seconds.
 func NewService(members string) (*Service, error) {
 	var args arguments

@@ -401,7 +401,7 @@ bool lb_is_one_way(const lb_request *request);
 lb_error *lb_watch(lb_request *request,
                    uint64_t token);
 
-// Makes a service of `members`: "dns:HOST:PORT", "file:PATH", or each "HOST:PORT" with commas between them.
+// Makes a service of `members`: "dns:HOST:PORT", "srv:NAME", "file:PATH", or each "HOST:PORT" with commas between them.
 // It blocks while names are looked up, for at most two seconds.
 lb_error *lb_service_open(const char *members, lb_service **service);
 

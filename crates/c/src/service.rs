@@ -16,7 +16,7 @@ pub struct lb_service {
     pub owner: Owner,
 }
 
-/// Makes a service of `members`: "dns:HOST:PORT", "file:PATH", or each "HOST:PORT" with commas between them.
+/// Makes a service of `members`: "dns:HOST:PORT", "srv:NAME", "file:PATH", or each "HOST:PORT" with commas between them.
 /// It blocks while names are looked up, for at most two seconds.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lb_service_open(

@@ -28,7 +28,7 @@ pub struct In {
     /// The TCP address that clients connect to, without TLS. Whoever reaches it calls with your key
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
-    /// Where `proxy out`, or a tonic server over Lanebreak, listens. Calls are spread over all the addresses of a name. It may also be a service: dns:HOST:PORT, file:PATH, or servers with commas between them
+    /// Where `proxy out`, or a tonic server over Lanebreak, listens. Calls are spread over all the addresses of a name. It may also be a service: dns:HOST:PORT, srv:NAME, file:PATH, or servers with commas between them
     #[arg(long, value_name = "HOST:PORT")]
     peer: String,
     /// The UDP address to call from. The next port is used too [default: the one that faces a peer given by its IP address, or else any, on free ports]

@@ -69,7 +69,9 @@ async def serve_lanebreak(engine):
         async for token in engine.tokens(bytes(request.body)):
             yield token
 
-    async with lanebreak.AsyncEndpoint("0.0.0.0:0", {"tokens": tokens}, key=os.environ["BENCH_KEY"]) as server:
+    async with lanebreak.AsyncEndpoint(
+        "0.0.0.0:0", {"tokens": tokens}, key=os.environ["BENCH_KEY"]
+    ) as server:
         print(server.address.rpartition(":")[2], flush=True)
         await engine.run()
 
@@ -83,7 +85,9 @@ async def serve_pyzmq(engine):
             socket.send(reader, zmq.SNDMORE)
             socket.send(request[:8] + token)
 
-    read = on_messages(socket, lambda: tasks.append(asyncio.create_task(generate(socket.recv(), socket.recv()))))
+    read = on_messages(
+        socket, lambda: tasks.append(asyncio.create_task(generate(socket.recv(), socket.recv())))
+    )
     print(socket.bind_to_random_port("tcp://0.0.0.0"), flush=True)
     tasks.append(asyncio.create_task(engine.run()))
     while True:  # A send may swallow the socket's signal.
@@ -155,7 +159,9 @@ def cpu_seconds(processes):
 
 def run(subject, streams, kind, servers=1, peers=1, silence=0, shards=0):
     """Prints one row. `servers` are processes, and `peers` are their addresses."""
-    program = [os.environ.get("TOKENS", RUST)] if subject == "rust" else [sys.executable, __file__, "--as", subject]
+    program = (
+        [os.environ.get("TOKENS", RUST)] if subject == "rust" else [sys.executable, __file__, "--as", subject]
+    )
     with contextlib.ExitStack() as started:
 
         def start(*words):
@@ -176,10 +182,14 @@ def run(subject, streams, kind, servers=1, peers=1, silence=0, shards=0):
         count, median, tail, shard_bytes = map(int, reader.stdout.readline().split())
     of_reader, of_workers = (end - begin for begin, end in zip(*marks, strict=True))
     if kind == "idle":
-        return print(f"silence {silence or 'usual'}: {100 * of_reader / MEASURED_SECONDS:.1f}% of a core", flush=True)
+        return print(
+            f"silence {silence or 'usual'}: {100 * of_reader / MEASURED_SECONDS:.1f}% of a core", flush=True
+        )
     gbit = f" beside {shard_bytes * 8e-9 / MEASURED_SECONDS:.1f} Gbit/s" if shards else ""
     cpu = "" if shards else f" CPU {of_reader / count * 1e6:.1f}+{of_workers / count * 1e6:.1f} us"
-    print(f"{count // MEASURED_SECONDS}/s P50 {median / 1e6:.2f} P99 {tail / 1e6:.2f} ms{cpu}{gbit}", flush=True)
+    print(
+        f"{count // MEASURED_SECONDS}/s P50 {median / 1e6:.2f} P99 {tail / 1e6:.2f} ms{cpu}{gbit}", flush=True
+    )
 
 
 def main(arguments):

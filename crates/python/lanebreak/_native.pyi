@@ -1,7 +1,7 @@
 """The types of the extension in `../src`, which documents it."""
 
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from types import EllipsisType
 from typing import Any, ClassVar, Generic, SupportsIndex, TypeAlias, TypeVar, final
 
@@ -111,7 +111,7 @@ class Service:
     """A set of servers, its members, that are called as one. Any number of endpoints and threads may share it."""
 
     def __new__(cls, members: str | Sequence[str]) -> Self:
-        """`"dns:HOST:PORT"`, `"file:PATH"`, or the members, each `HOST:PORT`. First lookups block it for up to 2 s."""
+        """`"dns:HOST:PORT"`, `"srv:NAME"`, `"file:PATH"`, or each member's `HOST:PORT`. Lookups block it for up to 2 s."""
     def by_key(self, key: str | bytes) -> Choice:
         """The member that owns `key`. While that one restarts, a call waits for it. A `str` counts as its UTF-8."""
     def any(self) -> Choice:
@@ -120,6 +120,10 @@ class Service:
         """The member of this name, and no other. While it restarts, a call waits for it."""
     def members(self) -> list[str]:
         """The members' names, sorted."""
+    def changes(self) -> Source[list[str]]:
+        """The members as they are now, and then again whenever they have changed. A late reader gets only the latest."""
+    def changes_async(self) -> AsyncGenerator[list[str], None]:
+        """`changes`, for asyncio."""
     def members_for(self, key: str | bytes, count: int) -> list[str]:
         """The first `count` members in the key's order: its owner, then its backup, and so on."""
     def set_members(self, members: Sequence[str]) -> None:
@@ -297,7 +301,9 @@ class Endpoint:
         self, calls: list[tuple[_Peer, _Method, Message, Buffers]], terms: _Terms
     ) -> Operation[list[int | CallError]]: ...
     def send(self, peer: _Peer, method: _Method, message: Message, terms: _Terms) -> Operation[None]: ...
-    def stream(self, peer: _Peer, method: _Method, request: Message, silence: float | None, terms: _Terms) -> Source[memoryview]: ...
+    def stream(
+        self, peer: _Peer, method: _Method, request: Message, silence: float | None, terms: _Terms
+    ) -> Source[memoryview]: ...
     def long_call(
         self, peer: _Peer, method: _Method, request: Message, silence: float | None, terms: _Terms
     ) -> Operation[memoryview]: ...

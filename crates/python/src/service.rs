@@ -1,14 +1,17 @@
 //! Services. `_native.pyi` documents them for Python.
 
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 
 use crate::endpoint::wrong_type;
 use crate::error;
 use crate::fork::ThisProcess;
+use crate::loan::Loans;
 use crate::sequence::listed;
+use crate::source::Source;
 
-/// A set of servers that are called as one: `"dns:HOST:PORT"`, `"file:PATH"`, or a list of `HOST:PORT`.
+/// A set of servers that are called as one: `"dns:HOST:PORT"`, `"srv:NAME"`, `"file:PATH"`, or a list of `HOST:PORT`.
 #[pyclass(frozen, module = "lanebreak")]
 pub struct Service(pub ThisProcess<lanebreak::Service>);
 
@@ -50,6 +53,16 @@ impl Service {
 
     fn members(&self) -> PyResult<Vec<String>> {
         Ok(self.0.get()?.members().to_vec())
+    }
+
+    fn changes(&self) -> PyResult<Source> {
+        let mut changes = self.0.get()?.changes();
+        let lists = futures_util::stream::poll_fn(move |context| changes.poll_next(context).map(Some));
+        Ok(Source::new(Loans::default(), lists, |py, members| members.to_vec().into_py_any(py)))
+    }
+
+    fn changes_async<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        py.import("lanebreak._asyncio")?.call_method1("Each", (self.changes()?,))
     }
 
     fn members_for(&self, key: &Bound<'_, PyAny>, count: usize) -> PyResult<Vec<String>> {

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from pathlib import Path
 
 import pytest
@@ -125,3 +126,20 @@ def test_a_service_that_only_the_endpoint_keeps_does_not_lose_its_role():
     ):
         client.call_as("reader", Service([server.address]))
         assert {bytes(client.call(server.address, "who")) for _ in range(100)} == {b"reader"}
+
+
+def test_threads_and_tasks_hear_of_each_change_of_the_members():
+    async def follow(service):
+        changes = service.changes_async()
+        assert await anext(changes) == ["127.0.0.1:3"]
+        asyncio.get_running_loop().call_later(0.01, service.set_members, [])
+        assert await anext(changes) == []
+
+    service = Service(["127.0.0.1:1"])
+    changes = service.changes()
+    assert next(changes) == ["127.0.0.1:1"]
+    changing = threading.Timer(0.01, service.set_members, [["127.0.0.1:3"]])
+    changing.start()
+    assert next(changes) == ["127.0.0.1:3"]
+    changing.join()
+    asyncio.run(follow(service))

@@ -20,6 +20,10 @@ pub enum ServiceError {
         addresses[1]
     )]
     SeveralAddresses { name: String, addresses: [SocketAddr; 2] },
+    #[error(
+        "{0:?} is no name of SRV records: give one without a port, such as _tokens._udp.workers.default.svc"
+    )]
+    SrvName(String),
     #[error("a service may have at most {MAX_MEMBERS} members")]
     TooMany,
     #[error("cannot use the list of members {}: {reason}", path.display())]

@@ -1,6 +1,6 @@
 //! Services: sets of servers that are called as one.
 //!
-//! `list`, `file` and `dns` say who the members are. `members` knows their addresses and which to avoid, `placement`
+//! `list`, `file`, `dns` and `srv` say who the members are, and `changes` tells the application. `members` knows their addresses and which to avoid, `placement`
 //! orders them for a key, and `choice` picks one for a call. `attempt` sends the call, and decides whether it may be
 //! sent again. `keeper` is the thread that does so. `resolving` looks up members' names, `lookup` keeps what came of
 //! that, and `checks` tells by it whether a member's address may have passed to a stranger.
@@ -9,6 +9,7 @@
 //! the members are locked.
 
 mod attempt;
+mod changes;
 mod checks;
 mod choice;
 #[cfg(feature = "dns")]
@@ -23,6 +24,8 @@ mod placement;
 mod resolving;
 mod returning_buffer;
 mod roles;
+#[cfg(feature = "dns")]
+mod srv;
 
 use std::path::Path;
 use std::str::FromStr;
@@ -35,6 +38,7 @@ use lanebreak_proto::{Failure, MAX_TIMEOUT};
 use lanebreak_udp::Process;
 
 pub(crate) use self::attempt::Attempt;
+pub use self::changes::Changes;
 use self::choice::Rule;
 pub use self::choice::{Choice, WithBackup};
 pub use self::error::ServiceError;
@@ -67,7 +71,7 @@ use crate::{BindError, Endpoint, RoleGuard};
 pub struct Service(Arc<Shared>);
 
 struct Shared {
-    /// `dns:HOST:PORT` or `file:PATH`. `None` if the application gives the members.
+    /// `dns:HOST:PORT`, `srv:NAME` or `file:PATH`. `None` if the application gives the members.
     source: Option<String>,
     members: RwLock<Members>,
     /// Held while a new list is prepared, which takes too long to do with the members locked.
@@ -81,6 +85,7 @@ struct Shared {
     keeper: Keeper,
     /// The thread that follows the source, if waking it makes it ask sooner.
     follower: OnceLock<Thread>,
+    watchers: changes::Watchers,
 }
 
 impl Service {
@@ -104,6 +109,15 @@ impl Service {
         let service = Self::start(Some(format!("dns:{name}")))?;
         dns::follow(&service, host, port).map_err(ServiceError::Threads)?;
         Ok(service)
+    }
+
+    /// A service of the hosts and ports in the SRV records of `names`, which has commas between them if there are several. Of each
+    /// name's records, those with the lowest priority count, and all alike. Otherwise it is as [`dns`](Self::dns).
+    #[cfg(feature = "dns")]
+    pub fn srv(names: &str) -> Result<Self, ServiceError> {
+        let service = Self::start(Some(format!("srv:{names}")))?;
+        srv::follow(&service, names)?;
+        service.once_resolved()
     }
 
     /// A service of the members that a file lists, one on a line, as for [`new`](Self::new). `#` begins a comment.
@@ -134,7 +148,7 @@ impl Service {
         Choice::new(self, Rule::Owner(slot))
     }
 
-    /// A lightly loaded member: of two drawn at random, the one with fewer such calls open. A call that is
+    /// A lightly loaded member: of two drawn at random, the one with fewer such calls and streams open. A call that is
     /// not executed there moves to another.
     pub fn any(&self) -> Choice {
         Choice::new(self, Rule::Any)
@@ -167,7 +181,7 @@ impl Service {
     }
 
     fn start(source: Option<String>) -> Result<Self, ServiceError> {
-        let (members, changing, roles, keeper, follower) = Default::default();
+        let (members, changing, roles, keeper, follower, watchers) = Default::default();
         let service = Self(Arc::new(Shared {
             source,
             process: Process::current(),
@@ -177,6 +191,7 @@ impl Service {
             roles,
             keeper,
             follower,
+            watchers,
         }));
         Keeper::start(&service).map_err(ServiceError::Threads)?;
         Ok(service)
@@ -220,6 +235,7 @@ impl Service {
         drop((roles, changing));
         tracing::info!(service = %self, members = count, "the members have changed");
         self.0.keeper.wake();
+        self.0.watchers.wake();
     }
 
     /// Takes what the source says. A source that is being rewritten or has half failed lists nobody, so that changes nothing.
@@ -285,7 +301,7 @@ impl Drop for Shared {
     }
 }
 
-/// For a setting or a command line: `dns:HOST:PORT`, `file:PATH`, or members with commas between them.
+/// For a setting or a command line: `dns:HOST:PORT`, `srv:NAME`, `file:PATH`, or members with commas between them.
 impl FromStr for Service {
     type Err = ServiceError;
 
@@ -294,6 +310,8 @@ impl FromStr for Service {
         match text.split_once(':').filter(|(_, rest)| rest.parse::<u16>().is_err()) {
             #[cfg(feature = "dns")]
             Some(("dns", name)) => Self::dns(name.strip_prefix("///").unwrap_or(name)),
+            #[cfg(feature = "dns")]
+            Some(("srv", names)) => Self::srv(names),
             Some(("file", path)) => Self::file(path),
             _ => Self::new(text.split(',').map(str::trim)),
         }

@@ -12,6 +12,7 @@ mod name_server;
 mod reused_addresses;
 mod roles;
 mod sharing;
+mod srv;
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};

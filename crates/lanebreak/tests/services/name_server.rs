@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use hickory_resolver::proto::op::{Message, ResponseCode};
-use hickory_resolver::proto::rr::rdata::CNAME;
+use hickory_resolver::proto::rr::rdata::{CNAME, SRV};
 use hickory_resolver::proto::rr::{Name, RData, Record, RecordType};
 use tempfile::NamedTempFile;
 
@@ -42,6 +42,8 @@ impl SystemFile {
 pub enum Reply {
     Addresses(Vec<Ipv4Addr>),
     Alias(&'static str),
+    /// Each has a priority, a host and a port.
+    Servers(Vec<(u16, &'static str, u16)>),
     Code(ResponseCode),
     Silence,
     /// This address after half a second, and from then on a failure.
@@ -121,7 +123,12 @@ impl NameServer {
                     message.answers.push(record(RData::A(ip.into())));
                     self.by_name.lock().unwrap().insert(name.to_ascii(), Reply::Code(ResponseCode::ServFail));
                 }
-                Reply::Addresses(_) | Reply::Once(_) => {}
+                Reply::Servers(servers) if kind == RecordType::SRV => {
+                    let srv =
+                        |(priority, host, port)| SRV::new(priority, 1, port, Name::from_ascii(host).unwrap());
+                    message.answers.extend(servers.into_iter().map(|it| record(RData::SRV(srv(it)))));
+                }
+                Reply::Addresses(_) | Reply::Once(_) | Reply::Servers(_) => {}
                 Reply::Alias(target) => {
                     let target = Name::from_ascii(format!("{target}.")).unwrap();
                     message.answers.push(record(RData::CNAME(CNAME(target.clone()))));

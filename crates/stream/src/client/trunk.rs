@@ -31,8 +31,8 @@ use crate::wire::{self, CHORES_IN_A_TELL, Chore, Contact, Fetch, Header, StreamI
 
 /// Before a failed call is made again, unless the peer has said when.
 const PAUSE: Duration = Duration::from_millis(20);
-/// The first slot's `Fetch` is late this long after its hold.
-const LATE_AFTER: Duration = Duration::from_millis(100);
+/// The first slot's `Fetch` is late once this part of a hold more has passed.
+const LATE_PARTS: u32 = 4;
 /// Between `Tell`s while that is late, or while chores are not confirmed. In an overload a lost call's retry waits too.
 const TELL_AGAIN: Duration = Duration::from_millis(150);
 /// A trunk that has carried nothing for this long is idle. Its `Fetch` is not asked after during the hold, which would take more packets
@@ -255,7 +255,7 @@ impl Trunk {
     /// Does whatever is due, and says when more will be.
     fn turn(&mut self, now: Instant) -> Result<Instant, Over> {
         if self.mux.is_empty() {
-            self.late_at = now + self.mailbox.terms.hold() + LATE_AFTER;
+            self.late_at = self.next_late_at(now);
         }
         if self.chores.is_empty() && now < self.late_at {
             self.told_at = now;
@@ -283,6 +283,14 @@ impl Trunk {
             }
         });
         Ok(wake_at)
+    }
+
+    fn next_late_at(&self, now: Instant) -> Instant {
+        now + self.mailbox.terms.hold() * (LATE_PARTS + 1) / LATE_PARTS
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        now >= self.carried_at + IDLE_AFTER
     }
 
     fn take(&mut self, news: News, now: Instant) {
@@ -331,8 +339,7 @@ impl Trunk {
         let call = match purpose {
             Purpose::Tell(_) => endpoint.urgent().call(server, TRUNK_METHOD, request),
             Purpose::Fetch(Fetch { hold, .. }) if !hold.is_zero() => {
-                let quiet =
-                    if now >= self.carried_at + IDLE_AFTER { hold + HOLD_GRID } else { Duration::ZERO };
+                let quiet = if self.is_idle(now) { hold + hold / (2 * LATE_PARTS) } else { Duration::ZERO };
                 endpoint.for_long_polls(quiet).call(server, TRUNK_METHOD, request)
             }
             _ => endpoint.call(server, TRUNK_METHOD, request),
@@ -365,9 +372,10 @@ impl Trunk {
             return;
         }
         self.must_fetch &= !(1 << slot.index());
+        let longest_hold = if self.is_idle(now) { self.mailbox.terms.hold() } else { HOLD };
         let (number, received) = &mut self.numbers[slot.index()];
         *number += 1;
-        let hold = if is_listening { on_grid(self.mailbox.terms.hold(), now) } else { Duration::ZERO };
+        let hold = if is_listening { on_grid(longest_hold, now) } else { Duration::ZERO };
         let most_bytes = self.fetching.most_bytes(slot) as u32;
         let fetch = Fetch { slot, number: *number, received: *received, most_bytes, hold };
         self.call(self.header.fetch(fetch), Purpose::Fetch(fetch), now);
@@ -407,9 +415,12 @@ impl Trunk {
             return Err(Over::Forgotten);
         }
         self.heard_at = self.heard_at.max(Some(made_at));
-        if !matches!(purpose, Purpose::Fetch(_)) || body.len() > size_of::<u8>() {
-            self.carried_at = now;
-        }
+        let has_carried = match &purpose {
+            Purpose::Tell(told) => !told.is_empty(),
+            Purpose::Fetch(_) => body.len() > size_of::<u8>(),
+            Purpose::Push(..) => true,
+        };
+        self.carried_at = if has_carried { now } else { self.carried_at };
         match purpose {
             Purpose::Tell(told) => self.handle_told(told, body, contact.epoch != 0, now),
             Purpose::Fetch(fetch) => self.handle_fetched(fetch, body, made_at, now)?,
@@ -470,7 +481,7 @@ impl Trunk {
             if has_ended { drop(self.remove(id)) } else { self.mux.review(id) }
         }
         if slot == Slot::FIRST {
-            self.late_at = now + self.mailbox.terms.hold() + LATE_AFTER;
+            self.late_at = self.next_late_at(now);
             self.fetching.rests_until[slot.index()] = may_rest.then(|| now + Duration::from_micros(500));
         }
         Ok(())

@@ -174,6 +174,7 @@ impl Trunk {
         let (Fetch { slot, number, received, most_bytes, hold }, mut afterwards) =
             (fetch, Afterwards::default());
         let mut state = lock(&self.state);
+        // Nobody waits for the answer to one that has been overtaken.
         let Some(state) = state.as_mut().filter(|state| number > state.numbers[slot.index()]) else {
             return afterwards.answers.push((responder, start_answer(Contact::default())));
         };

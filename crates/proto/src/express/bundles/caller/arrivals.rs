@@ -103,7 +103,8 @@ impl<T> Caller<T> {
         let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
         link.session.clock.on_reading(now, echo.clock);
-        link.session.trust.prove(asked_at);
+        // The server still had the session when it let go of this frame.
+        link.session.trust.prove((asked_at + echo.held).min(arrived_at));
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }

@@ -1,0 +1,62 @@
+//! Members from SRV records, and how the application hears of their changes.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use hickory_resolver::proto::op::ResponseCode;
+use lanebreak::{Changes, Service, ServiceError, block_for};
+use lanebreak_test_support::in_own_network;
+
+use crate::name_server::{NameServer, Reply};
+use crate::{caller, server_at, who};
+
+fn next_within(changes: &mut Changes, seconds: u64) -> Option<Vec<String>> {
+    block_for(pin!(changes.next()), Duration::from_secs(seconds)).map(|members| members.to_vec())
+}
+
+#[test]
+fn several_workers_of_one_host_are_members_and_each_change_is_told() {
+    in_own_network(|| {
+        let (names, caller) = (NameServer::start(1), caller());
+        let _servers = [server_at("127.0.0.2:7400", "a"), server_at("127.0.0.2:7402", "b")];
+        names.list([]);
+        names.set("pod.example", Reply::host(2));
+        let workers = vec![(0, "Pod.example.", 7400), (0, "pod.example.", 7402), (1, "spare.example.", 7400)];
+        names.set("_w._udp.example", Reply::Servers(workers));
+        let service: Service = "srv:_w._udp.example, _late._udp.example".parse().unwrap();
+        let (mut changes, both) = (service.changes(), ["pod.example.:7400", "pod.example.:7402"]);
+        assert_eq!(next_within(&mut changes, 0).unwrap(), both);
+        assert_eq!(both.map(|name| who(&caller, service.member(name)).unwrap()), ["a", "b"]);
+
+        // While one name fails, the other's answer is not the whole list.
+        names.set("_w._udp.example", Reply::Code(ResponseCode::ServFail));
+        names.set("_late._udp.example", Reply::Servers(vec![(5, "pod.example.", 7404)]));
+        assert_eq!(next_within(&mut changes, 3), None);
+
+        names.set("_w._udp.example", Reply::Servers(vec![(0, ".", 0)]));
+        assert_eq!(next_within(&mut changes, 30).unwrap(), ["pod.example.:7404"]);
+    });
+}
+
+#[test]
+fn a_mistaken_name_is_refused_and_calls_say_why_there_are_no_members() {
+    in_own_network(|| {
+        NameServer::start(1).list([]);
+        for name in ["", "a,", "kv.example:7400", "two words", &"x".repeat(300)] {
+            assert!(matches!(Service::srv(name), Err(ServiceError::SrvName(_))), "{name}");
+        }
+        let error = who(&caller(), Service::srv("_w._udp.example").unwrap().any()).unwrap_err();
+        assert!(error.to_string().contains("the service srv:_w._udp.example has no members"), "{error}");
+    });
+}
+
+#[test]
+fn a_late_reader_of_changes_gets_the_latest_list_once() {
+    let service = Service::new(["127.0.0.1:1"]).unwrap();
+    let mut changes = service.changes();
+    assert_eq!(next_within(&mut changes, 0).unwrap(), ["127.0.0.1:1"]);
+    ["127.0.0.1:3", "127.0.0.1:5"].iter().for_each(|member| service.set_members([member]).unwrap());
+    assert_eq!(next_within(&mut changes, 0).unwrap(), ["127.0.0.1:5"]);
+    service.set_members(["127.0.0.1:5"]).unwrap();
+    assert_eq!(next_within(&mut changes, 0), None);
+}
