@@ -111,7 +111,7 @@ class Service:
     """A set of servers, its members, that are called as one. Any number of endpoints and threads may share it."""
 
     def __new__(cls, members: str | Sequence[str]) -> Self:
-        """`"dns:HOST:PORT"`, `"srv:NAME"`, `"file:PATH"`, or each member's `HOST:PORT`. Lookups block it for up to 2 s."""
+        """`"dns:HOST:PORT"`, `"srv:NAME"`, `"file:PATH"`, or each `HOST:PORT`. Lookups block it for up to 2 s."""
     def by_key(self, key: str | bytes) -> Choice:
         """The member that owns `key`. While that one restarts, a call waits for it. A `str` counts as its UTF-8."""
     def any(self) -> Choice:
@@ -121,8 +121,8 @@ class Service:
     def members(self) -> list[str]:
         """The members' names, sorted."""
     def changes(self) -> Source[list[str]]:
-        """The members as they are now, and then again whenever they have changed. A late reader gets only the latest."""
-    def changes_async(self) -> AsyncGenerator[list[str], None]:
+        """The members now, and then again whenever they have changed. A late reader gets only the latest."""
+    def changes_async(self) -> AsyncGenerator[list[str]]:
         """`changes`, for asyncio."""
     def members_for(self, key: str | bytes, count: int) -> list[str]:
         """The first `count` members in the key's order: its owner, then its backup, and so on."""

@@ -17,7 +17,7 @@ use super::{Service, list};
 use crate::names::{NoAddress, Resolver};
 
 /// While calls wait for a member, the name is looked up this often, whatever its TTL. That is thrice in a call's life.
-const MIN_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(500);
 /// A TTL is kept within these bounds. The lower bound also serves after a failure, and where no TTL is to be had.
 pub(super) const TTL_BOUNDS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(300));
 /// A TTL is given up this soon after a held call has come to need the next lookup.

@@ -7,7 +7,7 @@ use hickory_resolver::TokioResolver;
 use hickory_resolver::proto::rr::{Name, RData};
 use lanebreak_proto::MAX_TIMEOUT;
 
-use super::dns::TTL_BOUNDS;
+use super::dns::{MIN_INTERVAL, TTL_BOUNDS};
 use super::{Service, ServiceError, list};
 
 /// Returns after the first answer, or [`MAX_TIMEOUT`].
@@ -20,9 +20,13 @@ pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError>
     };
     let names = names.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
     service.write().complaint = Some("the name server has not answered yet".into());
-    let (answered, first_answer) = mpsc::channel();
+    let ((answered, first_answer), mut not_before) = (mpsc::channel(), Instant::now());
     let refresh = move |service: &Service| {
+        if let Some(wait) = not_before.checked_duration_since(Instant::now()) {
+            return wait;
+        }
         let found = look_up(&names);
+        not_before = Instant::now() + MIN_INTERVAL;
         let rest = found.as_ref().map_or(Duration::ZERO, |(_, expires_at)| *expires_at - Instant::now());
         service.hear(
             found.and_then(|(members, _)| list::checked(members.into_iter()).map_err(|it| it.to_string())),

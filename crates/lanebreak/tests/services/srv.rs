@@ -30,6 +30,7 @@ fn several_workers_of_one_host_are_members_and_each_change_is_told() {
 
         // While one name fails, the other's answer is not the whole list.
         names.set("_w._udp.example", Reply::Code(ResponseCode::ServFail));
+        assert_eq!(next_within(&mut changes, 2), None);
         names.set("_late._udp.example", Reply::Servers(vec![(5, "pod.example.", 7404)]));
         assert_eq!(next_within(&mut changes, 3), None);
 

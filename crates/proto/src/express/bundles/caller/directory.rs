@@ -85,7 +85,7 @@ impl Trust {
         time < Time(self.0.load(Relaxed))
     }
 
-    /// The server has answered a packet that left at `sent_at`.
+    /// The server has shown that it had the session at `sent_at`.
     pub fn prove(&self, sent_at: Time) {
         if !self.holds(sent_at + (TRUSTED_FOR - TRUST_STEP)) {
             self.0.fetch_max((sent_at + TRUSTED_FOR).0, Relaxed);
