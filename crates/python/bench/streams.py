@@ -10,6 +10,7 @@ fleet   The same with 19,200 peers, whose streams outlast a silence of 30 s.
 flood   The tokens of 50 workers, first alone and then while the reader pulls a shard of 16 MB from each. The loopback
         device is then one FIFO of 10 Gbit/s, or of --gbit, with a buffer of 1 MB.
 
+The subject `nothing` has the same generators and readers in one process, with a queue between them and no transport.
 It runs in a network of its own. pyzmq has one socket for all streams, no encryption, and no check that its peers live.
 """
 
@@ -124,6 +125,27 @@ def reader_of_pyzmq(_silence):
     return stream
 
 
+async def serve_nothing(_engine):
+    print(1, flush=True)
+    await asyncio.Future()
+
+
+def reader_of_nothing(_silence):
+    tasks = [asyncio.create_task((engine := Engine()).run())]
+
+    async def stream(_peer, kind):
+        async def generate():
+            async for token in engine.tokens(kind):
+                queue.put_nowait(token)
+
+        queue = asyncio.Queue()
+        tasks.append(asyncio.create_task(generate()))
+        while True:
+            yield await queue.get()
+
+    return stream
+
+
 async def read(subject, streams, kind, silence, _shards, *peers):
     stream, delays, begun = globals()[f"reader_of_{subject}"](float(silence)), [], []
 
@@ -202,7 +224,7 @@ def main(arguments):
         elif load in ("idle", "fleet"):
             peers, silence = (400, 0) if load == "idle" else (19_200, 30)
             for subject in arguments.subjects:
-                if load == "idle" or subject != "pyzmq":
+                if subject in ("lanebreak", "rust") or (load, subject) == ("idle", "pyzmq"):
                     run(subject, peers, "idle", servers=8, peers=peers, silence=silence)
         else:
             fifo = ["tbf", "rate", f"{arguments.gbit}gbit", "burst", "256kb", "limit", "1mb"]
@@ -218,6 +240,6 @@ if __name__ == "__main__":
         uvloop.run(globals()[f"serve_{subject}"](Engine()) if role == "serve" else read(subject, *rest))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--loads", nargs="+", default=["tokens", "idle", "fleet", "flood"])
-    parser.add_argument("--subjects", nargs="+", default=["pyzmq", "lanebreak", "rust"])
+    parser.add_argument("--subjects", nargs="+", default=["pyzmq", "lanebreak", "rust", "nothing"])
     parser.add_argument("--gbit", type=float, default=10)
     main(parser.parse_args())

@@ -194,7 +194,7 @@ impl Incoming {
         }
         // Tiny pieces would take far more memory than they weigh.
         let is_ill_cut =
-            piece.continues && (piece.bytes.is_empty() || piece.bytes.len() % GRANULE_BYTES != 0);
+            piece.continues && (piece.bytes.is_empty() || !piece.bytes.len().is_multiple_of(GRANULE_BYTES));
         let is_allowed = match piece.is_of_end {
             true => self.end.len() + piece.bytes.len() <= size_of::<u8>() + TRAILER_BYTES,
             false => self.end.is_empty() && self.position - (known as u64) < self.credit,

@@ -149,7 +149,9 @@ impl Trunk {
 
     pub fn close(&self, id: StreamId) {
         let mut afterwards = Afterwards::default();
-        lock(&self.state).as_mut().map(|state| state.remove(id, &mut afterwards));
+        if let Some(state) = &mut *lock(&self.state) {
+            state.remove(id, &mut afterwards);
+        }
     }
 
     /// Forgets all of its streams, for good.
