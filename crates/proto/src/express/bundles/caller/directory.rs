@@ -59,9 +59,9 @@ pub struct Session {
     /// The server has had its address since this time or longer.
     pub opened_at: Time,
     /// For how long the server had had its address by then, by its own word.
-    pub tenure: Duration,
+    pub tenure_ms: u32,
     /// And for how long it had run, at least.
-    pub age: Duration,
+    pub age: Time,
     /// How long the session's first hello took, if that is the one which was answered.
     pub prompt_rtt: Option<Duration>,
     pub secret: Secret,

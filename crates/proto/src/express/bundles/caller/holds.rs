@@ -6,6 +6,7 @@
 //! What must stay true: no byte of a call goes to any address but the one that it is released to.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -80,7 +81,7 @@ impl<T> Caller<T> {
         let link = peer.link.as_ref().expect("it could leave");
         // Perhaps no request will follow the handshake.
         link.acknowledge(&mut self.outbox);
-        let (&Session { incarnation, opened_at, tenure, age, prompt_rtt, .. }, peer) =
+        let (&Session { incarnation, opened_at, tenure_ms, age, prompt_rtt, .. }, peer) =
             (&*link.session, peer.address);
         if bundle.class.errand.looked_up_at >= opened_at {
             for index in bundle.open.indexes() {
@@ -88,6 +89,7 @@ impl<T> Caller<T> {
             }
             return self.free_if_ended(key, false);
         }
+        let (tenure, age) = (Duration::from_millis(tenure_ms.into()), age - Time(0));
         for (call, mut held) in self.unpack(key) {
             let at = held.leave_by;
             self.timers.set(Timer::Held(call), &mut held.leave_by, at);

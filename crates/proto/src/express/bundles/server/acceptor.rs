@@ -118,7 +118,7 @@ impl Acceptor {
                 let secret =
                     credential.secret(hello.server, &hello.preamble.nonce, &self.incarnation, name.0);
                 let named = (name, credential.id, secret.with(features.data_width()));
-                sessions.insert(now, Session::new(now, named, hello, (from, to.ip())));
+                sessions.insert(now, Session::new(now, named, hello, (from, to.ip())), hello);
                 counters.sessions_opened += 1;
                 name
             }
@@ -177,15 +177,11 @@ impl Acceptor {
     /// The channel of `session` that has the index in `name`, as it would begin.
     pub(super) fn channel(&self, session: &Session, name: SessionId) -> Channel {
         let (name, secret) = channel_of(session.name, &session.secret, index_of(name));
-        let Session { key, theirs, ports: [express_port, bulk_port], path, addresses: (from, to), .. } =
-            *session;
+        let Session { key, theirs, ports: [_, bulk_port], path, addresses: (from, _), .. } = *session;
         let back = ReturnAddress::new(self.tokens.clone(), from, path);
         let addressing = Addressing::Server { back, bulk_port, keeps_ports: false };
-        // A caller keeps this name on every path and in every session, though routers change its ports.
-        let mut peer = from;
-        peer.set_port(if express_port == 0 { from.port() } else { express_port });
         let ours = self.config.parameters_for(from);
-        Channel::new(addressing, name, (Some(to), peer), (key, secret), ours, theirs)
+        Channel::new(addressing, name, session.first_addresses(), (key, secret), ours, theirs)
     }
 
     /// The file for the watermarks of a shard's channels.

@@ -6,7 +6,8 @@
 //! A session is *unconfirmed* until its first channel is opened, since anyone can replay a hello. Only unconfirmed sessions
 //! displace each other (rule S4).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -45,7 +46,8 @@ pub struct Session {
     pub theirs: Parameters,
     pub ports: [u16; 2],
     pub path: Path,
-    nonce: [u8; 16],
+    /// A hash of its nonce.
+    nonce: u64,
     /// Where the hello came from, and where to.
     pub addresses: (SocketAddr, IpAddr),
     /// [`Time::NEVER`] once the session is forgotten.
@@ -67,10 +69,18 @@ impl Session {
             theirs: hello.parameters,
             ports: hello.ports.map(u16::from),
             path: Path::unpack(hello.sent_at.get()).0,
-            nonce: hello.preamble.nonce,
+            nonce: 0,
             addresses,
             heard_at: now.0.into(),
         }
+    }
+
+    /// The local address and the caller's name with which each channel begins. A caller keeps that name on every path and in every
+    /// session, though routers change its ports.
+    pub fn first_addresses(&self) -> (Option<IpAddr>, SocketAddr) {
+        let ((mut peer, local), [express_port, _]) = (self.addresses, self.ports);
+        peer.set_port(if express_port == 0 { peer.port() } else { express_port });
+        (Some(local), peer)
     }
 
     /// Notes an authentic packet. Returns `false` if the session is forgotten.
@@ -103,8 +113,9 @@ pub struct Sessions {
     names: Unguessable,
     /// By their names without their routes.
     all: FxHashMap<SessionId, Entry>,
-    /// The session that each hello opened, so that a copy of it opens no other. A member chooses its nonces, so the hash is keyed.
-    by_nonce: HashMap<[u8; 16], SessionId>,
+    /// The session that each hello opened, so that a copy of it opens no other. A member chooses its nonces, so their hash is keyed.
+    by_nonce: FxHashMap<u64, SessionId>,
+    hasher: RandomState,
     /// The sessions that are unconfirmed, oldest first, among others that no longer are.
     newcomers: VecDeque<SessionId>,
     unconfirmed: usize,
@@ -125,8 +136,8 @@ struct Entry {
 
 impl Sessions {
     pub fn new(names: Unguessable, file: Option<Arc<Watermarks>>) -> Self {
-        let (all, by_nonce, newcomers, unconfirmed, dealt) = Default::default();
-        Self { names, all, by_nonce, newcomers, unconfirmed, dealt, file, forgotten: 0 }
+        let (all, by_nonce, hasher, newcomers, unconfirmed, dealt) = Default::default();
+        Self { names, all, by_nonce, hasher, newcomers, unconfirmed, dealt, file, forgotten: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -145,7 +156,7 @@ impl Sessions {
                 (session.name, session.key) == (name, key) && now < session.heard_at() + VALID_FOR
             })
         };
-        match self.by_nonce.get(&hello.preamble.nonce).and_then(|&name| valid(name)) {
+        match self.by_nonce.get(&self.hasher.hash_one(hello.preamble.nonce)).and_then(|&name| valid(name)) {
             // Its caller has had a welcome. After a rush of hellos, most of those that are still in the socket are such copies.
             Some(Entry { opened: 1.., .. }) => Err(Dropped::Replayed),
             opened => Ok(valid(SessionId(hello.previous.get())).or(opened).map(|entry| entry.session.name)),
@@ -168,7 +179,8 @@ impl Sessions {
         names.find(|name| !self.all.contains_key(&name.without_route())).ok_or(Dropped::NoRoom)
     }
 
-    pub fn insert(&mut self, now: Time, session: Session) {
+    pub fn insert(&mut self, now: Time, mut session: Session, hello: &Hello) {
+        session.nonce = self.hasher.hash_one(hello.preamble.nonce);
         let (name, check) = (session.name, session.secret.check());
         let slot = self.file.as_ref().and_then(|file| file.open(now, name.without_route(), !check));
         self.by_nonce.insert(session.nonce, name);

@@ -32,7 +32,13 @@ impl Inbound {
     /// For one that [is idle](Self::is_idle).
     pub fn sleep(self) -> Dormant {
         let Self { session, review_at, channel, seen, slot, .. } = self;
-        Dormant { session, review_at, channel: channel.shrink(), end: seen.end(), slot }
+        Dormant {
+            channel: channel.shrink(session.first_addresses()),
+            session,
+            review_at,
+            end: seen.end(),
+            slot,
+        }
     }
 }
 
