@@ -59,6 +59,8 @@ A ring with tombstones was not built. An ACK of a wide range would walk them all
 | Paths and terms are added, and the server's channel sleeps: it keeps its addresses and counters, and derives its keys again when a packet comes | 2,118 |
 | The table of waking channels shrinks, and a caller's list of open bundles starts with room for one | 2,034 |
 | Bundles that wait for a watermark move from each peer to the shard | 1,993 |
+| Each channel gets its own pace of retries | 2,057 |
+| A sleeping channel keeps its first addresses only if they have changed, and a session only a hash of its nonce | 1,980 |
 
 **That margin is thin, and the caller's half does not shrink.** A peer that eight shards call costs the caller eight channels until they are dropped after half a minute, as eight partitions' sessions did in the old lane.
 Waking costs three key derivations and an allocation. That was not measured in a fleet whose calls all find their channels asleep.
