@@ -112,6 +112,7 @@ type unaryCall struct {
 	contentType         string
 	maxSend, maxReceive int
 	waitsForReady       bool
+	wantsMetadata       bool
 	metadata            metadata.MD
 
 	headers, trailers metadata.MD
@@ -167,6 +168,8 @@ func (c *unaryCall) configure(ctx context.Context, method string, options []grpc
 	var creds credentials.PerRPCCredentials
 	for _, option := range options {
 		switch option := option.(type) {
+		case grpc.HeaderCallOption, grpc.TrailerCallOption:
+			c.wantsMetadata = true
 		case grpc.MaxSendMsgSizeCallOption:
 			c.maxSend = option.MaxSendMsgSize
 		case grpc.MaxRecvMsgSizeCallOption:
@@ -207,9 +210,12 @@ func (c *unaryCall) attempt(ctx context.Context, call lanebreak.Call) (body []by
 	if err != nil {
 		return nil, c.fail(err)
 	}
+	limit := *c.fields.maxHeaderBytes.of(c.conn)
+	if body, isPlain := plainSuccess(response); isPlain && limit == nil && !c.wantsMetadata {
+		return body, nil
+	}
 	c.headers, response = parseLines(response)
 	c.trailers, body = parseLines(response)
-	limit := *c.fields.maxHeaderBytes.of(c.conn)
 	if limit != nil && max(headerBytes(c.headers), headerBytes(c.trailers)) > *limit && c.trailers[OutcomeKey] == nil {
 		c.headers, c.trailers = nil, nil
 		return nil, status.Errorf(codes.Internal, "lbgrpc: the response's metadata is over the client's limit of %d bytes", *limit)

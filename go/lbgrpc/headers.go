@@ -63,6 +63,13 @@ func appendLine(lines []byte, name, value string) []byte {
 	return append(append(append(append(lines, name...), ':'), value...), '\n')
 }
 
+// plainSuccess gives the body of a response that has succeeded, has no other trailer, and is not compressed.
+func plainSuccess(response []byte) (body []byte, ok bool) {
+	_, rest, _ := bytes.Cut(response, []byte("\n\n"))
+	body, ok = bytes.CutPrefix(rest, []byte("grpc-status:0\n\n"))
+	return body, ok && response[0] != '\n' && len(body) > 0 && body[0] == 0
+}
+
 // parseLines reads headers up to an empty line or the end, and gives what follows them too.
 func parseLines(text []byte) (metadata.MD, []byte) {
 	md := metadata.MD{}

@@ -6,10 +6,10 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response, Uri};
 use http_body::{Body, Frame};
 use lanebreak::{BindError, Endpoint, Failure, Fault, Method, ToPeer};
-use lanebreak_stream::{Client, Sender};
+use lanebreak_stream::{Client, Receiver, Sender};
 use tokio::time::Instant;
 use tonic::Status;
 use tower::BoxError;
@@ -41,8 +41,8 @@ impl Channel {
         Self(self.0.with_method(method))
     }
 
-    pub(crate) fn patient(self) -> Self {
-        Self(self.0.patient())
+    pub(crate) fn patient(endpoint: &Endpoint, peer: impl ToPeer, method: Method) -> Self {
+        Self(Client::new(endpoint, peer, method).patient())
     }
 
     async fn exchange<B>(self, request: Request<B>) -> Result<Response<ResponseBody>, Status>
@@ -51,17 +51,29 @@ impl Channel {
     {
         let (request, body) = request.into_parts();
         let deadline = timeout::of(&request.headers).and_then(|timeout| Instant::now().checked_add(timeout));
-        if wire::request_head_bytes(&request.uri, &request.headers) > wire::MAX_HEAD_BYTES {
-            return Err(status::metadata_too_long());
-        }
-        let head = wire::encode_request_head(&request.uri, &request.headers);
+        let head = request_head(&request.uri, &request.headers)?;
         drop(request);
         let ((mut sender, requests), mut body) = (lanebreak_stream::channel(), Box::pin(body));
         let first = Batch::first(head, body.as_mut()).await;
         let goes_on = first.send(&mut sender).map_err(broken_request)?;
-        let blame = Blame { deadline, request: goes_on.then(|| spawn_rest(sender, body)) };
+        self.open(requests, Blame { deadline, request: goes_on.then(|| spawn_rest(sender, body)) }).await
+    }
 
-        let client = deadline.into_iter().fold(self.0, |client, at| client.with_timeout(at - Instant::now()));
+    /// For a request that is all there. The future needs no runtime.
+    pub(crate) fn exchange_whole(
+        self,
+        head: Bytes,
+        data: Bytes,
+        deadline: Option<Instant>,
+    ) -> impl Future<Output = Result<Response<ResponseBody>, Status>> {
+        let (mut sender, requests) = lanebreak_stream::channel();
+        sender.write([head].into_iter().chain(body::pieces_of(&data)), Some(Bytes::new()));
+        self.open(requests, Blame { deadline, request: None })
+    }
+
+    async fn open(self, requests: Receiver, blame: Blame) -> Result<Response<ResponseBody>, Status> {
+        let client =
+            blame.deadline.into_iter().fold(self.0, |client, at| client.with_timeout(at - Instant::now()));
         let opened =
             client.open(requests).await.map_err(|error| status::of(&error, blame.is_past_deadline()))?;
         let mut responses = Incoming::new(opened, |error| match error.failure {
@@ -93,6 +105,14 @@ where
     fn call(&mut self, request: Request<B>) -> Self::Future {
         Box::pin(self.clone().exchange(request))
     }
+}
+
+/// The first item of a request.
+pub(crate) fn request_head(uri: &Uri, headers: &HeaderMap) -> Result<Bytes, Status> {
+    if wire::request_head_bytes(uri, headers) > wire::MAX_HEAD_BYTES {
+        return Err(status::metadata_too_long());
+    }
+    Ok(wire::encode_request_head(uri, headers))
 }
 
 /// Sends the rest of a request until its stream ends. If its body fails, that cancels the stream, and the result says why.

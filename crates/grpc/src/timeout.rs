@@ -11,10 +11,6 @@ const MARGIN: Duration = Duration::from_millis(20);
 /// The header's number has at most eight digits.
 const MAX_COUNT: u128 = 99_999_999;
 
-/// Goes with a request to its service. Unlike the header, it stays true however long that takes.
-#[derive(Clone, Copy)]
-pub struct Deadline(pub Option<Instant>);
-
 /// As in tonic, one that cannot be read is ignored.
 pub fn of(headers: &HeaderMap) -> Option<Duration> {
     parse(headers.get(KEY)?.to_str().ok()?)

@@ -43,8 +43,8 @@ pub unsafe extern "C" fn lb_grpc_submit(
         if is_closed.load(Acquire) {
             return Err(error::closed());
         }
-        let (endpoint, method) = (this.endpoint.clone(), call.method.clone());
-        let answer = make(call, endpoint, target, &this.runtime)?;
+        let method = call.method.clone();
+        let answer = make(call, &this.endpoint, target, &this.runtime)?;
         this.read_replies();
         // SAFETY: the caller lends the result until the operation completes, by when its work has been dropped.
         let mut result = unsafe { Results::new(result) };
@@ -84,19 +84,19 @@ unsafe fn copy(call: &lb_call, deadline: Option<Instant>) -> Result<Call> {
 /// The future gives nothing if the runtime has closed. Only a hedge needs that, for its timers.
 fn make(
     call: Call,
-    endpoint: Endpoint,
+    endpoint: &Endpoint,
     target: Target,
     runtime: &Runtime,
 ) -> Result<BoxFuture<'static, Option<Answer>>> {
     let hedge = match target {
-        Target::Named(peer, backup) => match (peer.to_owned(), backup.map(str::to_owned)) {
-            (peer, Some(backup)) => {
-                async move { unary::hedge(&call, &endpoint, &peer, &backup).await }.boxed()
-            }
-            (peer, None) => return Ok(async move { Some(call.make(&endpoint, &peer).await) }.boxed()),
-        },
-        Target::Member(choice) => return Ok(async move { Some(call.make(&endpoint, &choice).await) }.boxed()),
+        Target::Named(peer, None) => return Ok(call.make(endpoint, &peer).map(Some).boxed()),
+        Target::Member(choice) => return Ok(call.make(endpoint, &choice).map(Some).boxed()),
+        Target::Named(peer, Some(backup)) => {
+            let (endpoint, peer, backup) = (endpoint.clone(), peer.to_owned(), backup.to_owned());
+            async move { unary::hedge(&call, &endpoint, &peer, &backup).await }.boxed()
+        }
         Target::Members(service) => {
+            let endpoint = endpoint.clone();
             async move { unary::hedge_among(&call, &endpoint, &service).await }.boxed()
         }
     };
@@ -107,8 +107,12 @@ fn make(
 }
 
 fn join(Answer { headers, message, trailers }: Answer) -> Bytes {
-    let (headers, trailers) = (lines::write(&headers), lines::write(&trailers));
-    let parts =
-        [&headers[..], b"\n", &trailers, b"\n"].into_iter().chain(message.iter().map(|piece| &piece[..]));
-    Vec::from_iter(parts).concat().into()
+    let message_bytes: usize = message.iter().map(Bytes::len).sum();
+    let mut out = Vec::with_capacity(lines::length(&headers) + lines::length(&trailers) + 2 + message_bytes);
+    for metadata in [headers, trailers] {
+        lines::write(&metadata, &mut out);
+        out.push(b'\n');
+    }
+    message.iter().for_each(|piece| out.extend_from_slice(piece));
+    out.into()
 }

@@ -4,9 +4,16 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 
 use crate::error::{Result, invalid};
 
-pub fn write(headers: &HeaderMap) -> Vec<u8> {
-    let parts = headers.iter().flat_map(|(name, value)| [name.as_ref(), &b":"[..], value.as_bytes(), b"\n"]);
-    Vec::from_iter(parts).concat()
+pub fn length(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ":\n".len()).sum()
+}
+
+pub fn write(headers: &HeaderMap, out: &mut Vec<u8>) {
+    for (name, value) in headers {
+        [name.as_ref(), &b":"[..], value.as_bytes(), b"\n"]
+            .into_iter()
+            .for_each(|part| out.extend_from_slice(part));
+    }
 }
 
 pub fn parse(lines: &[u8]) -> Result<HeaderMap> {

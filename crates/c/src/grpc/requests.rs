@@ -78,7 +78,8 @@ impl Taken {
             .map(|key| headers.get(key).and_then(|it| it.to_str().ok()).unwrap_or(""));
         let texts =
             [&method, role, identity, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
-        let bytes = [lines::write(&headers), message];
+        let mut bytes = [Vec::with_capacity(lines::length(&headers)), message];
+        lines::write(&headers, &mut bytes[0]);
         let [method, role, identity, peer] = texts.each_ref().map(|text| text.as_ptr());
         let [headers, message] = bytes.each_ref().map(|bytes| lb_bytes::of(bytes));
         let view = lb_grpc_request {

@@ -3,15 +3,16 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{HeaderMap, Uri};
-use http_body_util::{BodyExt, Full};
+use http::response::Parts;
+use http::{HeaderMap, Response, Uri};
+use http_body_util::BodyExt;
 use lanebreak::{Endpoint, MAX_MESSAGE_BYTES, ToPeer};
 use tonic::Status;
-use tower::ServiceExt;
 
 use super::legs::Leg;
 use super::{METHOD, PREFIX_BYTES};
-use crate::{Channel, timeout, wire};
+use crate::client::request_head;
+use crate::{Channel, ResponseBody, timeout, wire};
 
 /// Whom a call is for.
 pub type Peer = dyn ToPeer + Send + Sync;
@@ -50,41 +51,50 @@ pub struct Answer {
 
 impl Call {
     /// Makes the call, on any executor. Dropping the future cancels it.
-    pub async fn make(&self, endpoint: &Endpoint, peer: &Peer) -> Answer {
-        self.make_as(None, endpoint, peer).await
+    pub fn make(&self, endpoint: &Endpoint, peer: &dyn ToPeer) -> impl Future<Output = Answer> + use<> {
+        self.make_as(None, endpoint, peer)
     }
 
     /// With a `leg`, it is a part of a hedged call.
-    pub(super) async fn make_as(&self, leg: Option<Leg>, endpoint: &Endpoint, peer: &Peer) -> Answer {
-        let (channel, mut answer) =
-            (Channel::new(endpoint, peer).with_method(METHOD).patient(), Answer::default());
-        if let Err(status) = self.fill(leg, channel, &mut answer).await {
-            answer.trailers = wire::trailers_of(&status);
+    pub(super) fn make_as(
+        &self,
+        leg: Option<Leg>,
+        endpoint: &Endpoint,
+        peer: &dyn ToPeer,
+    ) -> impl Future<Output = Answer> + use<> {
+        let mut headers = self.headers.clone();
+        Leg::label(leg, &mut headers);
+        self.time_left().inspect(|&left| timeout::set(&mut headers, left));
+        let (channel, deadline) = (Channel::patient(endpoint, peer, METHOD), self.deadline.map(Into::into));
+        let (head, message) = (request_head(&self.method, &headers), self.message.clone());
+        async move {
+            let mut answer = Answer::default();
+            let filling =
+                async { answer.fill(channel.exchange_whole(head?, message, deadline).await?).await };
+            if let Err(status) = filling.await {
+                answer.trailers = wire::trailers_of(&status);
+            }
+            answer
         }
-        answer
     }
 
     pub(super) fn time_left(&self) -> Option<Duration> {
         Some(self.deadline?.saturating_duration_since(Instant::now()))
     }
+}
 
-    async fn fill(&self, leg: Option<Leg>, channel: Channel, answer: &mut Answer) -> Result<(), Status> {
-        let mut request = http::Request::new(Full::new(self.message.clone()));
-        (*request.uri_mut(), *request.headers_mut()) = (self.method.clone(), self.headers.clone());
-        Leg::label(leg, request.headers_mut());
-        if let Some(left) = self.time_left() {
-            timeout::set(request.headers_mut(), left);
-        }
-        let (head, mut body) = channel.oneshot(request).await?.into_parts();
-        answer.headers = head.headers;
+impl Answer {
+    async fn fill(&mut self, response: Response<ResponseBody>) -> Result<(), Status> {
+        let (Parts { headers, .. }, mut body) = response.into_parts();
+        self.headers = headers;
         let mut room = PREFIX_BYTES + MAX_MESSAGE_BYTES;
         while let Some(frame) = body.frame().await {
             match frame?.into_data() {
                 Ok(piece) => {
                     room = room.checked_sub(piece.len()).ok_or_else(too_large)?;
-                    answer.message.push(piece);
+                    self.message.push(piece);
                 }
-                Err(frame) => answer.trailers = frame.into_trailers().unwrap_or_default(),
+                Err(frame) => self.trailers = frame.into_trailers().unwrap_or_default(),
             }
         }
         Ok(())

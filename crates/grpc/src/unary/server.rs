@@ -8,22 +8,20 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures_util::{TryFutureExt, stream};
-use http::HeaderMap;
-use http_body::{Body, Frame};
-use http_body_util::{BodyExt, StreamBody};
-use lanebreak::MAX_MESSAGE_BYTES;
-use lanebreak_stream::Presence;
+use http::{HeaderMap, StatusCode};
+use http_body_util::BodyExt;
+use lanebreak::{HandlerError, MAX_MESSAGE_BYTES, Outcome};
+use lanebreak_stream::{Exchange, Presence};
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tonic::transport::server::TcpConnectInfo;
 use tonic::{Code, Status};
 
 use super::PREFIX_BYTES;
 use super::legs::{Claim, Leg, Legs};
-use crate::Server;
+use crate::body::{Incoming, pieces_of};
 use crate::budget::{Budget, Charge};
-use crate::status::{self, Attempts};
-use crate::timeout::Deadline;
+use crate::server::{self, fail, response_head};
+use crate::{Server, status, wire};
 
 /// As many as `proxy in` takes.
 const MAX_CALLS: u32 = 32_768;
@@ -103,63 +101,61 @@ pub fn serve(memory_bytes: usize, take: impl Fn(Request) + Send + Sync + 'static
     let intake = Arc::new(Intake {
         places: Arc::new(Semaphore::new(MAX_CALLS as usize)),
         memory: Budget::new(ALLOWANCE_BYTES, memory_bytes.min(Semaphore::MAX_PERMITS)),
+        metadata: Budget::for_metadata(),
         max_message_bytes: memory_bytes.min(MAX_MESSAGE_BYTES),
         legs: Legs::default(),
         take: Box::new(take),
     });
-    Server::new(tower::service_fn(move |request| intake.clone().handle(request))).max_calls(MAX_CALLS)
+    Server(lanebreak_stream::Server::new(move |exchange| intake.clone().handle(exchange)))
+        .max_calls(MAX_CALLS)
 }
 
 struct Intake {
     places: Arc<Semaphore>,
     memory: Budget,
+    metadata: Budget,
     max_message_bytes: usize,
     legs: Legs,
     take: Box<dyn Fn(Request) + Send + Sync>,
 }
 
 impl Intake {
-    async fn handle(
-        self: Arc<Self>,
-        request: http::Request<tonic::body::Body>,
-    ) -> Result<http::Response<impl Body<Data = Bytes, Error = Status>>, Status> {
-        let (http::request::Parts { uri, mut headers, extensions, .. }, body) = request.into_parts();
-        let attempts: &Attempts = extensions.get().expect("the server adds it");
-        let peer = extensions.get().and_then(TcpConnectInfo::remote_addr).expect("the server adds it");
-        let &Deadline(deadline) = extensions.get().expect("the server adds it");
-        let client = extensions.get().cloned().expect("the server adds it");
-        attempts.count_begun();
-        let id = Leg::take_from(&mut headers).map(|leg| self.legs.check(leg));
-        let id = id.transpose().inspect_err(|_| attempts.count_refused())?;
-        let (message, _held) = self.admit(body).await.inspect_err(|_| attempts.count_refused())?;
-        let claim = id.map(|id| self.legs.claim(id)).transpose().inspect_err(|_| attempts.count_refused())?;
+    async fn handle(self: Arc<Self>, exchange: Exchange) -> Result<(), HandlerError> {
+        let Exchange { peer, access, deadline, requests, mut responses, client, operation, .. } = exchange;
+        let mut body = Incoming::request(requests);
+        let admitted = server::admit(body.head().await?, &access, &self.metadata, deadline)?;
+        let answering = async {
+            let (uri, mut headers, _charge) = admitted?;
+            let id = Leg::take_from(&mut headers).map(|leg| self.legs.check(leg)).transpose()?;
+            let (message, _held) = self.admit(body).await?;
+            let claim = id.map(|id| self.legs.claim(id)).transpose()?;
 
-        let ((head, has_head), (rest, has_rest)) = (oneshot::channel(), oneshot::channel());
-        let responder = Responder { head: Some(head), rest: Some(rest), claim, _held };
-        (self.take)(Request {
-            method: crate::roles::method_of(&uri).into(),
-            headers,
-            message,
-            peer,
-            deadline,
-            responder,
-            client,
-        });
+            let ((head, has_head), (rest, mut has_rest)) = (oneshot::channel(), oneshot::channel());
+            let responder = Responder { head: Some(head), rest: Some(rest), claim, _held };
+            let method = crate::roles::method_of(&uri).into();
+            (self.take)(Request { method, headers, message, peer, deadline, responder, client });
 
-        let headers = answered(has_head).await?.inspect_err(|_| attempts.count_refused())?;
-        let frames =
-            |(message, trailers)| stream::iter([Frame::data(message), Frame::trailers(trailers)].map(Ok));
-        let mut response =
-            http::Response::new(StreamBody::new(answered(has_rest).map_ok(frames).try_flatten_stream()));
-        *response.headers_mut() = headers;
-        Ok(response)
+            let mut head =
+                Some(response_head(StatusCode::OK, has_head.await.map_err(no_answer)??, &operation));
+            let (message, mut trailers) = match has_rest.try_recv() {
+                Ok(rest) => rest,
+                Err(TryRecvError::Closed) => return Err(no_answer(())),
+                Err(TryRecvError::Empty) => {
+                    responses.write(head.take(), None);
+                    has_rest.await.map_err(no_answer)?
+                }
+            };
+            status::disown_headers(&mut trailers);
+            status::conclude(&operation, &trailers, Outcome::Executed);
+            responses
+                .write(head.into_iter().chain(pieces_of(&message)), Some(wire::encode_trailers(&trailers)));
+            Ok(())
+        };
+        answering.await.or_else(|status| fail(responses, &operation, &status))
     }
 
     /// Reads the one message to the end of its stream. It is charged for as soon as its length is known.
-    async fn admit(
-        &self,
-        mut body: tonic::body::Body,
-    ) -> Result<(Vec<u8>, (OwnedSemaphorePermit, Charge)), Status> {
+    async fn admit(&self, mut body: Incoming) -> Result<(Vec<u8>, (OwnedSemaphorePermit, Charge)), Status> {
         let place = self.places.clone().try_acquire_owned();
         let place = place.map_err(|_| status::not_executed("the server runs as many handlers as it may"))?;
         let (mut message, mut charge) = (Vec::new(), self.memory.open());
@@ -182,7 +178,7 @@ impl Intake {
 }
 
 /// Until `message` has more than so many `bytes`, or there are no more.
-async fn read_past(body: &mut tonic::body::Body, message: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
+async fn read_past(body: &mut Incoming, message: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
     message.reserve_exact(bytes.saturating_sub(message.len()));
     while message.len() <= bytes
         && let Some(frame) = body.frame().await
@@ -192,6 +188,6 @@ async fn read_past(body: &mut tonic::body::Body, message: &mut Vec<u8>, bytes: u
     Ok(())
 }
 
-fn answered<T>(answer: oneshot::Receiver<T>) -> impl Future<Output = Result<T, Status>> {
-    answer.map_err(|_| status::unanswered("the handler gave no usable answer"))
+fn no_answer<T>(_: T) -> Status {
+    status::unanswered("the handler gave no usable answer")
 }

@@ -12,6 +12,8 @@ mod headers;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
+
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, STANDARD_NO_PAD};
 use bytes::{Buf, BufMut, Bytes, TryGetError};
@@ -61,7 +63,9 @@ pub fn request_head_bytes(uri: &Uri, headers: &HeaderMap) -> usize {
 }
 
 pub fn encode_request_head(uri: &Uri, headers: &HeaderMap) -> Bytes {
-    encode(|out| headers::put_text(out, uri.to_string().as_bytes()), headers)
+    let path = uri.path_and_query().filter(|_| uri.authority().is_none()).map(PathAndQuery::as_str);
+    let text = path.map_or_else(|| Cow::from(uri.to_string()), Cow::from);
+    encode(|out| headers::put_text(out, text.as_bytes()), headers)
 }
 
 pub fn decode_request_head(mut bytes: Bytes) -> Result<(Uri, HeaderMap), Malformed> {
