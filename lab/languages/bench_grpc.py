@@ -42,8 +42,14 @@ def measure(library: str, transport: str, port: int, milliseconds: int) -> list[
 
         def start(side: list[subprocess.Popen[str]], *command: str | Path) -> None:
             own = ",".join(map(str, cores[:1] if side is calling else cores[1:3]))
+            # A proxy says that it is ready on its standard error.
+            errors = subprocess.STDOUT if "proxy" in command else None
             process = subprocess.Popen(
-                ["taskset", "-c", own, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+                ["taskset", "-c", own, *command],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+                text=True,
             )
             stack.enter_context(process)
             stack.callback(process.kill)
