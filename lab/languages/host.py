@@ -51,10 +51,10 @@ def describe(error: errors.CallError) -> str:
 
 async def stream(endpoint: lanebreak.AsyncEndpoint, line: str) -> str:
     _, peer, method, *numbers = line.split()
-    (length, count, _silence_ms), nth = map(int, numbers), 0
-    request = struct.pack("<II", length, count)
+    (length, count, silence_ms), nth = map(int, numbers), 0
+    request, silence = struct.pack("<II", length, count), silence_ms / 1e3 or None
     try:
-        async for item in endpoint.stream(peer, method, request):
+        async for item in endpoint.stream(peer, method, request, silence=silence):
             if nth >= count or bytes(item) != bytes(PATTERN[nth : nth + length]):
                 return "wrong"
             if (nth := nth + 1) == count:

@@ -1,5 +1,8 @@
 """Every language opens streams to every other, and all see the same items and outcomes."""
 
+import select
+import signal
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 
@@ -9,6 +12,7 @@ from test_each_other import (
     HANDLER_FAILED,
     LANGUAGES,
     SERVER,
+    SESSION_LOST,
     TIMED_OUT,
     UNKNOWN_METHOD,
     all_hear,
@@ -52,3 +56,16 @@ def test_each_end_learns_of_the_others_death(language: str, callers: list[Host])
         assert [server.hear() for _ in doomed] == ["ended"] * len(doomed)
         server.kill()
         all_hear(callers, TIMED_OUT)
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_a_stream_outlasts_the_silence_that_it_asks_for(language: str, callers: list[Host]) -> None:
+    with Host(language, SERVER) as server:
+        begin(server, callers, silence_ms=20_000)
+        server.process.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        server.process.send_signal(signal.SIGCONT)
+        assert select.select([it.process.stdout for it in [server, *callers]], [], [], 1)[0] == []
+        server.kill()
+    with Host(language, SERVER):
+        all_hear(callers, SESSION_LOST)
