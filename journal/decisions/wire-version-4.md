@@ -135,6 +135,7 @@ It was not chosen, since it weakens P28: of 617 calls to an address that had mov
 Neither changes a packet. Over TCP each packet follows its length in two bytes, on one connection for short calls and one for the rest. A channel's numbers lie above the carrier, so a change of carrier repeats no call.
 TLS exports a key for a pair of processes, and the HELLO names that by its `key_id` like any other. The server chooses the id inside TLS, since random ones would collide with odds of 4% among 19,200 callers.
 A restarted server has lost those keys, so a REJECT of such a key starts TLS again at once. A connection's first byte says which of the three it is, and its TCP handshake stands in for address validation.
+Certificates are built, as [their entry](certificates.md) tells. Calls over TCP are not.
 
 A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
 Curing those too takes a change of the wire: a cipher that tolerates repeats, or a nonce from the processor in each packet. **Measure both before the version is raised.**

@@ -141,3 +141,13 @@ fn a_ca_is_replaced_with_no_call_lost_and_its_last_holder_is_then_expelled() {
         eventually(|| is_untrusted(who(&laggard, &pair.server), "not issued by a CA in its"));
     });
 }
+
+#[test]
+fn a_quiet_pair_keeps_its_key_and_its_session() {
+    let pair = Pair::new();
+    for _ in 0..3 {
+        assert_eq!(pair.who().unwrap(), WORKER);
+        thread::sleep(Duration::from_secs(1));
+    }
+    assert_eq!((agreed(&pair.client), pair.server.stats().counters.sessions_opened), (1, 1));
+}
