@@ -28,8 +28,8 @@ const KEY_BYTES: usize = 2 << 10;
 /// Room for [`MAX_KEYS`] with chains of 2 KiB.
 const MAX_BYTES: usize = MAX_KEYS * 2 * KEY_BYTES;
 
-#[derive(Default)]
 pub struct Callers {
+    max_bytes: usize,
     table: RwLock<Table>,
     /// Keys have been evicted since the last review.
     has_evicted: AtomicBool,
@@ -53,6 +53,12 @@ impl Entry {
     }
 }
 
+impl Default for Callers {
+    fn default() -> Self {
+        Self { max_bytes: MAX_BYTES, table: RwLock::default(), has_evicted: false.into() }
+    }
+}
+
 impl Callers {
     pub fn find(&self, id: u32) -> Option<Arc<Credential>> {
         Some(read(&self.table).by_id.get(&id)?.credential.clone())
@@ -64,7 +70,7 @@ impl Callers {
 
     /// Accepts `key` from now on, under an id for which `is_taken` does not hold.
     pub fn add(&self, key: Key, caller: Verified, is_taken: impl Fn(u32) -> bool) -> Grant {
-        if read(&self.table).bytes >= MAX_BYTES {
+        if read(&self.table).bytes >= self.max_bytes {
             self.evict();
         }
         let lifetime = lifetime_until(caller.expires_at);
@@ -130,3 +136,7 @@ impl Callers {
 pub fn lifetime_until(expires_at: SystemTime) -> Duration {
     expires_at.duration_since(SystemTime::now()).unwrap_or_default().min(MAX_LIFETIME)
 }
+
+#[cfg(test)]
+#[path = "callers_tests.rs"]
+mod tests;
