@@ -76,11 +76,12 @@ pub struct PathState {
     least_round_trip: f32,
     /// Since the last sample.
     losses: Losses,
+    since: Time,
 }
 
 impl Default for PathState {
     fn default() -> Self {
-        Self { least_round_trip: f32::INFINITY, losses: Losses::default() }
+        Self { least_round_trip: f32::INFINITY, losses: Losses::default(), since: Time(0) }
     }
 }
 
@@ -97,6 +98,7 @@ impl PathState {
 #[derive(Default)]
 pub struct Admission {
     shared: Gate,
+    me: usize, born: Option<Time>,
     /// No gate has a limit from then on.
     limited_until: Time,
     calls: FxHashMap<CallHandle, (Call, StepKey)>,
@@ -160,9 +162,9 @@ impl Admission {
         steps: &SlotMap<StepKey, Step>,
         now: Time,
         id: GateId,
-    ) -> Duration {
-        let first = queues.get(&id).and_then(|queue| queue.steps.first());
-        first.map_or(Duration::ZERO, |&(_, key)| now - steps[key].issued)
+    ) -> Option<Duration> {
+        let queue = queues.get(&id)?;
+        Some(queue.steps.first().map_or(Duration::ZERO, |&(_, key)| now - steps[key].issued))
     }
 
     fn enqueue(&mut self, key: StepKey, id: GateId) {
@@ -299,7 +301,9 @@ impl<T> Caller<T> {
             return Some(if is_overloaded { queue.overloaded_until } else { Time::NEVER });
         };
         let (gate, issued) = (self.gate(id), self.admission.steps[key].issued);
-        let refused_at = if is_overloaded { gives_up_at.min(issued + secs(K.brief)) } else { gives_up_at };
+        let timeout = (gives_up_at - issued).div_f32(K.patience);
+        let margin = gate.map_or(Duration::ZERO, Gate::transit).mul_f32(K.margin);
+        let refused_at = if is_overloaded { gives_up_at.min(issued + secs(K.brief)) } else { gives_up_at.min(issued + timeout.saturating_sub(margin).max(timeout / 4)) };
         let due = gate.map_or(now, Gate::opens_at).min(refused_at);
         if now < due {
             return Some(due);
@@ -307,7 +311,7 @@ impl<T> Caller<T> {
         let is_moving = gate.is_some_and(|gate| gate.silence(now) < secs(K.brief));
         self.admission.dequeue(key);
         if now >= refused_at {
-            if is_moving && (is_overloaded || now - issued >= MAX_TIMEOUT.mul_f32(K.patience)) {
+            if is_moving && (is_overloaded || timeout >= MAX_TIMEOUT.mul_f32(0.9)) {
                 self.prolong_overload(now, id);
             }
             let calls = self.admission.take_step(key);
@@ -344,8 +348,10 @@ impl<T> Caller<T> {
     }
 
     /// A gate on the way to these `peers` that is shut, or has a step waiting that gives up sooner than this one.
-    fn shut_gate(&self, now: Time, peers: impl Iterator<Item = Callee>, gives_up_at: Time) -> Option<GateId> {
-        [None].into_iter().chain(peers.map(Some)).find(|&id| {
+    fn shut_gate(&self, now: Time, peers: impl Iterator<Item = Callee> + Clone, gives_up_at: Time) -> Option<GateId> {
+        let is_clear = |peer| self.gate(Some(peer)).is_some_and(|gate| gate.is_clear(now));
+        let shared = (!peers.clone().all(is_clear)).then_some(None);
+        shared.into_iter().chain(peers.map(Some)).find(|&id| {
             let first = self.admission.queues.get(&id).and_then(|queue| queue.steps.first());
             first.is_some_and(|&(other, _)| other < gives_up_at)
                 || self.gate(id).is_some_and(|gate| now < gate.opens_at())
@@ -361,7 +367,6 @@ impl<T> Caller<T> {
     fn prolong_overload(&mut self, now: Time, id: GateId) {
         if let Some(queue) = self.admission.queues.get_mut(&id) {
             queue.overloaded_until = now + secs(K.calm);
-            self.gate_mut(id).into_iter().for_each(|gate| gate.keep_limit(now));
         }
     }
 
@@ -392,7 +397,9 @@ impl<T> Caller<T> {
         Heard { echo, waited, left_at }: Heard,
         is_answer: bool,
     ) {
-        let Admission { shared, limited_until, queues, steps, .. } = &mut self.admission;
+        let Admission { shared, limited_until, queues, steps, me, born, .. } = &mut self.admission;
+        static N: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
+        if *me == 0 { *me = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) }
         let bundle = &mut self.bundles[key];
         let (share, peer) = (&mut bundle.share, &mut self.peers.all[bundle.peer]);
         let in_server = echo.waited + echo.queued;
@@ -409,24 +416,30 @@ impl<T> Caller<T> {
             took: (now - left_at).as_secs_f32(),
             in_hosts: in_server.as_secs_f32(),
             in_network: in_network - peer.path.least_round_trip,
+            in_handler: (now - left_at).min(bundle.timing.served.saturating_sub(echo.queued)).as_secs_f32(),
             losses: std::mem::take(&mut peer.path.losses),
-        };
+ losses_since: std::mem::replace(&mut peer.path.since, now), is_clean: false,        };
+ let theirs = Sample { is_clean: shared.is_clean(&Sample { in_hosts: theirs.in_hosts + waited.as_secs_f32(), ..theirs }), ..theirs };
         let id = Some(peer.callee());
         peer.gate.on_sample(now, &theirs, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
-            link.stated_wait = peer.gate.stated_wait(now);
+            link.stated_wait = in_server.mul_f32(K.probe / 2.0);
         }
         // The trouble of a peer with many of the open calls is its own gate's to cure.
-        let is_quiet = peer.gate.open as f32 * K.busy <= shared.open as f32
-            || K.x[0] > 0.0
-                && (peer.gate.open - share.calls) as f32 * K.busy < (shared.open - share.calls) as f32;
+        let is_quiet = peer.gate.open as f32 * K.busy <= shared.open as f32;
         let ours = if is_quiet {
             theirs
         } else {
             Sample { in_hosts: 0.0, in_network: 0.0, losses: Losses::default(), ..theirs }
         };
         let ours = Sample { ahead: share.ahead[1], in_hosts: ours.in_hosts + waited.as_secs_f32(), ..ours };
-        shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
+        if !(now < shared.limited_until() && peer.gate.is_clear(now)) {
+ shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
+}
+        if K.trace > 0.0 && std::env::var("LB_WHO").is_ok_and(|who| who == format!("{}", *me % 1000)) {
+            let q = |id| (queues.get(&id).map(|it| (it.calls, now < it.overloaded_until)), Admission::waited(queues, steps, now, id).unwrap_or_default().as_millis());
+            eprintln!("{:.3} {} n{} ah{:?} took {:.3} h {:.3} net {:.3} l {}/{} | {} {:?} | {} {:?}", (now - *born.get_or_insert(now)).as_secs_f32(), peer.address.ip(), theirs.calls, share.ahead, theirs.took, theirs.in_hosts, theirs.in_network, theirs.losses.lost, theirs.losses.packets, peer.gate.describe(now), q(Some(peer.callee())), shared.describe(now), q(None));
+        }
         *limited_until = (*limited_until).max(shared.limited_until()).max(peer.gate.limited_until());
     }
 }

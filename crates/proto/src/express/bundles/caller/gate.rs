@@ -13,41 +13,10 @@ use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
 use crate::units::Time;
 
-pub struct Knobs {
-    pub host: f32,
-    pub net: f32,
-    pub loss: f32,
-    pub senior: f32,
-    pub persist: f32,
-    pub packets: f32,
-    pub lapse: f32,
-    pub patience: f32,
-    pub calm: f32,
-    pub brief: f32,
-    pub queue: f32,
-    pub busy: f32,
-    pub x: [f32; 10],
-}
+pub struct Knobs {pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
-    let get = |name: &str, default: f32| {
-        std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-    };
-    Knobs {
-        host: get("HOST", 0.05),
-        net: get("NET", 0.1),
-        loss: get("LOSS", 0.1),
-        senior: get("SENIOR", 0.5),
-        persist: get("PERSIST", 0.05),
-        packets: get("PACKETS", 64.0),
-        lapse: get("LAPSE", 1.5),
-        patience: get("PATIENCE", 0.7),
-        calm: get("CALM", 0.5),
-        brief: get("BRIEF", 0.2),
-        queue: get("QUEUE", 0.5),
-        busy: get("BUSY", 6.0),
-        x: std::array::from_fn(|i| get(&format!("X{i}"), 0.0)),
-    }
-});
+ let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.1),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 0.5),brief: get("BRIEF", 0.2),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 1.5),d: get("D", 1.8),e: get("E", 4.0),trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration {
     Duration::from_secs_f32(seconds)
 }
@@ -63,7 +32,10 @@ pub struct Sample {
     /// The parts of that time for which it waited for a processor, and in the network's queues.
     pub in_hosts: f32,
     pub in_network: f32,
+    pub in_handler: f32,
     pub losses: Losses,
+    pub losses_since: Time,
+    pub is_clean: bool,
 }
 
 #[derive(Debug, Default)]
@@ -74,6 +46,9 @@ pub struct Gate {
     pressed_since: Time,
     /// The share of recent packets that were lost.
     loss: f32,
+    /// The mean of recent samples' delays, as a share of their targets.
+    delay: f32,
+    packets: f32, clean: u8, sampled_at: Time, is_lossy: bool, lossy_since: Time,
     limit: Option<Box<Limit>>,
 }
 
@@ -82,31 +57,41 @@ struct Limit {
     calls: f32,
     /// The least time from one step to the next, in seconds. It is zero unless one step at a time is too much.
     gap: f32,
+    /// Only a bundle that left after this can show whether the gap is right.
+    gap_set_at: Time,
     started_at: Time,
-    /// When an answer last showed pressure.
-    pressed_at: Time,
-    /// The latest wait for a processor, in seconds.
-    in_hosts: f32,
+    /// When an answer last showed that the limit was needed.
+    needed_at: Time,
     heard_at: Time,
+    /// How long recent bundles took, without their handlers, in seconds.
+    transit: f32,
+    began: Time,
 }
 
 impl Gate {
     /// Takes an echo, while the oldest step at this gate has `waited` so long.
     #[inline]
-    pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Duration) {
+    pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Option<Duration>) {
         let Losses { packets, lost } = sample.losses;
-        // An outage is reported all at once, and must count as little as one lost bundle.
-        let weight = f32::from(packets.min(8)) / K.packets;
-        self.loss += weight * (f32::from(lost) / f32::from(packets.max(lost).max(1)) - self.loss);
-        if self.limit.is_none() && sample.delay_pressure() <= 1.0 && self.loss <= K.loss {
+        self.packets += (f32::from(packets.min(64)) - self.packets) / 16.0;
+        // An outage is reported all at once, and must count for little.
+        let lost = if sample.losses_since < self.lossy_since { 0.0 } else { (f32::from(lost) / self.packets.max(2.0)).min(K.c) };
+        if sample.losses_since >= self.lossy_since {
+            self.loss += (lost - self.loss) / K.packets;
+        }
+        self.delay += (sample.delay_pressure() - self.delay) / 8.0;
+        self.clean = if lost > 0.0 || !sample.is_clean { 0 } else { self.clean.saturating_add(1) };
+        self.sampled_at = now;
+        if self.limit.is_none() && sample.delay_pressure() <= 1.0 && self.loss <= K.loss / 2.0 {
             self.votes = self.votes.saturating_sub(sample.calls);
+            self.is_lossy = false;
         } else {
-            self.on_pressure(now, sample, waited());
+            self.on_pressure(now, (sample, lost), waited());
         }
     }
 
     #[cold]
-    fn on_pressure(&mut self, now: Time, sample: &Sample, waited: Duration) {
+    fn on_pressure(&mut self, now: Time, (sample, lost): (&Sample, f32), waited: Option<Duration>) {
         self.limit.take_if(|limit| now >= limit.lapses_at());
         let (calls, was_open) = (sample.calls as f32, (sample.ahead + sample.calls) as f32);
         let window = match &self.limit {
@@ -114,45 +99,56 @@ impl Gate {
             Some(limit) => limit.calls,
             None => was_open,
         };
-        // The second term lets a light caller bear more than a heavy one.
-        let tolerance = 1.0 + window.sqrt().recip().min(4.0) + waited.as_secs_f32() / K.senior;
-        let ratio = sample.ratio(tolerance).min((tolerance * K.loss / self.loss).max(0.5)).min(2.0);
+        // This lets a light caller bear more than a heavy one.
+        let (lightness, wait) = (window.sqrt().recip().min(4.0), waited.unwrap_or_default().as_secs_f32());
+        let tolerance = 1.0 + K.small * lightness + wait / K.senior;
+        let bearable_loss = K.loss + K.lossw * lightness + K.losss * wait;
+        let ratio = sample.ratio(tolerance);
         if self.votes == 0 {
             self.pressed_since = now;
         }
-        self.votes = if ratio < 1.0 {
-            self.votes.saturating_add(sample.calls)
-        } else {
-            self.votes.saturating_sub(sample.calls)
-        };
+        self.votes = if ratio < 1.0 { self.votes.saturating_add(sample.calls) } else { self.votes.saturating_sub(sample.calls) };
         let Some(limit) = &mut self.limit else {
-            if ratio < 1.0 && now - self.pressed_since >= secs(K.persist) {
-                let calls = (was_open * ratio).max(1.0);
-                self.limit = Some(Box::new(Limit {
-                    calls,
-                    gap: 0.0,
-                    started_at: Time(0),
-                    pressed_at: now,
-                    in_hosts: sample.in_hosts,
-                    heard_at: now,
-                }));
+            if self.loss > K.loss && !self.is_lossy {
+                (self.is_lossy, self.lossy_since, self.loss) = (true, now, K.loss);
+            }
+            if ratio < 1.0 && now - self.pressed_since >= secs(K.persist) || self.loss > K.d * K.loss {
+                let calls = (if K.a > 0.0 || ratio >= 1.0 { was_open.max(self.open as f32) } else { was_open } * ratio.min(1.0)).max(1.0);
+                self.limit = Some(Box::new(Limit { calls, gap: 0.0, gap_set_at: now, started_at: Time(0), needed_at: now, heard_at: now, transit: 0.0, began: now }));
             }
             return;
         };
-        (limit.in_hosts, limit.heard_at) = (sample.in_hosts, now);
-        if ratio < 1.0 {
-            (limit.pressed_at, self.votes) = (now, 0);
+        let ratio = if lost == 0.0 && self.loss < bearable_loss / 4.0 { ratio } else { ratio.min(1.0 + K.losse * (bearable_loss - lost)) };
+        (limit.heard_at, self.votes) = (now, 0);
+        if now - secs(sample.took) >= limit.began {
+ limit.transit += (sample.took - sample.in_handler - limit.transit) / 8.0;
+}
+        if ratio < 1.0 || waited.is_some() {
+            limit.needed_at = now;
         }
-        if sample.ahead == 0 && (limit.gap > 0.0 || ratio < 1.0 && limit.calls <= calls) {
-            let gap = if limit.gap > 0.0 { limit.gap } else { sample.took } / ratio.sqrt();
-            (limit.calls, limit.gap) = (
-                1.0,
-                if ratio > 1.0 && gap < sample.took { 0.0 } else { gap.min(MAX_TIMEOUT.as_secs_f32()) },
-            );
-        } else if limit.gap == 0.0 && (ratio < 1.0) == (was_open * ratio < limit.calls) {
-            limit.calls =
-                (limit.calls + (was_open * ratio - limit.calls) * (calls / limit.calls).min(0.5)).max(1.0);
+        if limit.gap > 0.0 || sample.ahead == 0 && ratio < 1.0 && limit.calls <= calls {
+            if now - secs(sample.took) >= limit.gap_set_at && (sample.ahead == 0 || ratio > 1.0) {
+                let gap = if limit.gap > 0.0 { limit.gap } else { sample.took } / ratio.max(0.5);
+                let is_needless = ratio > 1.0 && gap < sample.took * ratio;
+                (limit.calls, limit.gap_set_at) = (1.0, now);
+                limit.gap = if is_needless { 0.0 } else { gap.min(MAX_TIMEOUT.as_secs_f32()) };
+            }
+        } else if ratio < 1.0 || was_open * ratio.min(2.0) > limit.calls {
+            limit.calls = (limit.calls + (was_open * ratio.min(2.0) - limit.calls) * (calls / limit.calls).min(0.5)).max(limit.calls / 2.0).max(1.0);
         }
+    }
+
+    pub fn describe(&self, now: Time) -> String {
+        format!("o{} loss {:.2} {}", self.open, self.loss, self.limit.as_ref().filter(|it| now < it.lapses_at()).map_or(String::new(), |it| format!("L{:.1} gap {:.3}", it.calls, it.gap)))
+    }
+
+    /// Whether this peer has much less trouble than the `shared` gate's others, and so is not behind their bottleneck.
+    pub fn is_clear(&self, now: Time) -> bool {
+        K.clear > 0.0 && f32::from(self.clean) >= K.e && (self.open == 0 || now - self.sampled_at < secs(K.host * K.clear))
+    }
+
+    pub fn is_clean(&self, sample: &Sample) -> bool {
+        sample.delay_pressure() < K.clear * self.delay.clamp(K.b, 1.0)
     }
 
     /// A step has passed.
@@ -177,39 +173,24 @@ impl Gate {
         self.limit.as_ref().map_or(Time(0), |limit| limit.lapses_at())
     }
 
-    /// Keeps the limit as if an answer had shown pressure.
-    pub fn keep_limit(&mut self, now: Time) {
-        if let Some(limit) = &mut self.limit {
-            limit.pressed_at = limit.pressed_at.max(now.min(limit.heard_at));
-        }
-    }
-
     /// How many calls may be open.
     pub fn window(&self) -> f32 {
         self.limit.as_ref().map_or(f32::INFINITY, |limit| limit.calls)
     }
 
-    /// For how long it has owed an answer and had none.
-    pub fn silence(&self, now: Time) -> Duration {
-        self.limit
-            .as_ref()
-            .filter(|_| self.open > 0)
-            .map_or(Duration::ZERO, |limit| now - limit.heard_at.max(limit.started_at))
+    pub fn transit(&self) -> Duration {
+        self.limit.as_ref().map_or(Duration::ZERO, |limit| secs(limit.transit.max(0.0)))
     }
 
-    /// How long calls have lately waited for a processor, if that has lasted.
-    #[inline]
-    pub fn stated_wait(&self, now: Time) -> Duration {
-        self.limit
-            .as_ref()
-            .filter(|limit| now < limit.lapses_at())
-            .map_or(Duration::ZERO, |limit| secs(limit.in_hosts))
+    /// For how long it has owed an answer and had none.
+    pub fn silence(&self, now: Time) -> Duration {
+        self.limit.as_ref().filter(|_| self.open > 0).map_or(Duration::ZERO, |limit| now - limit.heard_at.max(limit.started_at))
     }
 }
 
 impl Limit {
     fn lapses_at(&self) -> Time {
-        self.pressed_at + secs(K.lapse + 2.0 * self.gap)
+        self.needed_at + secs(K.lapse + self.gap)
     }
 }
 
