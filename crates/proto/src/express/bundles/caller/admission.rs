@@ -202,7 +202,7 @@ impl<T> Caller<T> {
     /// While this host is overloaded: how many more calls may be made before steps end as [`SHED`], and until when that holds.
     pub fn room_for_calls(&self, now: Time) -> Option<(usize, Time)> {
         let Admission { shared, queues, .. } = &self.admission;
-        let queue = queues.get(&None).filter(|queue| now < queue.overloaded_until)?;
+        let queue = queues.get(&None).filter(|queue| now < queue.overloaded_until && K.room > 0.0)?;
         let room = (1.0 + K.queue) * shared.window() - shared.open as f32 - queue.calls as f32;
         Some(((room.ceil() as usize).max(queue.steps.is_empty().into()), queue.overloaded_until))
     }
@@ -231,10 +231,6 @@ impl<T> Caller<T> {
         match self.shut_gate(now, calls.iter().map(|(_, call)| self.callee_of(call)), Time::NEVER) {
             _ if calls.is_empty() => {}
             None => self.start_step(now, calls.drain(..)),
-            Some(id) if self.is_crowded(now, id) => {
-                self.prolong_overload(now, id);
-                self.refuse_step(calls.drain(..));
-            }
             Some(id) => {
                 let times = calls.iter().map(|(_, Call { request, .. })| {
                     (request.issued + request.timeout.min(MAX_TIMEOUT).mul_f32(K.patience), request.issued)
@@ -308,7 +304,12 @@ impl<T> Caller<T> {
         if now < due {
             return Some(due);
         }
-        let is_moving = gate.is_some_and(|gate| gate.silence(now) < secs(K.brief));
+        let is_moving = gate.is_some_and(|gate| gate.silence(now) < secs(0.25));
+        let is_lifo = is_overloaded && K.lifo > 0.0 || K.lifo > 1.0;
+        let (gives_up_at, key) = match queue.steps.last() {
+            Some(&(_, last)) if is_lifo && now < refused_at => (Time(0), last),
+            _ => (gives_up_at, key),
+        };
         self.admission.dequeue(key);
         if now >= refused_at {
             if is_moving && (is_overloaded || timeout >= MAX_TIMEOUT.mul_f32(0.9)) {
@@ -356,12 +357,6 @@ impl<T> Caller<T> {
             first.is_some_and(|&(other, _)| other < gives_up_at)
                 || self.gate(id).is_some_and(|gate| now < gate.opens_at())
         })
-    }
-
-    /// Whether a gate's queue is overloaded, and as long as it may then be.
-    fn is_crowded(&self, now: Time, id: GateId) -> bool {
-        let queue = self.admission.queues.get(&id).filter(|queue| now < queue.overloaded_until);
-        queue.zip(self.gate(id)).is_some_and(|(queue, gate)| queue.calls as f32 >= K.queue * gate.window())
     }
 
     fn prolong_overload(&mut self, now: Time, id: GateId) {
@@ -432,7 +427,7 @@ impl<T> Caller<T> {
         } else {
             Sample { in_hosts: 0.0, in_network: 0.0, losses: Losses::default(), ..theirs }
         };
-        let ours = Sample { ahead: share.ahead[1], in_hosts: ours.in_hosts + waited.as_secs_f32(), ..ours };
+        let ours = Sample { ahead: share.ahead[1], in_hosts: ours.in_hosts + waited.as_secs_f32() * K.own, ..ours };
         if !(now < shared.limited_until() && peer.gate.is_clear(now)) {
  shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
 }

@@ -13,10 +13,10 @@ use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
 use crate::units::Time;
 
-pub struct Knobs {pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
+pub struct Knobs {pub room: f32,pub own: f32,pub lifo: f32,pub free: f32,pub cut: f32,pub run: f32,pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
  let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
- Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.1),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 0.5),brief: get("BRIEF", 0.2),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 1.5),d: get("D", 1.8),e: get("E", 4.0),trace: get("TRACE", 0.0),}});
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 0.5),brief: get("BRIEF", 0.1),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 3.0),d: get("D", 6.0),e: get("E", 4.0),run: get("RUN", 3.0), cut: get("CUT", 0.5), free: get("FREE", 0.25), lifo: get("LIFO", 0.0), own: get("OWN", 1.0), room: get("ROOM", 1.0), trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration {
     Duration::from_secs_f32(seconds)
 }
@@ -48,7 +48,7 @@ pub struct Gate {
     loss: f32,
     /// The mean of recent samples' delays, as a share of their targets.
     delay: f32,
-    packets: f32, clean: u8, sampled_at: Time, is_lossy: bool, lossy_since: Time,
+    packets: f32, clean: u8, sampled_at: Time, excess: f32,
     limit: Option<Box<Limit>>,
 }
 
@@ -75,16 +75,14 @@ impl Gate {
         let Losses { packets, lost } = sample.losses;
         self.packets += (f32::from(packets.min(64)) - self.packets) / 16.0;
         // An outage is reported all at once, and must count for little.
-        let lost = if sample.losses_since < self.lossy_since { 0.0 } else { (f32::from(lost) / self.packets.max(2.0)).min(K.c) };
-        if sample.losses_since >= self.lossy_since {
-            self.loss += (lost - self.loss) / K.packets;
-        }
+        self.excess = (self.excess + f32::from(lost).min(K.run) - K.loss * f32::from(packets)).clamp(0.0, 2.0 * K.d);
+        let lost = (f32::from(lost) / self.packets.max(2.0)).min(K.c);
+        self.loss += (lost - self.loss) / K.packets;
         self.delay += (sample.delay_pressure() - self.delay) / 8.0;
         self.clean = if lost > 0.0 || !sample.is_clean { 0 } else { self.clean.saturating_add(1) };
         self.sampled_at = now;
-        if self.limit.is_none() && sample.delay_pressure() <= 1.0 && self.loss <= K.loss / 2.0 {
+        if self.limit.is_none() && sample.delay_pressure() <= 1.0 && self.excess <= K.d {
             self.votes = self.votes.saturating_sub(sample.calls);
-            self.is_lossy = false;
         } else {
             self.on_pressure(now, (sample, lost), waited());
         }
@@ -109,16 +107,13 @@ impl Gate {
         }
         self.votes = if ratio < 1.0 { self.votes.saturating_add(sample.calls) } else { self.votes.saturating_sub(sample.calls) };
         let Some(limit) = &mut self.limit else {
-            if self.loss > K.loss && !self.is_lossy {
-                (self.is_lossy, self.lossy_since, self.loss) = (true, now, K.loss);
-            }
-            if ratio < 1.0 && now - self.pressed_since >= secs(K.persist) || self.loss > K.d * K.loss {
-                let calls = (if K.a > 0.0 || ratio >= 1.0 { was_open.max(self.open as f32) } else { was_open } * ratio.min(1.0)).max(1.0);
+            if ratio < 1.0 && now - self.pressed_since >= secs(K.persist) || self.excess > K.d {
+                let calls = if ratio < 1.0 { (if K.a > 0.0 { was_open.max(self.open as f32) } else { was_open }) * ratio } else { self.open as f32 * K.cut }.max(1.0);
                 self.limit = Some(Box::new(Limit { calls, gap: 0.0, gap_set_at: now, started_at: Time(0), needed_at: now, heard_at: now, transit: 0.0, began: now }));
             }
             return;
         };
-        let ratio = if lost == 0.0 && self.loss < bearable_loss / 4.0 { ratio } else { ratio.min(1.0 + K.losse * (bearable_loss - lost)) };
+        let ratio = if lost == 0.0 && self.loss < bearable_loss * K.free { ratio } else { ratio.min(1.0 + K.losse * (bearable_loss - lost)) };
         (limit.heard_at, self.votes) = (now, 0);
         if now - secs(sample.took) >= limit.began {
  limit.transit += (sample.took - sample.in_handler - limit.transit) / 8.0;
