@@ -59,7 +59,7 @@ pub struct Share {
     /// How many calls were open when it was made: at its peer's gate, and at the shared one.
     ahead: [u32; 2],
     /// It has had an answer. Its later ones may have waited only for its own earlier calls.
-    is_sampled: bool,
+    answered: u32, in_handlers: f32,
 }
 
 /// An echo about a bundle that left at `left_at`. It has `waited` in this host's socket.
@@ -366,11 +366,12 @@ impl<T> Caller<T> {
     }
 
     fn start_step(&mut self, now: Time, calls: impl IntoIterator<Item = (CallHandle, Call)>) {
-        self.admission.shared.on_step(now);
         for (handle, call) in calls {
-            self.gate_mut(Some(self.callee_of(&call))).into_iter().for_each(|gate| gate.on_step(now));
+            let peer = self.callee_of(&call);
             self.join_bundle(handle, call);
+ self.gate_mut(Some(peer)).into_iter().for_each(|gate| gate.on_step(now, 0.0));
         }
+        self.admission.shared.on_step(now, K.batch);
     }
 
     fn refuse_step(&mut self, calls: impl IntoIterator<Item = (CallHandle, Call)>) {
@@ -390,35 +391,40 @@ impl<T> Caller<T> {
         now: Time,
         key: BundleKey,
         Heard { echo, waited, left_at }: Heard,
-        is_answer: bool,
+        answered: u32,
     ) {
         let Admission { shared, limited_until, queues, steps, me, born, .. } = &mut self.admission;
         static N: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
         if *me == 0 { *me = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) }
         let bundle = &mut self.bundles[key];
         let (share, peer) = (&mut bundle.share, &mut self.peers.all[bundle.peer]);
-        let in_server = echo.waited + echo.queued;
-        if share.is_sampled || !is_answer && in_server < secs(K.host) {
+        let in_handler = (now - left_at).min(bundle.timing.served.saturating_sub(echo.queued)).as_secs_f32();
+        let in_server = echo.waited.as_secs_f32() + (echo.queued.as_secs_f32() - share.in_handlers).max(0.0);
+        if answered == 0 && in_server < K.host {
             return;
         }
-        share.is_sampled = is_answer;
+        let earlier = share.answered;
+        if answered > 0 {
+            (share.answered, share.in_handlers) = (earlier + answered, share.in_handlers + in_handler);
+        }
         let in_network =
             (now - echo.stamp.before(now)).saturating_sub(waited + echo.waited + echo.held).as_secs_f32();
         peer.path.least_round_trip = peer.path.least_round_trip.min(in_network);
         let theirs = Sample {
-            calls: share.calls,
-            ahead: share.ahead[0],
+            calls: answered.max(1),
+            ahead: share.ahead[0] + earlier,
+ is_alone: share.ahead[0] == 0, is_last: answered == 0 || answered >= share.calls,
             took: (now - left_at).as_secs_f32(),
-            in_hosts: in_server.as_secs_f32(),
+            in_hosts: in_server,
             in_network: in_network - peer.path.least_round_trip,
-            in_handler: (now - left_at).min(bundle.timing.served.saturating_sub(echo.queued)).as_secs_f32(),
+            in_handler,
             losses: std::mem::take(&mut peer.path.losses),
  losses_since: std::mem::replace(&mut peer.path.since, now), is_clean: false,        };
  let theirs = Sample { is_clean: shared.is_clean(&Sample { in_hosts: theirs.in_hosts + waited.as_secs_f32(), ..theirs }), ..theirs };
         let id = Some(peer.callee());
         peer.gate.on_sample(now, &theirs, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
-            link.stated_wait = in_server.mul_f32(K.probe / 2.0);
+            link.stated_wait = (echo.waited + echo.queued).mul_f32(K.probe / 2.0);
         }
         // The trouble of a peer with many of the open calls is its own gate's to cure.
         let is_quiet = peer.gate.open as f32 * K.busy <= shared.open as f32;
@@ -427,7 +433,7 @@ impl<T> Caller<T> {
         } else {
             Sample { in_hosts: 0.0, in_network: 0.0, losses: Losses::default(), ..theirs }
         };
-        let ours = Sample { ahead: share.ahead[1], in_hosts: ours.in_hosts + waited.as_secs_f32() * K.own, ..ours };
+        let ours = Sample { ahead: share.ahead[1] + earlier, is_alone: share.ahead[1] == 0, in_hosts: ours.in_hosts + waited.as_secs_f32() * K.own, ..ours };
         if !(now < shared.limited_until() && peer.gate.is_clear(now)) {
  shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
 }

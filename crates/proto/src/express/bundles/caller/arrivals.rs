@@ -132,7 +132,7 @@ impl<T> Caller<T> {
                     self.review_terms(now, peer, (Duration::ZERO, awaited));
                 }
                 self.learn(now, key, (heard, path), earning);
-                self.sample_gates(now, key, heard, true);
+                self.sample_gates(now, key, heard, mask.len() as u32);
                 match head {
                     Some(head) => self.take_head(key, mask, head),
                     None => self.take_answers(key, (mask, &block), address),
@@ -156,7 +156,7 @@ impl<T> Caller<T> {
                 };
                 self.learn(now, key, (heard, path), earning);
                 self.review_terms(now, peer, (age, awaited));
-                self.sample_gates(now, key, heard, false);
+                self.sample_gates(now, key, heard, 0);
                 self.set_timer(now, key);
                 let forgotten = if lacks == Gap::NONE { mask - working - answered } else { Mask::NONE };
                 let (bundle, calls, counters) = (&mut self.bundles[key], &mut self.calls, &mut self.counters);

@@ -13,10 +13,10 @@ use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
 use crate::units::Time;
 
-pub struct Knobs {pub room: f32,pub own: f32,pub lifo: f32,pub free: f32,pub cut: f32,pub run: f32,pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
+pub struct Knobs {pub batch: f32,pub room: f32,pub own: f32,pub lifo: f32,pub free: f32,pub cut: f32,pub run: f32,pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
  let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
- Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 0.5),brief: get("BRIEF", 0.1),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 3.0),d: get("D", 6.0),e: get("E", 4.0),run: get("RUN", 3.0), cut: get("CUT", 0.5), free: get("FREE", 0.25), lifo: get("LIFO", 0.0), own: get("OWN", 1.0), room: get("ROOM", 1.0), trace: get("TRACE", 0.0),}});
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 3.0),d: get("D", 6.0),e: get("E", 4.0),run: get("RUN", 3.0), cut: get("CUT", 0.5), free: get("FREE", 0.25), lifo: get("LIFO", 1.0), own: get("OWN", 1.0), room: get("ROOM", 1.0), batch: get("BATCH", 0.0), trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration {
     Duration::from_secs_f32(seconds)
 }
@@ -27,6 +27,7 @@ pub struct Sample {
     pub calls: u32,
     /// How many calls were open through the gate when the bundle was made.
     pub ahead: u32,
+    pub is_alone: bool, pub is_last: bool,
     /// From the bundle's departure until now.
     pub took: f32,
     /// The parts of that time for which it waited for a processor, and in the network's queues.
@@ -64,7 +65,7 @@ struct Limit {
     needed_at: Time,
     heard_at: Time,
     /// How long recent bundles took, without their handlers, in seconds.
-    transit: f32,
+    transit: f32, batch: f32,
     began: Time,
 }
 
@@ -93,7 +94,7 @@ impl Gate {
         self.limit.take_if(|limit| now >= limit.lapses_at());
         let (calls, was_open) = (sample.calls as f32, (sample.ahead + sample.calls) as f32);
         let window = match &self.limit {
-            Some(limit) if limit.gap > 0.0 => (calls * sample.took / limit.gap).min(1.0),
+            Some(limit) if limit.gap > 0.0 => (was_open * sample.took / limit.gap).min(1.0),
             Some(limit) => limit.calls,
             None => was_open,
         };
@@ -109,7 +110,7 @@ impl Gate {
         let Some(limit) = &mut self.limit else {
             if ratio < 1.0 && now - self.pressed_since >= secs(K.persist) || self.excess > K.d {
                 let calls = if ratio < 1.0 { (if K.a > 0.0 { was_open.max(self.open as f32) } else { was_open }) * ratio } else { self.open as f32 * K.cut }.max(1.0);
-                self.limit = Some(Box::new(Limit { calls, gap: 0.0, gap_set_at: now, started_at: Time(0), needed_at: now, heard_at: now, transit: 0.0, began: now }));
+                self.limit = Some(Box::new(Limit { calls, gap: 0.0, gap_set_at: now, started_at: Time(0), needed_at: now, heard_at: now, transit: 0.0, batch: 0.0, began: now }));
             }
             return;
         };
@@ -121,8 +122,8 @@ impl Gate {
         if ratio < 1.0 || waited.is_some() {
             limit.needed_at = now;
         }
-        if limit.gap > 0.0 || sample.ahead == 0 && ratio < 1.0 && limit.calls <= calls {
-            if now - secs(sample.took) >= limit.gap_set_at && (sample.ahead == 0 || ratio > 1.0) {
+        if limit.gap > 0.0 || sample.is_alone && sample.is_last && ratio < 1.0 && limit.calls <= was_open {
+            if now - secs(sample.took) >= limit.gap_set_at && sample.is_last && (sample.is_alone || ratio > 1.0) {
                 let gap = if limit.gap > 0.0 { limit.gap } else { sample.took } / ratio.max(0.5);
                 let is_needless = ratio > 1.0 && gap < sample.took * ratio;
                 (limit.calls, limit.gap_set_at) = (1.0, now);
@@ -147,8 +148,13 @@ impl Gate {
     }
 
     /// A step has passed.
-    pub fn on_step(&mut self, now: Time) {
+    pub fn on_end(&mut self, calls: u32) {
+        self.open -= calls;
+    }
+
+    pub fn on_step(&mut self, now: Time, batch: f32) {
         if let Some(limit) = &mut self.limit {
+            limit.batch = if self.open as f32 >= limit.calls { batch } else { 0.0 };
             limit.started_at = now;
         }
     }
@@ -157,7 +163,7 @@ impl Gate {
     pub fn opens_at(&self) -> Time {
         match &self.limit {
             None => Time(0),
-            Some(limit) if self.open as f32 >= limit.calls => limit.lapses_at(),
+            Some(limit) if self.open as f32 >= limit.calls * (1.0 - limit.batch) => limit.lapses_at(),
             Some(limit) => limit.started_at + secs(limit.gap),
         }
     }
