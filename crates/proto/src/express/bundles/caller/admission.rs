@@ -400,7 +400,7 @@ impl<T> Caller<T> {
         let (share, peer) = (&mut bundle.share, &mut self.peers.all[bundle.peer]);
         let in_handler = (now - left_at).min(bundle.timing.served.saturating_sub(echo.queued)).as_secs_f32();
         let in_server = echo.waited.as_secs_f32() + (echo.queued.as_secs_f32() - share.in_handlers).max(0.0);
-        if answered == 0 && in_server < K.host {
+        if answered == 0 && in_server < K.host && peer.path.losses.lost == 0 {
             return;
         }
         let earlier = share.answered;
@@ -422,12 +422,14 @@ impl<T> Caller<T> {
  losses_since: std::mem::replace(&mut peer.path.since, now), is_clean: false,        };
  let theirs = Sample { is_clean: shared.is_clean(&Sample { in_hosts: theirs.in_hosts + waited.as_secs_f32(), ..theirs }), ..theirs };
         let id = Some(peer.callee());
-        peer.gate.on_sample(now, &theirs, || Admission::waited(queues, steps, now, id));
+        let is_quiet = (peer.gate.open as f32 * K.busy <= shared.open as f32 || (peer.gate.open as f32) < K.few && peer.gate.open < shared.open) && now >= peer.gate.limited_until();
+        let own = if is_quiet { Sample { in_network: 0.0, losses: Losses::default(), ..theirs } } else { theirs };
+        peer.gate.on_sample(now, &own, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
             link.stated_wait = (echo.waited + echo.queued).mul_f32(K.probe / 2.0);
         }
         // The trouble of a peer with many of the open calls is its own gate's to cure.
-        let is_quiet = peer.gate.open as f32 * K.busy <= shared.open as f32;
+        let is_quiet = is_quiet || peer.gate.open as f32 * K.busy <= shared.open as f32;
         let ours = if is_quiet {
             theirs
         } else {

@@ -13,10 +13,10 @@ use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
 use crate::units::Time;
 
-pub struct Knobs {pub batch: f32,pub room: f32,pub own: f32,pub lifo: f32,pub free: f32,pub cut: f32,pub run: f32,pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
+pub struct Knobs {pub few: f32, pub stale: f32, pub lpace: f32,pub batch: f32,pub room: f32,pub own: f32,pub lifo: f32,pub free: f32,pub cut: f32,pub run: f32,pub host: f32,pub net: f32,pub loss: f32,pub senior: f32,pub persist: f32,pub packets: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub busy: f32,pub lossw: f32,pub losss: f32,pub losse: f32,pub margin: f32,pub clear: f32,pub small: f32,pub probe: f32,pub a: f32,pub b: f32,pub c: f32,pub d: f32,pub e: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
  let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
- Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 3.0),d: get("D", 6.0),e: get("E", 4.0),run: get("RUN", 3.0), cut: get("CUT", 0.5), free: get("FREE", 0.25), lifo: get("LIFO", 1.0), own: get("OWN", 1.0), room: get("ROOM", 1.0), batch: get("BATCH", 0.0), trace: get("TRACE", 0.0),}});
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),senior: get("SENIOR", 0.5),persist: get("PERSIST", 0.05),packets: get("PACKETS", 32.0),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.7),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 0.5),busy: get("BUSY", 6.0),lossw: get("LOSSW", 0.0),losss: get("LOSSS", 0.0),losse: get("LOSSE", 4.0),margin: get("MARGIN", 3.0),clear: get("CLEAR", 0.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),a: get("A", 0.0),b: get("B", 1.0),c: get("C", 3.0),d: get("D", 6.0),e: get("E", 4.0),run: get("RUN", 3.0), cut: get("CUT", 0.5), free: get("FREE", 0.25), lifo: get("LIFO", 1.0), own: get("OWN", 1.0), room: get("ROOM", 1.0), batch: get("BATCH", 0.0), few: get("FEW", 4.0), stale: get("STALE", 1.0), lpace: get("LPACE", 0.0), trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration {
     Duration::from_secs_f32(seconds)
 }
@@ -114,6 +114,8 @@ impl Gate {
             }
             return;
         };
+        let lost = if sample.losses_since < limit.began && K.stale > 0.0 { 0.0 } else { lost };
+ let by_delay = ratio;
         let ratio = if lost == 0.0 && self.loss < bearable_loss * K.free { ratio } else { ratio.min(1.0 + K.losse * (bearable_loss - lost)) };
         (limit.heard_at, self.votes) = (now, 0);
         if now - secs(sample.took) >= limit.began {
@@ -122,7 +124,8 @@ impl Gate {
         if ratio < 1.0 || waited.is_some() {
             limit.needed_at = now;
         }
-        if limit.gap > 0.0 || sample.is_alone && sample.is_last && ratio < 1.0 && limit.calls <= was_open {
+        if limit.gap > 0.0 || sample.is_alone && sample.is_last && (if K.lpace > 0.0 { ratio } else { by_delay }) < 1.0 && limit.calls <= was_open {
+            let ratio = if K.lpace > 0.0 { ratio } else { by_delay };
             if now - secs(sample.took) >= limit.gap_set_at && sample.is_last && (sample.is_alone || ratio > 1.0) {
                 let gap = if limit.gap > 0.0 { limit.gap } else { sample.took } / ratio.max(0.5);
                 let is_needless = ratio > 1.0 && gap < sample.took * ratio;
