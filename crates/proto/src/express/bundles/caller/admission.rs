@@ -57,7 +57,7 @@ struct Queue {
 pub struct Share {
     calls: u32,
     /// How many calls were open when it was made: at its peer's gate, and at the shared one.
-    ahead: [u32; 2],
+    ahead: [u32; 2], limits: [f32; 2],
     /// It has had an answer. Its later ones may have waited only for its own earlier calls.
     answered: u32, in_handlers: f32,
 }
@@ -76,12 +76,12 @@ pub struct PathState {
     least_round_trip: f32,
     /// Since the last sample.
     losses: Losses,
-    since: Time,
+    since: Time, clean: u8, serial: u64,
 }
 
 impl Default for PathState {
     fn default() -> Self {
-        Self { least_round_trip: f32::INFINITY, losses: Losses::default(), since: Time(0) }
+        Self { least_round_trip: f32::INFINITY, losses: Losses::default(), since: Time(0), clean: 0, serial: 0 }
     }
 }
 
@@ -98,7 +98,7 @@ impl PathState {
 #[derive(Default)]
 pub struct Admission {
     shared: Gate,
-    me: usize, born: Option<Time>,
+    serial: u64, me: usize, born: Option<Time>,
     /// No gate has a limit from then on.
     limited_until: Time,
     calls: FxHashMap<CallHandle, (Call, StepKey)>,
@@ -121,6 +121,7 @@ impl Admission {
     pub fn on_start(&mut self, share: &mut Share, gate: &mut Gate) {
         if share.calls == 0 {
             share.ahead = [gate.open, self.shared.open];
+ share.limits = [gate.window(), self.shared.window()];
         }
         share.calls += 1;
         gate.open += 1;
@@ -298,8 +299,7 @@ impl<T> Caller<T> {
         };
         let (gate, issued) = (self.gate(id), self.admission.steps[key].issued);
         let timeout = (gives_up_at - issued).div_f32(K.patience);
-        let margin = gate.map_or(Duration::ZERO, Gate::transit).mul_f32(K.margin);
-        let refused_at = if is_overloaded { gives_up_at.min(issued + secs(K.brief)) } else { gives_up_at.min(issued + timeout.saturating_sub(margin).max(timeout / 4)) };
+        let refused_at = if is_overloaded { gives_up_at.min(issued + secs(K.brief)) } else { gives_up_at };
         let due = gate.map_or(now, Gate::opens_at).min(refused_at);
         if now < due {
             return Some(due);
@@ -350,7 +350,7 @@ impl<T> Caller<T> {
 
     /// A gate on the way to these `peers` that is shut, or has a step waiting that gives up sooner than this one.
     fn shut_gate(&self, now: Time, peers: impl Iterator<Item = Callee> + Clone, gives_up_at: Time) -> Option<GateId> {
-        let is_clear = |peer| self.gate(Some(peer)).is_some_and(|gate| gate.is_clear(now));
+        let is_clear = |peer| self.peers.find(peer).is_some_and(|key| self.peers.all[key].is_clear(now));
         let shared = (!peers.clone().all(is_clear)).then_some(None);
         shared.into_iter().chain(peers.map(Some)).find(|&id| {
             let first = self.admission.queues.get(&id).and_then(|queue| queue.steps.first());
@@ -366,12 +366,16 @@ impl<T> Caller<T> {
     }
 
     fn start_step(&mut self, now: Time, calls: impl IntoIterator<Item = (CallHandle, Call)>) {
-        for (handle, call) in calls {
+        self.admission.serial += 1;
+        let serial = self.admission.serial;
+        for (index, (handle, call)) in calls.into_iter().enumerate() {
             let peer = self.callee_of(&call);
             self.join_bundle(handle, call);
- self.gate_mut(Some(peer)).into_iter().for_each(|gate| gate.on_step(now, 0.0));
+            if let Some(peer) = self.peers.find(peer).map(|key| &mut self.peers.all[key]) {
+                peer.gate.on_call(now, std::mem::replace(&mut peer.path.serial, serial) != serial, 0.0);
+            }
+            self.admission.shared.on_call(now, index == 0, K.batch);
         }
-        self.admission.shared.on_step(now, K.batch);
     }
 
     fn refuse_step(&mut self, calls: impl IntoIterator<Item = (CallHandle, Call)>) {
@@ -410,39 +414,58 @@ impl<T> Caller<T> {
         let in_network =
             (now - echo.stamp.before(now)).saturating_sub(waited + echo.waited + echo.held).as_secs_f32();
         peer.path.least_round_trip = peer.path.least_round_trip.min(in_network);
+        let window = |gate: usize| ((share.ahead[gate] + earlier + answered.max(1)) as f32).min(share.limits[gate]);
         let theirs = Sample {
             calls: answered.max(1),
-            ahead: share.ahead[0] + earlier,
- is_alone: share.ahead[0] == 0, is_last: answered == 0 || answered >= share.calls,
+            window: window(0),
+            is_first: share.ahead[0] == 0,
             took: (now - left_at).as_secs_f32(),
             in_hosts: in_server,
             in_network: in_network - peer.path.least_round_trip,
-            in_handler,
             losses: std::mem::take(&mut peer.path.losses),
- losses_since: std::mem::replace(&mut peer.path.since, now), is_clean: false,        };
- let theirs = Sample { is_clean: shared.is_clean(&Sample { in_hosts: theirs.in_hosts + waited.as_secs_f32(), ..theirs }), ..theirs };
+        };
         let id = Some(peer.callee());
-        let is_quiet = (peer.gate.open as f32 * K.busy <= shared.open as f32 || (peer.gate.open as f32) < K.few && peer.gate.open < shared.open) && now >= peer.gate.limited_until();
+        let is_minor = peer.gate.open as f32 * K.busy <= shared.open as f32;
+        let is_quiet = (is_minor || (peer.gate.open as f32) < K.few && peer.gate.open < shared.open) && now >= peer.gate.limited_until();
         let own = if is_quiet { Sample { in_network: 0.0, losses: Losses::default(), ..theirs } } else { theirs };
         peer.gate.on_sample(now, &own, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
             link.stated_wait = (echo.waited + echo.queued).mul_f32(K.probe / 2.0);
         }
+        let whole = Sample { window: window(1), in_hosts: in_server + waited.as_secs_f32(), ..theirs };
+        let is_clean = whole.losses.lost == 0 && whole.pressure() < K.clear;
+        (peer.path.clean, peer.path.since) = (if is_clean { peer.path.clean.saturating_add(1) } else { 0 }, now);
         // The trouble of a peer with many of the open calls is its own gate's to cure.
-        let is_quiet = is_quiet || peer.gate.open as f32 * K.busy <= shared.open as f32;
-        let ours = if is_quiet {
-            theirs
-        } else {
-            Sample { in_hosts: 0.0, in_network: 0.0, losses: Losses::default(), ..theirs }
-        };
-        let ours = Sample { ahead: share.ahead[1] + earlier, is_alone: share.ahead[1] == 0, in_hosts: ours.in_hosts + waited.as_secs_f32() * K.own, ..ours };
-        if !(now < shared.limited_until() && peer.gate.is_clear(now)) {
- shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
-}
+        let ours = if is_quiet || is_minor { whole } else { Sample { in_hosts: waited.as_secs_f32(), in_network: 0.0, losses: Losses::default(), ..whole } };
+        if !(now < shared.limited_until() && peer.is_clear(now) && K.b == 0.0) {
+            shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
+        }
         if K.trace > 0.0 && std::env::var("LB_WHO").is_ok_and(|who| who == format!("{}", *me % 1000)) {
             let q = |id| (queues.get(&id).map(|it| (it.calls, now < it.overloaded_until)), Admission::waited(queues, steps, now, id).unwrap_or_default().as_millis());
             eprintln!("{:.3} {} n{} ah{:?} took {:.3} h {:.3} net {:.3} l {}/{} | {} {:?} | {} {:?}", (now - *born.get_or_insert(now)).as_secs_f32(), peer.address.ip(), theirs.calls, share.ahead, theirs.took, theirs.in_hosts, theirs.in_network, theirs.losses.lost, theirs.losses.packets, peer.gate.describe(now), q(Some(peer.callee())), shared.describe(now), q(None));
         }
         *limited_until = (*limited_until).max(shared.limited_until()).max(peer.gate.limited_until());
+    }
+}
+
+impl super::peers::Peer {
+    fn is_clear(&self, now: Time) -> bool {
+        K.clear > 0.0 && f32::from(self.path.clean) >= K.e && (self.gate.open == 0 || now - self.path.since < secs(K.host * K.clear))
+    }
+}
+
+impl<T> Caller<T> {
+    /// Takes an echo about a bundle that has ended, which left at `left_at`.
+    #[cold]
+    pub(super) fn sample_late(&mut self, now: Time, peer: super::bundle::PeerKey, (echo, left_at): (Echo, Time)) {
+        let Admission { limited_until, queues, steps, .. } = &mut self.admission;
+        let peer = &mut self.peers.all[peer];
+        let (in_hosts, id) = ((echo.waited + echo.queued).as_secs_f32(), Some(peer.callee()));
+        if K.late > 0.0 && in_hosts > 1.0 {
+            let window = peer.gate.window().min(peer.gate.open.max(1) as f32);
+            let sample = Sample { calls: 32, window, is_first: true, took: (now - left_at).as_secs_f32(), in_hosts, ..Sample::default() };
+            peer.gate.on_sample(now, &sample, || Admission::waited(queues, steps, now, id));
+            *limited_until = (*limited_until).max(peer.gate.limited_until());
+        }
     }
 }

@@ -99,7 +99,7 @@ impl<T> Caller<T> {
         let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
         let (address, asked_at) = (*address, echo.stamp.before(now));
         link.pace.on_echo((asked_at, arrived_at), &echo);
-        let Some(key) = link.find(first) else { return Ok(()) };
+        let Some(key) = link.find(first) else { self.sample_late(now, peer, (echo, asked_at)); return Ok(()) };
         let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
         link.session.clock.on_reading(now, echo.clock);
