@@ -49,7 +49,7 @@ struct Queue {
     steps: BTreeSet<(Time, StepKey)>,
     calls: usize,
     overloaded_until: Time,
-    due: Time,
+    due: Time, moving_since: Time, started: usize, started_at: Time,
 }
 
 /// What a bundle adds to its two gates.
@@ -174,7 +174,7 @@ impl Admission {
             steps: BTreeSet::new(),
             calls: 0,
             overloaded_until: Time(0),
-            due: Time::NEVER,
+            due: Time::NEVER, moving_since: Time(0), started: 0, started_at: Time(0),
         });
         step.gate = id;
         queue.calls += step.calls.len();
@@ -300,6 +300,9 @@ impl<T> Caller<T> {
         let (gate, issued) = (self.gate(id), self.admission.steps[key].issued);
         let timeout = (gives_up_at - issued).div_f32(K.patience);
         let refused_at = if is_overloaded { gives_up_at.min(issued + secs(K.brief)) } else { gives_up_at };
+        let is_hopeless = K.predict > 0.0 && !is_overloaded && now - issued > secs(K.predict) && gate.is_some_and(|gate| gate.silence(now) < secs(0.25)) && queue.started > 0 && now - queue.started_at < secs(0.25) && now - queue.moving_since > secs(K.predict)
+            && queue.calls as f32 * (now - queue.moving_since).as_secs_f32() > 2.0 * (queue.started as f32 + gate.map_or(0.0, Gate::window));
+        let refused_at = if is_hopeless { now } else { refused_at };
         let due = gate.map_or(now, Gate::opens_at).min(refused_at);
         if now < due {
             return Some(due);
@@ -324,6 +327,10 @@ impl<T> Caller<T> {
             Some(other) => self.admission.enqueue(key, other),
             None => {
                 let calls = self.admission.take_step(key);
+                if let Some(queue) = self.admission.queues.get_mut(&id) {
+                    if now - std::mem::replace(&mut queue.started_at, now) > secs(0.4) { (queue.moving_since, queue.started) = (now, 0) }
+                    queue.started += calls.len();
+                }
                 self.start_step(now, calls);
             }
         }
@@ -414,13 +421,15 @@ impl<T> Caller<T> {
         let in_network =
             (now - echo.stamp.before(now)).saturating_sub(waited + echo.waited + echo.held).as_secs_f32();
         peer.path.least_round_trip = peer.path.least_round_trip.min(in_network);
-        let window = |gate: usize| ((share.ahead[gate] + earlier + answered.max(1)) as f32).min(share.limits[gate]);
+        let step_calls = [peer.gate.step_calls(), shared.step_calls()];
+        let window = |gate: usize| ((share.ahead[gate] + earlier + answered.max(1)) as f32).max(step_calls[gate]).min(share.limits[gate]);
         let theirs = Sample {
             calls: answered.max(1),
             window: window(0),
             is_first: share.ahead[0] == 0,
             took: (now - left_at).as_secs_f32(),
             in_hosts: in_server,
+ repairs: (now - left_at).saturating_sub(bundle.timing.served + waited + echo.waited).as_secs_f32() - in_network,
             in_network: in_network - peer.path.least_round_trip,
             losses: std::mem::take(&mut peer.path.losses),
         };

@@ -22,6 +22,7 @@ pub struct Sample {
     pub is_first: bool,
     /// From their departure until now.
     pub took: f32,
+    pub repairs: f32,
     /// The parts of that time for which they waited for a processor, and in the network's queues.
     pub in_hosts: f32,
     pub in_network: f32,
@@ -95,7 +96,7 @@ impl Gate {
             false if self.excess_loss > K.d => self.open as f32 * K.cut,
             false => return,
         };
-        let (round_trip, started_at) = (sample.took * ratio.min(1.0), Time(0));
+        let (round_trip, started_at) = ((sample.took * ratio.min(1.0) - sample.repairs).max(0.0), Time(0));
         let limit = Limit { calls: calls.max(1.0), round_trip, started_at, step_calls: 0.0, opens_below: 1.0, heard_at: now, needed_at: now };
         (self.limit, self.votes) = (Some(Box::new(limit)), 0);
     }
@@ -114,7 +115,7 @@ impl Gate {
         }
         let (wanted, ratio) = (wanted.min(sample.window * by_loss), by_delay.min(by_loss));
         let gain = (sample.calls as f32 / limit.calls.max(limit.step_calls)).min(0.5);
-        limit.round_trip += gain * (sample.took * by_delay.min(1.0) - limit.round_trip);
+        limit.round_trip += gain * ((sample.took * by_delay.min(1.0) - sample.repairs).max(0.0) - limit.round_trip);
         if ratio < 1.0 || wanted > limit.calls {
             let least = if by_delay < 1.0 { limit.step_calls.max(1.0) * (limit.round_trip / MAX_TIMEOUT.as_secs_f32()).clamp(1e-3, 1.0) } else { limit.calls.min(limit.step_calls.max(1.0) / K.duty) };
             limit.calls = (limit.calls + gain * (wanted - limit.calls)).max(limit.calls / 2.0).max(least);
@@ -150,6 +151,14 @@ impl Gate {
     #[inline]
     pub fn limited_until(&self) -> Time {
         self.limit.as_ref().map_or(Time(0), |limit| limit.lapses_at())
+    }
+
+    pub fn step_calls(&self) -> f32 {
+        self.limit.as_ref().map_or(0.0, |limit| limit.step_calls)
+    }
+
+    pub fn round_trip(&self) -> f32 {
+        self.limit.as_ref().map_or(0.0, |limit| limit.round_trip)
     }
 
     /// How many calls may be open.
