@@ -409,7 +409,7 @@ impl<T> Caller<T> {
         if *me == 0 { *me = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) }
         let bundle = &mut self.bundles[key];
         let (share, peer) = (&mut bundle.share, &mut self.peers.all[bundle.peer]);
-        let in_handler = (now - left_at).min(bundle.timing.served.saturating_sub(echo.queued)).as_secs_f32();
+        let in_handler = echo.served.saturating_sub(echo.queued).as_secs_f32();
         let in_server = echo.waited.as_secs_f32() + (echo.queued.as_secs_f32() - share.in_handlers).max(0.0);
         if answered == 0 && in_server < K.host && peer.path.losses.lost == 0 {
             return;
@@ -429,7 +429,7 @@ impl<T> Caller<T> {
             is_first: share.ahead[0] == 0,
             took: (now - left_at).as_secs_f32(),
             in_hosts: in_server,
- repairs: (now - left_at).saturating_sub(bundle.timing.served + waited + echo.waited).as_secs_f32() - in_network,
+ repairs: (now - left_at).saturating_sub(echo.served + waited + echo.waited).as_secs_f32() - in_network,
             in_network: in_network - peer.path.least_round_trip,
             losses: std::mem::take(&mut peer.path.losses),
         };

@@ -13,7 +13,11 @@ mod endings;
 #[cfg(test)]
 mod fleet;
 #[cfg(test)]
+mod gates;
+#[cfg(test)]
 mod hostile;
+#[cfg(test)]
+mod hosts;
 #[cfg(test)]
 mod liveness;
 #[cfg(test)]
