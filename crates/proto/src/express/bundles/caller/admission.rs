@@ -98,7 +98,7 @@ impl PathState {
 #[derive(Default)]
 pub struct Admission {
     shared: Gate,
-    serial: u64, me: usize, born: Option<Time>,
+    last_to_lose: Option<super::bundle::PeerKey>, serial: u64, me: usize, born: Option<Time>,
     /// No gate has a limit from then on.
     limited_until: Time,
     calls: FxHashMap<CallHandle, (Call, StepKey)>,
@@ -126,6 +126,7 @@ impl Admission {
         share.calls += 1;
         gate.open += 1;
         self.shared.open += 1;
+ gate.started += 1; self.shared.started += 1;
     }
 
     /// Counts the calls of a bundle that have ended, if so many are `left`.
@@ -404,7 +405,7 @@ impl<T> Caller<T> {
         Heard { echo, waited, left_at }: Heard,
         answered: u32,
     ) {
-        let Admission { shared, limited_until, queues, steps, me, born, .. } = &mut self.admission;
+        let Admission { shared, limited_until, queues, steps, last_to_lose, me, born, .. } = &mut self.admission;
         static N: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
         if *me == 0 { *me = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) }
         let bundle = &mut self.bundles[key];
@@ -439,6 +440,7 @@ impl<T> Caller<T> {
         let own = if is_quiet { Sample { in_network: 0.0, losses: Losses::default(), ..theirs } } else { theirs };
         peer.gate.on_sample(now, &own, || Admission::waited(queues, steps, now, id));
         if let Some(link) = &mut peer.link {
+            link.least_wait = (secs(peer.gate.round_trip()), peer.gate.limited_until());
             link.stated_wait = (echo.waited + echo.queued).mul_f32(K.probe / 2.0);
         }
         let whole = Sample { window: window(1), in_hosts: in_server + waited.as_secs_f32(), ..theirs };
@@ -446,9 +448,14 @@ impl<T> Caller<T> {
         (peer.path.clean, peer.path.since) = (if is_clean { peer.path.clean.saturating_add(1) } else { 0 }, now);
         // The trouble of a peer with many of the open calls is its own gate's to cure.
         let ours = if is_quiet || is_minor { whole } else { Sample { in_hosts: waited.as_secs_f32(), in_network: 0.0, losses: Losses::default(), ..whole } };
+        let mut ours = ours;
+        if K.sl == 0.0 || K.sl > 1.0 && ours.losses.lost > 0 && last_to_lose.replace(bundle.peer) == Some(bundle.peer) {
+            ours.losses = Losses::default();
+        }
         if !(now < shared.limited_until() && peer.is_clear(now) && K.b == 0.0) {
             shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
         }
+        self.rto.on_bottleneck(secs(shared.round_trip()), shared.limited_until());
         if K.trace > 0.0 && std::env::var("LB_WHO").is_ok_and(|who| who == format!("{}", *me % 1000)) {
             let q = |id| (queues.get(&id).map(|it| (it.calls, now < it.overloaded_until)), Admission::waited(queues, steps, now, id).unwrap_or_default().as_millis());
             eprintln!("{:.3} {} n{} ah{:?} took {:.3} h {:.3} net {:.3} l {}/{} | {} {:?} | {} {:?}", (now - *born.get_or_insert(now)).as_secs_f32(), peer.address.ip(), theirs.calls, share.ahead, theirs.took, theirs.in_hosts, theirs.in_network, theirs.losses.lost, theirs.losses.packets, peer.gate.describe(now), q(Some(peer.callee())), shared.describe(now), q(None));
