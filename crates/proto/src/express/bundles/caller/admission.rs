@@ -314,6 +314,7 @@ impl<T> Caller<T> {
             Some(&(_, last)) if is_lifo && now < refused_at => (Time(0), last),
             _ => (gives_up_at, key),
         };
+        if K.trace > 1.0 && now >= refused_at { eprintln!("REF me{} {:.2} {:?} over {is_overloaded} moving {is_moving} waited {:?} {}", self.admission.me, (now - self.admission.born.unwrap_or(now)).as_secs_f32(), id.map(|it| it.address.ip()), now - issued, gate.map_or(String::new(), |it| it.describe(now))); }
         self.admission.dequeue(key);
         if now >= refused_at {
             if is_moving && (is_overloaded || timeout >= MAX_TIMEOUT.mul_f32(0.9)) {
