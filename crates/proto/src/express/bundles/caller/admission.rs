@@ -126,7 +126,7 @@ impl Admission {
         share.calls += 1;
         gate.open += 1;
         self.shared.open += 1;
- gate.started += 1; self.shared.started += 1;
+
     }
 
     /// Counts the calls of a bundle that have ended, if so many are `left`.

@@ -9,7 +9,7 @@ use crate::units::Time;
 pub struct Knobs {pub clip: f32, pub rtc: f32, pub nudge: f32, pub stick: f32, pub free: f32,pub rise2: f32, pub eps: f32,pub pl: f32, pub sl: f32, pub fast: f32, pub slow: f32, pub rise: f32, pub slope: f32,pub timed: f32, pub share: f32, pub most: f32,pub floor: f32,pub host: f32,pub net: f32,pub loss: f32,pub calmloss: f32,pub veno: f32,pub cap: f32,pub senior: f32,pub persist: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub batch: f32,pub busy: f32,pub few: f32,pub losss: f32,pub losse: f32,pub clear: f32,pub e: f32,pub small: f32,pub probe: f32,pub d: f32,pub run: f32,pub cut: f32,pub c: f32,pub duty: f32,pub lifo: f32,pub room: f32,pub predict: f32,pub late: f32,pub a: f32,pub b: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
  let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
- Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),calmloss: get("CALMLOSS", 0.08),veno: get("VENO", 0.04),cap: get("CAP", 0.3),senior: get("SENIOR", 1.0),persist: get("PERSIST", 0.05),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.65),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 1.0),batch: get("BATCH", 0.5),busy: get("BUSY", 6.0),few: get("FEW", 4.0),losss: get("LOSSS", 0.15),losse: get("LOSSE", 4.0),clear: get("CLEAR", 0.33),e: get("E", 4.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),d: get("D", 3.0),run: get("RUN", 3.0),cut: get("CUT", 0.7),c: get("C", 3.0),duty: get("DUTY", 4.0),lifo: get("LIFO", 1.0),room: get("ROOM", 1.0),predict: get("PREDICT", 0.0),late: get("LATE", 1.0),a: get("A", 0.0),b: get("B", 0.0),floor: get("FLOOR", 1.25), timed: get("TIMED", 0.0), share: get("SHARE", 1.0), most: get("MOST", 0.3), pl: get("PL", 1.0), sl: get("SL", 2.0), fast: get("FAST", 0.25), slow: get("SLOW", 2.0), rise: get("RISE", 2.0), slope: get("SLOPE", 0.0), rise2: get("RISE2", 1.5), eps: get("EPS", 0.01), clip: get("CLIP", 0.2), rtc: get("RTC", 1.0), nudge: get("NUDGE", 1000.0), stick: get("STICK", 100.0), free: get("FREE", 0.0), trace: get("TRACE", 0.0),}});
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),calmloss: get("CALMLOSS", 0.35),veno: get("VENO", 0.04),cap: get("CAP", 0.3),senior: get("SENIOR", 1.0),persist: get("PERSIST", 0.05),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.65),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 1.0),batch: get("BATCH", 0.5),busy: get("BUSY", 6.0),few: get("FEW", 4.0),losss: get("LOSSS", 0.15),losse: get("LOSSE", 4.0),clear: get("CLEAR", 0.33),e: get("E", 4.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),d: get("D", 3.0),run: get("RUN", 3.0),cut: get("CUT", 0.7),c: get("C", 3.0),duty: get("DUTY", 4.0),lifo: get("LIFO", 1.0),room: get("ROOM", 1.0),predict: get("PREDICT", 0.0),late: get("LATE", 1.0),a: get("A", 0.0),b: get("B", 0.0),floor: get("FLOOR", 1.25), timed: get("TIMED", 0.0), share: get("SHARE", 1.0), most: get("MOST", 0.3), pl: get("PL", 1.0), sl: get("SL", 2.0), fast: get("FAST", 0.25), slow: get("SLOW", 2.0), rise: get("RISE", 2.0), slope: get("SLOPE", 0.0), rise2: get("RISE2", 1.5), eps: get("EPS", 0.01), clip: get("CLIP", 0.2), rtc: get("RTC", 1.0), nudge: get("NUDGE", 4.0), stick: get("STICK", 100.0), free: get("FREE", 0.0), trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration { Duration::from_secs_f32(seconds) }
 
 /// What an echo shows of some calls of one bundle. Times are in seconds.
@@ -33,7 +33,6 @@ pub struct Sample {
 #[derive(Debug, Default)]
 pub struct Gate {
     pub open: u32,
- pub started: u32, sampled_at: Time, demand: Trend, delay: Trend, count: Trend, heeds_loss: bool,
     /// By how many calls the delayed ones outnumber the others, and since when they have.
     votes: u32,
     delayed_since: Time,
@@ -65,15 +64,8 @@ impl Gate {
     #[inline]
     pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Option<Duration>) {
         let (pressure, packets) = (sample.pressure(), f32::from(sample.losses.packets));
-        self.pressure += (pressure - self.pressure) / 8.0;
+        self.pressure += (pressure.min(K.clip) - self.pressure) / 8.0;
         self.packets += (packets.min(64.0) - self.packets) / 16.0;
-        let elapsed = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f32();
-        self.demand.add(elapsed, std::mem::take(&mut self.started) as f32);
-        self.delay.add(elapsed, (sample.in_network / K.net).min(K.clip));
-        self.count.add(elapsed, 1.0);
-        let has_risen = self.demand.recent / K.fast > K.rise * self.demand.usual / K.slow || self.delay.recent / self.count.recent > K.rise2 * self.delay.usual / self.count.usual + K.eps;
-        self.heeds_loss = has_risen || K.pl == 0.0 || self.heeds_loss && now < self.limited_until() && self.delay.recent / self.count.recent > K.free;
-        let sample = &Sample { losses: if self.heeds_loss { sample.losses } else { Losses { lost: 0, ..sample.losses } }, ..*sample };
         // An outage is reported all at once, and must count for little.
         let excess = f32::from(sample.losses.lost).min(K.run) - self.bearable_loss() * packets;
         self.excess_loss = (self.excess_loss + excess).clamp(0.0, 2.0 * K.d);
@@ -210,16 +202,5 @@ impl Sample {
         let target = delay / self.pressure() * (1.0 + K.small * self.window.sqrt().recip().min(4.0)) + allowance;
         let took = self.took.max(delay);
         (took - delay + target) / took
-    }
-}
-
-#[derive(Debug, Default)]
-struct Trend { recent: f32, usual: f32 }
-
-impl Trend {
-    #[inline]
-    fn add(&mut self, elapsed: f32, amount: f32) {
-        self.recent = self.recent / (1.0 + elapsed / K.fast) + amount;
-        self.usual = self.usual / (1.0 + elapsed / K.slow) + amount;
     }
 }
