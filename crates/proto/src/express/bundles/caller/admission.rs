@@ -440,6 +440,9 @@ impl<T> Caller<T> {
         let is_quiet = (is_minor || (peer.gate.open as f32) < K.few && peer.gate.open < shared.open) && now >= peer.gate.limited_until();
         let own = if is_quiet { Sample { in_network: 0.0, losses: Losses::default(), ..theirs } } else { theirs };
         peer.gate.on_sample(now, &own, || Admission::waited(queues, steps, now, id));
+        if K.credits > 0.0 {
+ peer.gate.on_credit(now, echo.credit.as_secs_f32() * 1e3, theirs.took);
+}
         if let Some(link) = &mut peer.link {
             link.least_wait = (secs(peer.gate.round_trip()), peer.gate.limited_until());
             link.stated_wait = (echo.waited + echo.queued).mul_f32(K.probe / 2.0);
@@ -453,7 +456,7 @@ impl<T> Caller<T> {
         if K.sl == 0.0 || K.sl > 1.0 && ours.losses.lost > 0 && last_to_lose.replace(bundle.peer) == Some(bundle.peer) {
             ours.losses = Losses::default();
         }
-        if !(now < shared.limited_until() && peer.is_clear(now) && K.b == 0.0) {
+        if K.shared > 0.0 && !(now < shared.limited_until() && peer.is_clear(now) && K.b == 0.0) {
             shared.on_sample(now, &ours, || Admission::waited(queues, steps, now, None));
         }
         self.rto.on_bottleneck(secs(shared.round_trip()), shared.limited_until());

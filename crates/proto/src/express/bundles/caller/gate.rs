@@ -6,10 +6,10 @@ use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
 use crate::units::Time;
 
-pub struct Knobs {pub clip: f32, pub rtc: f32, pub nudge: f32, pub stick: f32, pub free: f32,pub rise2: f32, pub eps: f32,pub pl: f32, pub sl: f32, pub fast: f32, pub slow: f32, pub rise: f32, pub slope: f32,pub timed: f32, pub share: f32, pub most: f32,pub floor: f32,pub host: f32,pub net: f32,pub loss: f32,pub calmloss: f32,pub veno: f32,pub cap: f32,pub senior: f32,pub persist: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub batch: f32,pub busy: f32,pub few: f32,pub losss: f32,pub losse: f32,pub clear: f32,pub e: f32,pub small: f32,pub probe: f32,pub d: f32,pub run: f32,pub cut: f32,pub c: f32,pub duty: f32,pub lifo: f32,pub room: f32,pub predict: f32,pub late: f32,pub a: f32,pub b: f32,pub trace: f32,}
+pub struct Knobs {pub credits: f32, pub shared: f32,pub clip: f32, pub rtc: f32, pub nudge: f32, pub stick: f32, pub free: f32,pub rise2: f32, pub eps: f32,pub pl: f32, pub sl: f32, pub fast: f32, pub slow: f32, pub rise: f32, pub slope: f32,pub timed: f32, pub share: f32, pub most: f32,pub floor: f32,pub host: f32,pub net: f32,pub loss: f32,pub calmloss: f32,pub veno: f32,pub cap: f32,pub senior: f32,pub persist: f32,pub lapse: f32,pub patience: f32,pub calm: f32,pub brief: f32,pub queue: f32,pub batch: f32,pub busy: f32,pub few: f32,pub losss: f32,pub losse: f32,pub clear: f32,pub e: f32,pub small: f32,pub probe: f32,pub d: f32,pub run: f32,pub cut: f32,pub c: f32,pub duty: f32,pub lifo: f32,pub room: f32,pub predict: f32,pub late: f32,pub a: f32,pub b: f32,pub trace: f32,}
 pub static K: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
  let get = |name: &str, default: f32| std::env::var(format!("LB_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default);
- Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),calmloss: get("CALMLOSS", 0.35),veno: get("VENO", 0.04),cap: get("CAP", 0.3),senior: get("SENIOR", 1.0),persist: get("PERSIST", 0.05),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.65),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 1.0),batch: get("BATCH", 0.5),busy: get("BUSY", 6.0),few: get("FEW", 4.0),losss: get("LOSSS", 0.15),losse: get("LOSSE", 4.0),clear: get("CLEAR", 0.33),e: get("E", 4.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),d: get("D", 3.0),run: get("RUN", 3.0),cut: get("CUT", 0.7),c: get("C", 3.0),duty: get("DUTY", 4.0),lifo: get("LIFO", 1.0),room: get("ROOM", 1.0),predict: get("PREDICT", 0.0),late: get("LATE", 1.0),a: get("A", 0.0),b: get("B", 0.0),floor: get("FLOOR", 1.25), timed: get("TIMED", 0.0), share: get("SHARE", 1.0), most: get("MOST", 0.3), pl: get("PL", 1.0), sl: get("SL", 2.0), fast: get("FAST", 0.25), slow: get("SLOW", 2.0), rise: get("RISE", 2.0), slope: get("SLOPE", 0.0), rise2: get("RISE2", 1.5), eps: get("EPS", 0.01), clip: get("CLIP", 0.2), rtc: get("RTC", 1.0), nudge: get("NUDGE", 4.0), stick: get("STICK", 100.0), free: get("FREE", 0.0), trace: get("TRACE", 0.0),}});
+ Knobs {host: get("HOST", 0.05),net: get("NET", 0.1),loss: get("LOSS", 0.08),calmloss: get("CALMLOSS", 0.35),veno: get("VENO", 0.04),cap: get("CAP", 0.3),senior: get("SENIOR", 1.0),persist: get("PERSIST", 0.05),lapse: get("LAPSE", 1.5),patience: get("PATIENCE", 0.65),calm: get("CALM", 1.0),brief: get("BRIEF", 0.1),queue: get("QUEUE", 1.0),batch: get("BATCH", 0.5),busy: get("BUSY", 6.0),few: get("FEW", 4.0),losss: get("LOSSS", 0.15),losse: get("LOSSE", 4.0),clear: get("CLEAR", 0.33),e: get("E", 4.0),small: get("SMALL", 1.0),probe: get("PROBE", 2.0),d: get("D", 3.0),run: get("RUN", 3.0),cut: get("CUT", 0.7),c: get("C", 3.0),duty: get("DUTY", 4.0),lifo: get("LIFO", 1.0),room: get("ROOM", 1.0),predict: get("PREDICT", 0.0),late: get("LATE", 1.0),a: get("A", 0.0),b: get("B", 0.0),floor: get("FLOOR", 1.25), timed: get("TIMED", 0.0), share: get("SHARE", 1.0), most: get("MOST", 0.3), pl: get("PL", 1.0), sl: get("SL", 2.0), fast: get("FAST", 0.25), slow: get("SLOW", 2.0), rise: get("RISE", 2.0), slope: get("SLOPE", 0.0), rise2: get("RISE2", 1.5), eps: get("EPS", 0.01), clip: get("CLIP", 0.2), rtc: get("RTC", 1.0), nudge: get("NUDGE", 4.0), stick: get("STICK", 100.0), free: get("FREE", 0.0), credits: get("CREDITS", 0.0), shared: get("SHARED", 1.0), trace: get("TRACE", 0.0),}});
 pub fn secs(seconds: f32) -> Duration { Duration::from_secs_f32(seconds) }
 
 /// What an echo shows of some calls of one bundle. Times are in seconds.
@@ -125,6 +125,12 @@ impl Gate {
         if ratio < 1.0 || waited.is_some() {
             limit.needed_at = now;
         }
+    }
+
+    /// TRIAL: the server's word replaces the law.
+    pub fn on_credit(&mut self, now: Time, calls: f32, round_trip: f32) {
+        let limit = self.limit.get_or_insert_with(|| Box::new(Limit { calls, round_trip, started_at: Time(0), step_calls: 0.0, opens_below: 1.0, heard_at: now, needed_at: now }));
+        (limit.calls, limit.round_trip, limit.heard_at, limit.needed_at) = (calls.max(0.01), round_trip.min(K.credits), now, now);
     }
 
     pub fn describe(&self, now: Time) -> String {

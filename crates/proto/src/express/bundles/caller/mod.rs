@@ -12,7 +12,7 @@ mod calls;
 mod departures;
 mod directory;
 mod flight;
-mod gate;
+pub(super) mod gate;
 mod goodbyes;
 mod greeting;
 mod handshake;

@@ -302,7 +302,8 @@ impl Served {
 
 impl Asked {
     fn echo(self, now: Time, queued: Duration, served: Duration) -> Echo {
-        Echo { stamp: self.stamp, waited: self.waited, queued, served, held: now - self.read_at, clock: now }
+        let credit = super::credits::grant(now, self.waited + queued);
+        Echo { credit, stamp: self.stamp, waited: self.waited, queued, served, held: now - self.read_at, clock: now }
     }
 }
 
