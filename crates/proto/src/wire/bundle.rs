@@ -209,8 +209,6 @@ pub(crate) struct Echo {
     pub queued: Duration,
     /// From when the requests were whole until they were answered, or until now if they have not been.
     pub served: Duration,
-    /// TRIAL: the calls that this caller may have open, one for each millisecond.
-    pub credit: Duration,
     /// From the reading of that frame to the sending of this one.
     pub held: Duration,
     /// The server's clock.
@@ -279,7 +277,7 @@ struct RawTry {
 struct RawEcho {
     stamp: Stamp,
     /// Waited, queued, served and held.
-    spans_us: [U32; 5],
+    spans_us: [U32; 4],
     clock: Clock,
 }
 
@@ -408,15 +406,15 @@ impl Frame {
 }
 
 impl From<Echo> for RawEcho {
-    fn from(Echo { stamp, waited, queued, served, held, clock, credit }: Echo) -> Self {
-        Self { stamp, spans_us: [waited, queued, served, held, credit].map(to_micros), clock: clock.into() }
+    fn from(Echo { stamp, waited, queued, served, held, clock }: Echo) -> Self {
+        Self { stamp, spans_us: [waited, queued, served, held].map(to_micros), clock: clock.into() }
     }
 }
 
 impl From<RawEcho> for Echo {
     fn from(RawEcho { stamp, spans_us, clock }: RawEcho) -> Self {
-        let [waited, queued, served, held, credit] = spans_us.map(from_micros);
-        Self { stamp, waited, queued, served, held, credit, clock: clock.into() }
+        let [waited, queued, served, held] = spans_us.map(from_micros);
+        Self { stamp, waited, queued, served, held, clock: clock.into() }
     }
 }
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::admission::Heard;
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::peers::Peer;
+use super::samples::Heard;
 use super::terms::Awaited;
 use crate::express::bundles::FIRST_PUSH_WINDOW;
 use crate::express::bundles::block::{Answer, must_copy, parse_long_response, take_answer};
@@ -99,7 +99,10 @@ impl<T> Caller<T> {
         let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
         let (address, asked_at) = (*address, echo.stamp.before(now));
         link.pace.on_echo((asked_at, arrived_at), &echo);
-        let Some(key) = link.find(first) else { self.sample_late(now, peer, (echo, asked_at)); return Ok(()) };
+        let Some(key) = link.find(first) else {
+            self.sample_late_echo(now, peer, echo);
+            return Ok(());
+        };
         let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
         link.session.clock.on_reading(now, echo.clock);
@@ -132,7 +135,7 @@ impl<T> Caller<T> {
                     self.review_terms(now, peer, (Duration::ZERO, awaited));
                 }
                 self.learn(now, key, (heard, path), earning);
-                self.sample_gates(now, key, heard, mask.len() as u32);
+                self.sample_gates(now, key, heard, mask.len());
                 match head {
                     Some(head) => self.take_head(key, mask, head),
                     None => self.take_answers(key, (mask, &block), address),

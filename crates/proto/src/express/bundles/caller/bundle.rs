@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
-use super::admission::Share;
 use super::calls::Calls;
 use super::flight::Flight;
 use super::long::Long;
 use super::monitor::Patience;
+use super::samples::Share;
 use crate::counters::Counters;
 use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};

@@ -121,7 +121,6 @@ impl Flight {
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
         let due = due.max(link.pace.holds_until(self.active_at));
-        let due = if self.active_at < link.least_wait.1 { due.max(self.active_at + link.least_wait.0.min(timeout / 2)) } else { due };
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
         let due = due.max(self.left_at + Duration::from_millis(held_ms.into()));

@@ -37,9 +37,8 @@ pub struct Link {
     pub heard_at: Time,
     pub pace: Pace,
     pub overdue: Option<Box<Overdue>>,
-    /// How long the server has lately said that calls wait there, if that has lasted.
+    /// How long the server last said that a call had waited there.
     pub stated_wait: Duration,
-    pub least_wait: (Duration, Time),
     /// A reset has hinted that the server lacks the session. Only a welcome clears that.
     pub is_doubted: bool,
     /// It has tried to move to a later session, and could not.
@@ -85,7 +84,7 @@ impl Link {
             heard_at: now,
             pace,
             overdue,
-            stated_wait: Duration::ZERO, least_wait: Default::default(),
+            stated_wait: Duration::ZERO,
             is_doubted,
             stays,
             checks: Checks::default(),

@@ -12,7 +12,7 @@ mod calls;
 mod departures;
 mod directory;
 mod flight;
-pub(super) mod gate;
+mod gate;
 mod goodbyes;
 mod greeting;
 mod handshake;
@@ -26,6 +26,7 @@ mod pace;
 mod peers;
 mod pushes;
 mod retries;
+mod samples;
 mod server_clock;
 mod silence;
 mod terms;
@@ -214,7 +215,7 @@ impl<T> Caller<T> {
         });
         self.bundles[bundle].add(handle, &class, &mut request, head_bytes < bytes);
         if class.held_ms == 0 {
-            self.admission.on_start(&mut self.bundles[bundle].share, &mut peer.gate);
+            self.bundles[bundle].share.add_call([&mut peer.gate, &mut self.admission.shared]);
         }
         self.calls.open[handle].bundle = Some(bundle);
         if head_bytes < bytes {
@@ -388,7 +389,8 @@ impl<T> Caller<T> {
         }
         let Bundle { share, open, peer, .. } = &mut self.bundles[key];
         let peer = &mut self.peers.all[*peer];
-        self.admission.on_end((share, open.len()), (peer.callee(), &mut peer.gate));
+        share.end_calls(open.len(), [&mut peer.gate, &mut self.admission.shared]);
+        self.admission.on_ends(peer);
         if self.bundles[key].open.is_empty()
             && let Some(bundle) = self.bundles.remove(key)
         {

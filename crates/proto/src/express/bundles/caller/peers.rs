@@ -13,13 +13,13 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use zerocopy::FromBytes;
 
-use super::admission::PathState;
 use super::bundle::{BundleKey, PeerKey};
 use super::directory::{Callee, Directory, Session};
 use super::gate::Gate;
 use super::handshake::Handshake;
 use super::link::Link;
 use super::monitor::Monitor;
+use super::samples::PathState;
 use crate::config::Config;
 use crate::crypto::{Keys, RoleId, Unguessable, expand};
 use crate::express::bundles::channel_of;

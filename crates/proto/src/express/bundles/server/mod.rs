@@ -6,7 +6,6 @@ mod acceptor;
 mod admission;
 mod crowd;
 mod goodbyes;
-mod credits;
 mod inbound;
 mod long;
 mod room;
@@ -294,7 +293,6 @@ impl Server {
     /// Large responses are taken out of `answers`, so that whoever drops those frees nothing large.
     pub fn answer(&mut self, now: Time, bundle: BundleId, queued: Duration, answers: &mut [(usize, Answer)]) {
         self.latest_queued = queued;
-        credits::count_callers(self.channels());
         self.with_inbound(now, bundle.channel, |inbound, cx| {
             inbound.answer((bundle.first, queued), answers, cx)
         });

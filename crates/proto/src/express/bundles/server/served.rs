@@ -302,8 +302,7 @@ impl Served {
 
 impl Asked {
     fn echo(self, now: Time, queued: Duration, served: Duration) -> Echo {
-        let credit = super::credits::grant(now, self.waited + queued);
-        Echo { credit, stamp: self.stamp, waited: self.waited, queued, served, held: now - self.read_at, clock: now }
+        Echo { stamp: self.stamp, waited: self.waited, queued, served, held: now - self.read_at, clock: now }
     }
 }
 

@@ -29,7 +29,8 @@ fn an_overloaded_server_keeps_its_rate_and_a_light_caller_loses_nothing() {
         let mut hosts = hosts_with_a_server(10, 2_000);
         hosts.load(6 * SECOND, &[(1..9, 250.0 * times, SERVER), (9..10, 20.0, SERVER)]);
         hosts.finish();
-        let (all, late, light) = (hosts.tally(0..10, ALWAYS), hosts.tally(0..10, 3.0..6.0), hosts.tally(9..10, ALWAYS));
+        let (all, late, light) =
+            (hosts.tally(0..10, ALWAYS), hosts.tally(0..10, 3.0..6.0), hosts.tally(9..10, ALWAYS));
         assert_eq!((all.otherwise, light.shed), (0, 0), "{all:?} {light:?}");
         assert!(late.succeeded > 5_700 && late.longest < 350 * MS, "{late:?}");
         hosts.assert_nothing_is_left();
@@ -142,12 +143,13 @@ fn a_caller_that_cannot_read_its_answers_has_no_room_until_the_load_falls() {
 
 #[test]
 fn a_port_that_overflows_carries_its_rate_and_few_calls_end_in_doubt() {
-    let (mut hosts, mut free_at) = (Hosts::new(21), Time(0));
+    let (mut hosts, mut free_at, mut rng) = (Hosts::new(21), Time(0), fastrand::Rng::with_seed(1));
     hosts.network = Box::new(move |now, to| {
         if to != 0 {
             return Some(Duration::ZERO);
         }
-        (free_at - now < 20 * MS).then(|| {
+        // Hosts take turns in a fixed order, so an exact limit would always drop the same ones' packets.
+        (free_at - now < MS * rng.u32(15..25)).then(|| {
             free_at = free_at.max(now) + MS / 2;
             free_at - now
         })

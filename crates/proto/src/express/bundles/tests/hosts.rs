@@ -9,8 +9,8 @@ use bytes::Bytes;
 
 use super::world::{MS, SECOND};
 use crate::{
-    Answer, CallHandle, Config, Event, Express, Failure, Key, Keys, MAX_BATCH_BYTES, Method, NewCall, Request,
-    SHED, Time, Verdict,
+    Answer, CallHandle, Config, Event, Express, Failure, Key, Keys, MAX_BATCH_BYTES, Method, NewCall,
+    Request, SHED, Time, Verdict,
 };
 
 pub struct Host {
@@ -68,7 +68,8 @@ impl Record {
 
 impl Hosts {
     pub fn new(count: usize) -> Self {
-        let (keys, config) = (Keys::from(Key::generate()), Config { uses_bundles: true, ..Config::default() });
+        let (keys, config) =
+            (Keys::from(Key::generate()), Config { uses_bundles: true, ..Config::default() });
         let host = |index| Host {
             express: Express::new(config.clone(), keys.clone(), [index as u8; 32]),
             burns: Duration::ZERO,
@@ -93,11 +94,20 @@ impl Hosts {
         self.step_with(from, servers, |call| call)
     }
 
-    pub fn step_with(&mut self, from: usize, servers: &[usize], change: impl Fn(NewCall) -> NewCall) -> Vec<CallHandle> {
+    pub fn step_with(
+        &mut self,
+        from: usize,
+        servers: &[usize],
+        change: impl Fn(NewCall) -> NewCall,
+    ) -> Vec<CallHandle> {
         let (now, step, mut handles) = (self.now, self.records.len(), Vec::new());
         self.records.extend(servers.iter().map(|_| Record { from, step, issued: now, runs: 0, ended: None }));
-        let call = |(&to, index)| (change(NewCall::new(address(to), Method(index as u64), Bytes::new().into(), now)), index);
-        self.all[from].express.step(now, servers.iter().zip(step..).map(call), |_, handle| handles.push(handle));
+        let call = |(&to, index)| {
+            (change(NewCall::new(address(to), Method(index as u64), Bytes::new().into(), now)), index)
+        };
+        self.all[from]
+            .express
+            .step(now, servers.iter().zip(step..).map(call), |_, handle| handles.push(handle));
         handles
     }
 
@@ -134,7 +144,8 @@ impl Hosts {
     }
 
     fn pass(&mut self, index: usize) {
-        let (now, Host { express, burns, reads, socket, requests, free_at }) = (self.now, &mut self.all[index]);
+        let (now, Host { express, burns, reads, socket, requests, free_at }) =
+            (self.now, &mut self.all[index]);
         for (arrived_at, from, packet) in socket.drain(..socket.len().min(*reads)) {
             express.handle_arrival(now, arrived_at, address(from), address(index), &packet);
         }
@@ -148,7 +159,9 @@ impl Hosts {
                 _ => {}
             }
         }
-        while let Some((read_at, request)) = requests.pop_front_if(|(read_at, _)| (*free_at).max(*read_at) + *burns <= now) {
+        while let Some((read_at, request)) =
+            requests.pop_front_if(|(read_at, _)| (*free_at).max(*read_at) + *burns <= now)
+        {
             let start = read_at.max(*free_at);
             let answer = if start < request.start_by {
                 *free_at = start + *burns;
@@ -174,7 +187,8 @@ impl Hosts {
     /// Of the calls that these `callers` made within these `seconds`.
     pub fn tally(&self, callers: Range<usize>, seconds: Range<f64>) -> Tally {
         let mut tally = Tally::default();
-        let is_wanted = |it: &&Record| callers.contains(&it.from) && seconds.contains(&(it.issued.0 as f64 / 1e9));
+        let is_wanted =
+            |it: &&Record| callers.contains(&it.from) && seconds.contains(&(it.issued.0 as f64 / 1e9));
         for record in self.records.iter().filter(is_wanted) {
             match record.ended.as_ref().expect("it has ended") {
                 (at, Ok(_)) => {

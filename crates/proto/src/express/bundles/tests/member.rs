@@ -206,7 +206,7 @@ impl Member {
         let (first, open) = seen.unwrap_or_default();
         let (mask, mut data) = (if self.rng.bool() { open & self.mask() } else { self.mask() }, Vec::new());
         let [waited, queued, held] = [(); 3].map(|()| self.span());
-        let echo = Echo { stamp: self.stamp(now), waited, queued, served: held, credit: held, held, clock: self.time(now) };
+        let echo = Echo { stamp: self.stamp(now), waited, queued, served: held, held, clock: self.time(now) };
         let says = match self.rng.u8(..12) {
             8 => {
                 let window = Says::PushWindow(self.pick([0, 1, 100_000]));
