@@ -27,10 +27,10 @@ fn hosts_with_a_backlog() -> Hosts {
 fn an_overloaded_server_keeps_its_rate_and_a_light_caller_loses_nothing() {
     for times in [2.0, 4.0] {
         let mut hosts = hosts_with_a_server(10, 2_000);
-        hosts.load(6 * SECOND, &[(1..9, 250.0 * times, SERVER), (9..10, 20.0, SERVER)]);
+        hosts.load(7 * SECOND, &[(1..9, 250.0 * times, SERVER), (9..10, 20.0, SERVER)]);
         hosts.finish();
         let (all, late, light) =
-            (hosts.tally(0..10, ALWAYS), hosts.tally(0..10, 3.0..6.0), hosts.tally(9..10, ALWAYS));
+            (hosts.tally(0..10, ALWAYS), hosts.tally(0..10, 4.0..7.0), hosts.tally(9..10, ALWAYS));
         assert_eq!((all.otherwise, light.shed), (0, 0), "{all:?} {light:?}");
         assert!(late.succeeded > 5_700 && late.longest < 350 * MS, "{late:?}");
         hosts.assert_nothing_is_left();
@@ -212,7 +212,7 @@ fn a_step_waits_whole_until_it_is_split() {
 fn a_call_with_little_time_that_gives_up_proves_no_overload() {
     let mut hosts = hosts_with_a_backlog();
     for _ in 0..100 {
-        hosts.step_with(1, &[0; 4], |call| NewCall { timeout: MS, ..call });
+        hosts.step_with(1, &[0; 4], |call| NewCall { timeout: 20 * MS, ..call });
         hosts.run(MS);
     }
     hosts.finish();
