@@ -189,9 +189,12 @@ impl Gate {
         };
         let ratio = by_delay.min(by_loss).min(2.0);
 
-        // A round trip's answers move the limit all the way.
+        // A window's answers move the limit all the way. So does a round trip's time, if the rate has fallen and few come.
         let step_calls = limit.step_calls.max(1.0);
-        let gain = (sample.calls as f32 / limit.calls.max(step_calls)).min(0.5);
+        let elapsed = if by_delay < by_loss.min(1.0) { (now - limit.heard_at).as_secs_f32() } else { 0.0 };
+        let gain = (sample.calls as f32 / limit.calls.max(step_calls))
+            .max(elapsed / limit.round_trip.max(HOST_TARGET))
+            .min(0.5);
         // Spacing cures neither the losses of one step's own burst, nor its wait for itself.
         let least = match by_delay < 1.0 && sample.is_first {
             true => step_calls * (limit.round_trip / MAX_TIMEOUT.as_secs_f32()).clamp(1e-3, 1.0),
