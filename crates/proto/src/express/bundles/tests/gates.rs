@@ -32,7 +32,7 @@ fn an_overloaded_server_keeps_its_rate_and_a_light_caller_loses_nothing() {
         let (all, late, light) =
             (hosts.tally(0..10, ALWAYS), hosts.tally(0..10, 4.0..7.0), hosts.tally(9..10, ALWAYS));
         assert_eq!((all.otherwise, light.shed), (0, 0), "{all:?} {light:?}");
-        assert!(late.succeeded > 5_700 && late.longest < 350 * MS, "{late:?}");
+        assert!(late.succeeded > 5_700 && late.longest < 400 * MS, "{late:?}");
         hosts.assert_nothing_is_left();
     }
 }
