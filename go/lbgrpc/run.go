@@ -30,7 +30,7 @@ type run struct {
 	ctx         context.Context
 	transport   lazyTransport
 	hasReceived bool
-	// body has the messages that were sent, each with its prefix.
+	// body has the message that was sent, with its prefix.
 	body []byte
 	// failure is that of a message. It ends the call, whatever the handler then returns.
 	failure error
@@ -59,7 +59,9 @@ func (r *run) serve(ctx context.Context, method *method) {
 
 	headers, trailers := r.closeTransport()
 	if r.stats != nil {
-		r.report(&stats.OutHeader{Header: headers, Compression: r.compression()})
+		if r.body == nil && len(headers) > 0 {
+			r.reportHeaders()
+		}
 		r.report(&stats.OutTrailer{Trailer: trailers})
 		defer r.report(&stats.End{BeginTime: began, EndTime: time.Now(), Error: result.Err()})
 	}
@@ -75,6 +77,14 @@ func (r *run) serve(ctx context.Context, method *method) {
 }
 
 func (r *run) report(event stats.RPCStats) { r.stats.HandleRPC(r.ctx, event) }
+
+func (r *run) reportHeaders() {
+	event := &stats.OutHeader{Compression: r.compression()}
+	if stream := r.transport.ifMade(); stream != nil {
+		event.Header, _ = r.server.fields.metadataOf(stream)
+	}
+	r.report(event)
+}
 
 func (r *run) headerLines(md metadata.MD) []byte {
 	lines := appendLine(nil, "content-type", r.contentType)
@@ -136,11 +146,11 @@ func (r *run) SendMsg(response any) error {
 	if length > r.maxSend {
 		return r.fail(status.Errorf(codes.ResourceExhausted, "lbgrpc: the response has %d bytes, and may have %d", length, r.maxSend))
 	}
-	// A second message makes the call fail at its client, so no more need be kept.
-	if r.body == nil {
-		r.body = framed
-	} else {
+	// A second message makes the call fail at its client, so one byte stands for it.
+	if r.body != nil {
 		r.body = append(r.body, 0)
+	} else if r.body = framed; r.stats != nil {
+		r.reportHeaders()
 	}
 	if r.stats != nil {
 		r.report(&stats.OutPayload{Payload: response, Length: message.Len(), CompressedLength: length, WireLength: len(framed), SentTime: time.Now()})

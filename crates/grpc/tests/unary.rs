@@ -162,3 +162,21 @@ async fn answered_hedge(
         () = respond => unreachable!("the test keeps a sender"),
     }
 }
+
+#[tokio::test]
+async fn a_quick_call_with_no_deadline_is_one_lanebreak_call() {
+    const CALLS: u64 = 300;
+    let server = unary::serve(1 << 20, |mut request| {
+        request.responder.respond(HeaderMap::new(), "done".into(), HeaderMap::new());
+    });
+    let server = builder().handle(unary::METHOD, server.handler()).bind("127.0.0.1:0").unwrap();
+    let (client, call) =
+        (builder().bind("127.0.0.1:0").unwrap(), Call { deadline: None, ..call_within(Duration::ZERO) });
+    for answer in join_all((0..CALLS).map(|_| call.make(&client, &server.address()))).await {
+        assert_eq!(answer.message, ["done"]);
+    }
+    server.drain().await;
+    // A few more tell the server, for many calls at once, that their answers have arrived.
+    let requests = server.stats().counters.requests_dispatched;
+    assert!((CALLS..CALLS * 3 / 2).contains(&requests), "{requests}");
+}
