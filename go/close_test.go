@@ -26,7 +26,7 @@ func closeAmidCalls(t *testing.T, first string) {
 	requests := [][]byte{[]byte("short"), message, bytes.Repeat([]byte("long"), 1<<19)}
 	open := func() *Endpoint {
 		endpoint, err := Open("127.0.0.1:0", Config{
-			WithoutKeys: true, Handlers: map[string]Handler{"echo": echo},
+			WithoutKeys: true, Handlers: map[string]Handler{"echo": echo}, Streams: map[string]StreamHandler{"items": echoItems},
 			GRPC: func(_ context.Context, request *GRPCRequest) { request.Respond(nil, request.Body, nil) },
 		})
 		if err != nil {
@@ -54,6 +54,13 @@ func closeAmidCalls(t *testing.T, first string) {
 				_, err := endpoint.CallInto(t.Context(), peer, "echo", request, into)
 				if err == nil && !bytes.Equal(into, request) {
 					t.Error("a wrong response")
+				}
+				return err
+			})
+			untilClosed(func() error {
+				last, err := endpoint.LongCall(t.Context(), peer, "items", request)
+				if err == nil && !bytes.Equal(last, request) {
+					t.Error("a wrong item")
 				}
 				return err
 			})

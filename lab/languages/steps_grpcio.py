@@ -4,6 +4,7 @@ import asyncio
 import random
 import sys
 import time
+from typing import Any
 
 import grpc
 
@@ -18,7 +19,8 @@ async def serve(address: str) -> None:
     async def look_up(key: bytes, _: object) -> bytes:
         return value_of(int(key))
 
-    server, methods = grpc.aio.server(), {"Unary": grpc.unary_unary_rpc_method_handler(look_up)}
+    server = grpc.aio.server()
+    methods: dict[str, Any] = {"Unary": grpc.unary_unary_rpc_method_handler(look_up)}
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("testbed.Cases", methods)])
     server.add_insecure_port(address)
     await server.start()
@@ -28,7 +30,7 @@ async def serve(address: str) -> None:
 
 async def drive(addresses: list[str]) -> None:
     channels = [grpc.aio.insecure_channel(it, [("grpc.enable_http_proxy", 0)]) for it in addresses]
-    stubs = [channel.unary_unary("/testbed.Cases/Unary") for channel in channels]
+    stubs: list[Any] = [channel.unary_unary("/testbed.Cases/Unary") for channel in channels]
 
     async def look_up(key: int) -> None:
         assert await stubs[key % len(stubs)](b"%d" % key) == value_of(key)

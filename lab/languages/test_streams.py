@@ -65,7 +65,8 @@ def test_a_stream_outlasts_the_silence_that_it_asks_for(language: str, callers: 
         server.process.send_signal(signal.SIGSTOP)
         time.sleep(3)
         server.process.send_signal(signal.SIGCONT)
-        assert select.select([it.process.stdout for it in [server, *callers]], [], [], 1)[0] == []
+        outputs = [it.process.stdout for it in [server, *callers] if it.process.stdout]
+        assert select.select(outputs, [], [], 1)[0] == []
         server.kill()
     with Host(language, SERVER):
         all_hear(callers, SESSION_LOST)

@@ -424,11 +424,17 @@ static void one_signal_ends_a_poll_that_spins_or_reads(void) {
     assert(count == 0 && !sigismember(&mask, SIGALRM));
 }
 
+static void a_stream_carries_items_both_ways_and_then_its_handlers_error(void);
+static void a_grpc_call_carries_headers_and_messages_and_its_cancellation(void);
+
 static void *open_call_and_serve(void *unused) {
     lb_free(client);
     client = open_endpoint();
     a_handler_sees_its_whole_request_and_its_error_reaches_the_caller();
     a_step_mixes_buffers_and_failures_and_keeps_its_order();
+    call = (lb_call){.method = "work"};
+    a_stream_carries_items_both_ways_and_then_its_handlers_error();
+    a_grpc_call_carries_headers_and_messages_and_its_cancellation();
     return unused;
 }
 
