@@ -1,5 +1,7 @@
 # A thread answers for a late runtime's streams
 
+This thread has gone: with [trunks](streams-share-a-trunk.md), every call of a stream is taken where it is read.
+
 ## Problem
 
 A stream without a timeout lasts while both ends live. But its `Open` is a call of 1.9 s, which waited for the server's runtime.

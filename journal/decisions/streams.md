@@ -1,5 +1,7 @@
 # Streams as a part of their own
 
+[Trunks](streams-share-a-trunk.md) have since replaced the calls and the pings that this describes.
+
 ## The problem
 
 A handler could neither take more than two seconds nor send tokens one by one, except by way of gRPC. That layer had the whole mechanism

@@ -9,7 +9,7 @@ use crate::Receiver;
 use crate::flow::{Incoming, Outgoing, WHOLE_FIRST_BYTES};
 use crate::frame::{PIECE_BYTES, Piece, TRAILER_BYTES};
 use crate::pipe::{Pipe, WINDOW_BYTES};
-use crate::wire::{decode_batch, decode_first};
+use crate::wire::{self, decode_batch, decode_first};
 
 #[derive(Default)]
 struct End {
@@ -173,7 +173,7 @@ fn no_bytes_make_a_reader_panic() {
         let mut bytes = batch[..random.usize(1..=batch.len())].to_vec();
         let at = random.usize(..bytes.len().min(20));
         bytes[at] = random.u8(..);
-        _ = (crate::wire::Header::decode(&bytes), crate::wire::Open::decode(&bytes));
+        _ = (wire::Header::decode(&bytes), wire::Open::decode(&bytes));
         let mut incoming = Incoming::default();
         accepted += decode_batch(&bytes)
             .into_iter()
@@ -182,4 +182,30 @@ fn no_bytes_make_a_reader_panic() {
             .count();
     }
     assert!(accepted > 0);
+}
+
+#[test]
+fn a_tell_or_its_answer_that_names_a_million_streams_is_no_more_work_than_a_full_one() {
+    let chores = vec![(wire::Chore::Close, StreamId(1)); 1 << 20];
+    let tell = wire::Header::default().tell(&chores).finish().joined();
+    assert!(wire::Header::decode(&tell).is_err());
+    assert_eq!(wire::decode_streams(&tell).count(), wire::CHORES_IN_A_TELL);
+}
+
+/// On another thread, a handler that stops with its requests can be that quick.
+#[test]
+fn a_handler_that_returns_as_soon_as_its_stream_is_broken_off_does_not_make_its_responses_look_whole() {
+    struct Returns(Pipe);
+
+    impl std::task::Wake for Returns {
+        fn wake(self: std::sync::Arc<Self>) {
+            self.0.add([], Some(Ok(Bytes::new())));
+        }
+    }
+
+    let (mut requests, responses) = (Receiver::new(Pipe::default()), Pipe::default());
+    let handler = std::sync::Arc::new(Returns(responses.clone())).into();
+    assert!(requests.poll_recv(&mut Context::from_waker(&handler)).is_pending());
+    crate::server::break_off(&requests.pipe, &responses, None);
+    assert!(responses.end().unwrap().0.is_err(), "the responses ended cleanly");
 }

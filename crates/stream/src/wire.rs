@@ -244,8 +244,9 @@ fn decode_chore(mut bytes: &[u8]) -> Result<(Chore, StreamId), Malformed> {
     Ok((*chores.get(usize::from(bytes.try_get_u8()?)).ok_or(Malformed)?, StreamId(bytes.try_get_u64()?)))
 }
 
+/// Any beyond what a `Tell` may name are ignored, so that no server can make much work with one answer.
 pub fn decode_streams(bytes: &[u8]) -> impl Iterator<Item = StreamId> {
-    bytes.as_chunks().0.iter().map(|&stream| StreamId(u64::from_be_bytes(stream)))
+    bytes.as_chunks().0.iter().take(CHORES_IN_A_TELL).map(|&stream| StreamId(u64::from_be_bytes(stream)))
 }
 
 /// All but a `Push` bring the server nothing to keep, so it takes them however full it is.

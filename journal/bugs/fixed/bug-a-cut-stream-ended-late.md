@@ -39,3 +39,9 @@ It found [the same mistake at the server](bug-a-server-ended-a-cut-stream-late.m
 
 The first reproduction relays a stream through a plain handler, [which is now refused](bug-a-stream-ran-a-plain-handler-twice.md). A copy marks its relay and the relay's calls as a stream's, and passes their metadata on.
 It asserts the same, and holds. With the fix undone it ends after 2.5 s.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- a_late_answer_hides_a_cut_from_neither_end

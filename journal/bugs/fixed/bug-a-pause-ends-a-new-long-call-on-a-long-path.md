@@ -29,3 +29,9 @@ A long call, or a unary gRPC call, that takes 0.3 to 0.7 s and has no timeout un
 ## Review
 
 An independent review checked that the test lost only its mark, and ran it beside busy loops. It found nothing.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- a_pause_as_a_hold_ends

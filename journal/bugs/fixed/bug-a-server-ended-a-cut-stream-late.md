@@ -35,3 +35,9 @@ The wire has the lag as four bytes of metadata, which fit in the envelope's padd
 
 An independent review put a relay between two processes, with 24 streams of different ages. After a cut, one way or both, both ends had ended by 1.91 s. A pause of 0.88 s of either process ended none at round trips of 0 and 40 ms,
 even with 3% loss. [At 80 ms it did](bug-a-servers-own-hold-counted-as-silence.md). The application's metadata reached its handler unchanged, though it looked like a lag. A false lag can only move the end of its sender's own stream.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- a_late_answer_hides an_open_that_was_taken_up_late

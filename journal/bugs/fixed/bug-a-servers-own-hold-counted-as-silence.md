@@ -34,3 +34,9 @@ None known.
 
 An independent review saw both tests fail without the fix, and looked for a cut that is now noticed too late. It cut 70 streams of all ages up to 1.4 s, each way and both ways, six times. Every handler ended within 1.90 s, and so did every client that was reading without a pause.
 That was before streams shared their pings.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- a_pause_as_a_hold_ends

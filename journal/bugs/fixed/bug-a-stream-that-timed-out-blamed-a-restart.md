@@ -31,3 +31,7 @@ None known.
 ## Review
 
 An independent review undid the fix. The first test failed, and the second, which also accepts `Unreachable` for a handshake that runs out of time, failed in 18 runs of 20. With the fix that one passed 50 of 50, 30 of them on busy cores.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) keep the rule, in `Deadline::explain`. Python's `test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out` has the load.

@@ -31,3 +31,9 @@ None known.
 ## Review
 
 An independent review read the fix and ran its test. It found nothing, and made no attack of its own.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- credit_that_was_given_is_not_taken_back

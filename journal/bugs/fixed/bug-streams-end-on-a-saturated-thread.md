@@ -72,3 +72,9 @@ It checked that the tests which changed with the fix differ only in the paths of
 
 A second review read the counting of streams for forks, restarts and guesses, and found nothing: the count belongs to an endpoint, and a stream is found only under its client's address.
 The changed tests in `table_tests.rs` assert what they did, and one thing more.
+
+## On trunks
+
+[Trunks](../../decisions/streams-share-a-trunk.md) replaced this fix, and these tests have its load:
+
+    cargo test -p lanebreak-stream -- faster_than_their_thread idle_streams_share names_a_million

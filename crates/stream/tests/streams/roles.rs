@@ -98,3 +98,24 @@ async fn streams_in_two_roles_to_one_server_both_outlast_a_resting_reader() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_trunk_opens_no_forbidden_stream_and_takes_over_none_of_another_role() {
+    use crate::forged;
+
+    let keys = Keys::named([("one", Key::generate()), ("two", Key::generate())]).unwrap();
+    let serving = Endpoint::builder().keys(keys).allow("one", ["echo"]).allow("two", ["secret"]);
+    let serving = serving.handle("echo", echo().handler()).handle("secret", echo().handler());
+    let endpoint = serving.bind("127.0.0.1:0").unwrap();
+    let (client, (_sender, requests)) = (Client::new(&endpoint, endpoint.address(), "echo"), channel());
+    let _on_a_trunk = client.open(requests).await.unwrap();
+    let refusal = client.with_method("secret").call("").await.unwrap_err().failure;
+    assert_eq!(refusal, lanebreak::Failure::NotExecuted(lanebreak::Refusal::Forbidden));
+
+    let forge = |method, request| endpoint.for_streams().call(endpoint.address(), method, request);
+    let guard = endpoint.call_as("two", [endpoint.address()]).unwrap();
+    forge("secret", forged::open(1, &forged::frame(0, &[]))).await.unwrap();
+    drop(guard);
+    let absent = forge(forged::TRUNK, forged::tell(forged::JOIN, 1)).await.unwrap();
+    assert_eq!(absent[16..], 1_u64.to_be_bytes());
+}

@@ -149,3 +149,14 @@ async fn a_new_stream_to_a_successor_lives_and_keeps_no_old_one_waiting() {
     echo(client, 10).await;
     assert_eq!(expect_until_broken(&mut old, 10).await.failure, Failure::Unknown(Doubt::SessionLost));
 }
+
+/// The `Open` has lost a second of its time, as in a pause of the server, and its client died once it had sent it.
+#[tokio::test]
+async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for_longer() {
+    const LOST: Duration = Duration::from_secs(1);
+    let (pair, open) = (Pair::new(), forged::open(1, &forged::frame(0, &[(0, b"hang")])));
+    let late = pair.calling.for_streams().with_timeout(lanebreak::MAX_TIMEOUT - LOST);
+    late.call(pair.serving.address(), "obey", open).await.unwrap();
+    sleep(TWO_SECONDS - LOST + LOST / 2).await;
+    assert_eq!(pair.server.open_streams(), 0);
+}
