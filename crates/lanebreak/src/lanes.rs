@@ -84,8 +84,10 @@ impl Lanes {
     #[cfg_attr(not(feature = "tokio"), expect(unused_variables))]
     pub fn read_for(self: &Arc<Self>, handler: &Handler) {
         #[cfg(feature = "tokio")]
-        if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls()) {
-            self.servers().for_each(|partition| _ = express::read_on(&partition, runtime));
+        if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls())
+            && self.servers().filter(|partition| express::read_on(partition, runtime)).count() > 0
+        {
+            self.express.set_serving_threads(runtime.metrics().num_workers());
         }
     }
 

@@ -7,6 +7,8 @@
 
 use std::collections::VecDeque;
 use std::io::{self, PipeWriter, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
 use std::task::Waker;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use tokio::net::unix::pipe;
 use tokio::runtime::Handle;
 
 use crate::callbacks::{self, Guarded};
+use crate::express::Team;
 use crate::io_driver;
 use crate::serve::{Spawner, Waiter};
 use crate::watchdog::{Deadline, Watchdog};
@@ -40,10 +43,14 @@ pub(crate) struct Relays {
 
 pub(crate) struct Relay {
     runtime: Handle,
+    /// The readers of the calling partitions, and of the serving ones.
+    pub teams: [Arc<Team>; 2],
     spawner: Arc<Spawner>,
     watchdog: Arc<Watchdog>,
     /// `None` once the relay has been dismissed.
     pending: Mutex<Option<Pending>>,
+    /// It is written under that lock, and before the bell is rung.
+    has_wakings: AtomicBool,
 }
 
 struct Pending {
@@ -78,7 +85,14 @@ impl Relays {
         }
         let (pending, _entered) = (Some(Pending { bell, wakings: VecDeque::new() }).into(), runtime.enter());
         let (spawner, watchdog) = (Spawner::current(), self.watchdog.clone());
-        let relay = Arc::new(Relay { runtime: runtime.clone(), spawner, watchdog, pending });
+        let relay = Arc::new(Relay {
+            runtime: runtime.clone(),
+            teams: Default::default(),
+            spawner,
+            watchdog,
+            pending,
+            has_wakings: false.into(),
+        });
         relays.push(relay.clone());
         drop(table);
         runtime.spawn(RelayTask { relay: relay.clone(), table: Arc::downgrade(&self.table), ear }.run());
@@ -110,6 +124,7 @@ impl Relay {
             return callbacks::wake(waker.into_inner());
         };
         if pending.wakings.is_empty() {
+            self.has_wakings.store(true, Relaxed);
             self.spawner.flush_first(Arc::downgrade(self));
             // If the pipe is full, the bell is ringing already.
             let _ = pending.bell.write(&[0]);
@@ -127,7 +142,13 @@ impl Relay {
 
     /// Calls the wakers.
     pub fn flush(&self) {
-        let wakings = self.pending().as_mut().map(|pending| std::mem::take(&mut pending.wakings));
+        if !self.has_wakings.load(Relaxed) {
+            return;
+        }
+        let wakings = self.pending().as_mut().map(|pending| {
+            self.has_wakings.store(false, Relaxed);
+            std::mem::take(&mut pending.wakings)
+        });
         wakings.into_iter().flatten().for_each(|waking| waking.expire(0));
     }
 

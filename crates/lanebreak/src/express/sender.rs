@@ -11,13 +11,15 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::driver::SHARE_ABOVE;
-use lanebreak_proto::{Priority, Transmit};
-use lanebreak_udp::{Datagrams, Ecn, Envelope};
+use lanebreak_proto::{Time, Transmit};
+use lanebreak_udp::{Ecn, Envelope, Socket};
 
-use super::cork;
-use super::neighbours::Neighbours;
 use super::port::Port;
+use super::{Lanes, cork};
 use crate::clock::Clock;
+
+/// The time of a send is averaged over about so many.
+const AVERAGED_SENDS: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Sender {
@@ -27,51 +29,60 @@ pub(super) struct Sender {
     pub failed_sends: AtomicU64,
 }
 
-/// The sockets and settings by which a partition sends.
-pub(super) struct Egress<'a> {
-    pub clock: Clock,
-    pub port: &'a Port,
-    /// Takes the first path's packets while those for unresolved `neighbours` fill the port's own socket.
-    pub reserve: &'a Port,
-    pub neighbours: &'a Neighbours,
-    pub dscp: &'a [u8; Priority::COUNT],
-}
-
 impl Sender {
     pub fn per_send(&self) -> Duration {
         Duration::from_nanos(self.send_ns.load(Relaxed))
     }
 
-    /// If the socket is full the packets are lost, unless they may take its reserve. Megabytes are then waiting to leave, and the
-    /// next hop would drop them too.
-    pub fn send(&self, egress: &Egress<'_>, transmit: &Transmit, bytes: &[u8]) {
-        let Egress { clock, port, reserve, neighbours, dscp } = *egress;
-        let (began, Some(first)) = (clock.now(), port.socket.get()) else { return };
-        let other = port.source_ports.as_ref().and_then(|ports| ports.for_sending(began, transmit.source()));
-        let envelope = Envelope {
-            to: transmit.to,
-            from: transmit.from.filter(|_| port.address.ip().is_unspecified()),
-            segment_bytes: transmit.segment_bytes,
-            dscp: transmit.dscp(dscp),
-            ecn: if transmit.is_ect() { Ecn::Ect0 } else { Ecn::NotEct },
+    /// Sends each of `sends`. If the socket is full the packets are lost, unless they may take its reserve. Megabytes are then waiting
+    /// to leave, and the next hop would drop them too.
+    pub fn send<B: AsRef<[u8]>>(
+        &self,
+        lanes: &Lanes,
+        port: &Port,
+        sends: impl Iterator<Item = (Transmit, B)>,
+    ) {
+        let (began, Some(first)) = (lanes.clock.now(), port.socket.get()) else {
+            return sends.for_each(drop);
         };
-        let send = |socket: &dyn Datagrams| socket.send(&envelope, bytes);
-        let sent =
-            send(other.as_ref().map_or(&*first, |port| port.socket(0))).or_else(|error| match &other {
-                _ if error.kind() != ErrorKind::WouldBlock
-                    || !neighbours.may_pass(began, transmit.to.ip()) =>
-                {
-                    Err(error)
-                }
-                Some(port) => send(port.spare()),
-                None => send(&*reserve.socket.get().ok_or(error)?),
-            });
-        if sent.is_err() {
-            self.failed_sends.fetch_add(1, Relaxed);
+        let (express, is_wildcard, mut count) = (&lanes.express, port.address.ip().is_unspecified(), 0);
+        for (transmit, bytes) in sends {
+            let other =
+                port.source_ports.as_ref().and_then(|ports| ports.for_sending(began, transmit.source()));
+            let envelope = Envelope {
+                to: transmit.to,
+                from: transmit.from.filter(|_| is_wildcard),
+                segment_bytes: transmit.segment_bytes,
+                dscp: transmit.dscp(&lanes.settings.dscp),
+                ecn: if transmit.is_ect() { Ecn::Ect0 } else { Ecn::NotEct },
+            };
+            let send = |socket: &Socket| socket.send(&envelope, bytes.as_ref());
+            let sent =
+                send(other.as_ref().map_or(&*first, |port| port.socket(0))).or_else(|error| match &other {
+                    _ if error.kind() != ErrorKind::WouldBlock
+                        || !express.neighbours.may_pass(began, transmit.to.ip()) =>
+                    {
+                        Err(error)
+                    }
+                    Some(port) => send(port.spare()),
+                    // It takes the first path's packets while those for unresolved neighbours fill the port's own socket.
+                    None => send(&*express.hellos.socket.get().ok_or(error)?),
+                });
+            if sent.is_err() {
+                self.failed_sends.fetch_add(1, Relaxed);
+            }
+            lanes.bulk.count_express_sent(&transmit);
+            count += 1;
         }
-        // A longer send lost its core.
-        let took = (clock.now() - began).min(SHARE_ABOVE);
+        self.on_sent(lanes.clock, began, count);
+    }
+
+    fn on_sent(&self, clock: Clock, began: Time, count: u32) {
+        let (mean, weight) = (self.send_ns.load(Relaxed), u64::from(count).min(AVERAGED_SENDS));
+        // Sends that took longer lost their core.
+        let took = (clock.now() - began).min(SHARE_ABOVE + (count.saturating_sub(1) * 4) * self.per_send());
         cork::on_send(clock.instant(began), took);
-        self.send_ns.store((15 * self.send_ns.load(Relaxed) + took.as_nanos() as u64) / 16, Relaxed);
+        let each = took.as_nanos() as u64 / u64::from(count.max(1));
+        self.send_ns.store(((AVERAGED_SENDS - weight) * mean + weight * each) / AVERAGED_SENDS, Relaxed);
     }
 }

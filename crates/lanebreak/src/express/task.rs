@@ -1,11 +1,12 @@
-//! The task with which a Tokio runtime reads a partition, fires its timers and sends what has been corked.
+//! How a Tokio runtime reads a partition, fires its timers and sends what has been corked. A [team](super::team) gives it its turns.
 
-use std::future::poll_fn;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::task::{Context, Poll};
 
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::yield_now;
 
 use super::Lanes;
@@ -20,78 +21,147 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
         && let Some(relay) = lanes.express.relays.on(runtime)
         && registration.claim(runtime)
     {
-        let (task, _entered) = (ReadingTask(partition.clone()), runtime.enter());
+        let _entered = runtime.enter();
+        let reader = TokioReader {
+            partition: partition.clone(),
+            spawner: Spawner::current(),
+            held: None,
+            next: Next::FirstRead,
+        };
         // It fails if the runtime is shutting down, or there is no descriptor to spare.
         let watch = || {
             let descriptors = shared.descriptors().filter(|_| !lanes.is_closed())?;
             descriptors.iter().map(lanebreak_udp::watch_with_tokio).collect::<Result<_, _>>().ok()
         };
-        if registration.register(relay, watch) {
-            runtime.spawn(task.run());
+        if registration.register(relay.clone(), watch) {
+            relay.teams[usize::from(partition.serves() && crate::knob!(TEAM, 1) == 1)].add(reader);
         }
     }
-    registration.is_with(runtime)
+    let is_ours = registration.is_with(runtime);
+    if !is_ours
+        && !partition.serves()
+        && registration.exists()
+        && runtime.runtime_flavor() == RuntimeFlavor::CurrentThread
+    {
+        lanes.spread_callers();
+    }
+    is_ours
 }
 
-/// It is dropped when its runtime shuts down, and another runtime may then take its place.
-struct ReadingTask(Partition);
+/// A runtime's reader of one partition. It is dropped when its runtime shuts down, and another runtime may then take its place.
+pub(super) struct TokioReader {
+    pub partition: Partition,
+    spawner: Arc<Spawner>,
+    next: Next,
+    held: Option<(lanebreak_proto::Time, lanebreak_proto::Time)>,
+}
 
-impl ReadingTask {
-    async fn run(self) {
-        let shared = self.0.shared();
-        let registration = &shared.readers.task;
-        // The first read takes the partition from the background thread.
-        let (mut is_first, spawner) = (true, Spawner::current());
-        while let Some(readable) =
-            if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
-        {
-            if registration.is_corked.load(SeqCst) {
-                yield_now().await;
+/// What a reader does in its next turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    /// That takes the partition from the background thread.
+    FirstRead,
+    Wait,
+    /// It has let the runtime's other tasks add to what is corked.
+    Uncork {
+        readable: u8,
+    },
+    ReadMore,
+}
+
+impl TokioReader {
+    /// Works once, if there is work. Gives the reader back, unless it has ended. `context` is woken for its next turn.
+    pub fn take_turn(mut self, context: &mut Context<'_>) -> Option<Self> {
+        let shared = self.partition.shared();
+        let (registration, was) = (&shared.readers.task, self.next);
+        let readable = match was {
+            Next::FirstRead | Next::ReadMore => 0,
+            Next::Uncork { readable } => {
+                if crate::knob!(H, 0) > 0 && !self.partition.serves() && registration.is_corked.load(SeqCst) {
+                    let clock = self.partition.lanes().clock;
+                    let now = clock.now();
+                    let (since, last) = *self.held.get_or_insert((now, lanebreak_proto::Time(0)));
+                    if now - since < std::time::Duration::from_micros(crate::knob!(H, 0) as u64) {
+                        shared.is_holding.store(true, Relaxed);
+                        let batches = self.partition.read().batches;
+                        shared.is_holding.store(false, Relaxed);
+                        if batches > 0
+                            || crate::knob!(Z, 0) == 1
+                            || now - last > std::time::Duration::from_micros(10)
+                        {
+                            self.held = Some((since, clock.now()));
+                            return Some(self.yield_before(was, context));
+                        }
+                    }
+                    self.held = None;
+                }
                 registration.is_corked.store(false, SeqCst);
+                readable
             }
-            shared.port.are_others_empty.store(readable == Descriptors::SOCKET, Relaxed);
-            while !self.work() {
-                yield_now().await;
+            Next::Wait => match registration.poll_work(context) {
+                Poll::Pending => return Some(self),
+                Poll::Ready(readable) if registration.is_corked.load(SeqCst) => {
+                    return Some(self.yield_before(Next::Uncork { readable: readable? }, context));
+                }
+                Poll::Ready(readable) => readable?,
+            },
+        };
+        shared.port.are_others_empty.store(readable == Descriptors::SOCKET, Relaxed);
+        if !self.work() {
+            return Some(self.yield_before(Next::ReadMore, context));
+        }
+        let spins = SpinningTask::start(self.partition.lanes());
+        if was != Next::FirstRead && !spins && shared.readers.pollers.succeed() && !shared.has_open_calls() {
+            return self.retire(|partition| partition.shared().has_open_calls());
+        }
+        if registration.take_outside_calls() && !self.spawner.has_waiters() {
+            let spawner = self.spawner.clone();
+            return self.retire(|_| spawner.has_waiters());
+        }
+        match registration.poll_work(context) {
+            Poll::Pending => {
+                self.next = Next::Wait;
+                Some(self)
             }
-            let spins = SpinningTask::start(self.0.lanes());
-            if !std::mem::take(&mut is_first)
-                && !spins
-                && shared.readers.pollers.succeed()
-                && !shared.has_open_calls()
-            {
-                return self.retire(|partition| partition.shared().has_open_calls());
-            }
-            if registration.take_outside_calls() && !spawner.has_waiters() {
-                return self.retire(|_| spawner.has_waiters());
-            }
+            // The tasks that this turn has woken come first.
+            Poll::Ready(readable) => Some(self.yield_before(Next::Uncork { readable: readable? }, context)),
         }
     }
 
-    /// Returns whether the task may sleep.
+    /// Has the next turn come once the worker has run its other tasks, and has looked for I/O.
+    fn yield_before(mut self, next: Next, context: &mut Context<'_>) -> Self {
+        _ = pin!(yield_now()).poll(context);
+        self.next = next;
+        self
+    }
+
+    /// Returns whether the reader may sleep.
     fn work(&self) -> bool {
-        if !self.0.is_relieved(self.0.lanes().clock.now()) {
-            return self.0.attend();
+        let partition = &self.partition;
+        if partition.serves() || !partition.is_relieved(partition.lanes().clock.now()) {
+            return partition.attend();
         }
-        self.0.review_lease();
-        self.0.call_for_help();
+        partition.review_lease();
+        partition.call_for_help();
         true
     }
 
     /// Makes way for waiters that read for themselves, or each of their replies would wake a second worker for nothing. The next waiter that
-    /// has to sleep starts another task.
-    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
-        let partition = self.0.clone();
+    /// has to sleep starts another reader.
+    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) -> Option<Self> {
+        let partition = self.partition.clone();
         drop(self);
-        // A call may have begun meanwhile, and its waiter have counted on this task.
+        // A call may have begun meanwhile, and its waiter have counted on this reader.
         if is_needed(&partition) || partition.shared().has_backlog() {
             read_on(&partition, &Handle::current());
         }
+        None
     }
 }
 
-impl Drop for ReadingTask {
+impl Drop for TokioReader {
     fn drop(&mut self) {
-        self.0.shared().readers.task.give_up();
+        self.partition.shared().readers.task.give_up();
     }
 }
 

@@ -21,7 +21,13 @@ pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     }
     let now = lanes.clock.now();
     let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
-    let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
+    let goes_on = match crate::knob!(POLL, 1) {
+        1 => true,
+        2 => !super::cork::this_thread_sends_much(lanes.clock.instant(now)),
+        3 => !partition.shared().has_commands(),
+        _ => false,
+    } && !has_no_time
+        && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),

@@ -86,12 +86,14 @@ struct Entry {
     extras: Option<Box<Extras>>,
 }
 
+/// Who waits for a slot.
 #[derive(Default)]
-struct Waiter {
+pub(crate) struct Waiter {
     waker: Option<Guarded<Waker>>,
-    /// If the waker is a task's: the way to its runtime, and its place among that runtime's waiters.
+    /// If the waker is a task's: its place among its runtime's waiters, and the way to that runtime. The task keeps that place
+    /// until the call ends, whether or not it comes back.
     #[cfg(feature = "tokio")]
-    relay: Option<(Arc<crate::relay::Relay>, crate::serve::Waiter)>,
+    pub relay: Option<(crate::serve::Waiter, Arc<crate::relay::Relay>)>,
 }
 
 impl Slot {
@@ -148,23 +150,16 @@ impl Slot {
         self.group.record().entries[self.index].peer = peer;
     }
 
-    /// Has `waker` woken when the call ends. Returns whether it has already.
-    pub fn watch(&self, waker: &Waker) -> bool {
+    /// Has `waiter` woken by `waker` when the call ends, in place of any other. Returns whether the call has ended already.
+    pub fn watch(&self, mut waiter: Waiter, waker: &Waker) -> bool {
         // Wakers are cloned and dropped without the lock.
-        let waker = Guarded::new(waker.clone());
-        let replaced = self.with_waiter(|waiter| waiter.waker.replace(waker));
-        drop(replaced);
-        self.has_ended()
-    }
-
-    /// Has the waker called by way of `relay`. Its task counts as a waiter until then, whether or not it comes back.
-    #[cfg(feature = "tokio")]
-    pub fn wake_by(&self, mut relay: Option<(Arc<crate::relay::Relay>, crate::serve::Waiter)>) {
-        self.with_waiter(|waiter| {
+        waiter.waker = Some(Guarded::new(waker.clone()));
+        self.with_waiter(|known| {
             if !self.has_ended() {
-                std::mem::swap(&mut waiter.relay, &mut relay);
+                std::mem::swap(known, &mut waiter);
             }
-        });
+            self.has_ended()
+        })
     }
 
     pub fn unwatch(&self) {
@@ -175,7 +170,7 @@ impl Slot {
     pub fn abandon(&self) {
         #[cfg(feature = "tokio")]
         if !self.has_ended() {
-            self.wake_by(None);
+            drop(self.with_waiter(|waiter| waiter.relay.take()));
         }
         let mut record = self.group.record();
         if !self.has_ended() {
@@ -326,7 +321,7 @@ impl Waiter {
     fn wake(self) {
         let Some(waker) = self.waker else { return };
         #[cfg(feature = "tokio")]
-        if let Some((relay, _waiter)) = self.relay {
+        if let Some((_place, relay)) = self.relay {
             return relay.wake(waker);
         }
         callbacks::wake(waker.into_inner());

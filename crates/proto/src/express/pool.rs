@@ -14,7 +14,7 @@ use bytes::{Bytes, BytesMut};
 const SLAB_BYTES: usize = 16 << 10;
 const MAX_SLABS: usize = 64;
 /// So many free slabs are kept, which hold a few wide steps.
-const KEPT_SLABS: usize = 4;
+const KEPT_SLABS: usize = 16;
 /// The longest message that is cut from a slab. A longer one would leave much of it unused.
 const MAX_CUT_BYTES: usize = SLAB_BYTES / 2;
 

@@ -492,7 +492,7 @@ fn a_callers_pass_ends_however_many_commands_wait_and_asks_for_another() {
         .for_each(|_| partition.shared().state.push(crate::express::Command::RepeatSuspects));
     let mut is_left = false;
     let note = |_: &mut State, _, _| is_left = partition.shared().state.has_commands();
-    assert!(partition.pass(held, Read::Skipped, note, &mut output) && is_left);
+    assert!(partition.pass(held, (client.lanes().clock.now(), Read::Skipped), note, &mut output) && is_left);
 }
 
 #[test]

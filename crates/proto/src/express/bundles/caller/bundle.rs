@@ -12,6 +12,7 @@ use super::flight::Flight;
 use super::long::Long;
 use super::monitor::Patience;
 use super::samples::Share;
+use super::spare_blocks::SpareBlocks;
 use crate::counters::Counters;
 use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
@@ -23,8 +24,6 @@ use crate::wire::bundle::Mask;
 const SPREAD_PARTS: u32 = 128;
 /// A call does not leave with less than one part in so many of its time left (rule D1). It would most likely end in doubt.
 pub const TOO_LATE_PARTS: u32 = 32;
-/// Most blocks fit in this, and so are never moved as they grow.
-const FIRST_CAPACITY: usize = 4_096;
 
 slotmap::new_key_type! {
     pub struct BundleKey;
@@ -86,9 +85,9 @@ pub enum Stage {
 }
 
 impl Bundle {
-    pub fn new(peer: PeerKey, class: Class) -> Self {
+    pub fn new(peer: PeerKey, class: Class, spare: &mut SpareBlocks) -> Self {
         let (open, cancelled, may_have_run, timing, long, places) = Default::default();
-        let stage = Stage::Forming(BytesMut::with_capacity(FIRST_CAPACITY), None);
+        let stage = Stage::Forming(spare.take(), None);
         Self {
             peer,
             class,

@@ -29,6 +29,7 @@ mod retries;
 mod samples;
 mod server_clock;
 mod silence;
+mod spare_blocks;
 mod terms;
 mod timeouts;
 
@@ -54,6 +55,7 @@ use self::network::Network;
 use self::peers::Peers;
 use self::pushes::Pushes;
 use self::retries::Retries;
+use self::spare_blocks::SpareBlocks;
 use super::outbox::Outbox;
 use super::outbox::orders::Orders;
 use crate::MAX_TIMEOUT;
@@ -113,6 +115,7 @@ pub struct Caller<T> {
     pushes: Pushes,
     network: Network,
     pool: Pool,
+    spare_blocks: SpareBlocks,
     counters: Counters,
     /// What this endpoint allows, which stands in for a peer's until that has welcomed it.
     ours: Parameters,
@@ -150,6 +153,7 @@ impl<T> Caller<T> {
             pushes: Pushes::default(),
             network,
             pool,
+            spare_blocks: SpareBlocks::default(),
             counters,
             ours,
             scratch,
@@ -207,7 +211,7 @@ impl<T> Caller<T> {
             peer.unsent.iter().rev().take(if head_bytes < bytes { 0 } else { FORMING_BUNDLES }).copied();
         let joined = latest.find(|&it| self.bundles.get(it).is_some_and(|it| it.takes(&class, bytes)));
         let bundle = joined.unwrap_or_else(|| {
-            let bundle = self.bundles.insert(Bundle::new(key, class));
+            let bundle = self.bundles.insert(Bundle::new(key, class, &mut self.spare_blocks));
             peer.bundles += 1;
             peer.unsent.push(bundle);
             self.ready.push(key);
@@ -403,6 +407,9 @@ impl<T> Caller<T> {
                 link.close((flight.first, bundle.calls()), may_still_run, &mut self.outbox);
             } else if let Stage::Lost { channel, first, .. } = bundle.stage {
                 self.lost.remove(&(bundle.peer, channel, first));
+            }
+            if let Stage::Sent(flight) = bundle.stage {
+                self.spare_blocks.give_back(flight.block);
             }
         }
     }
