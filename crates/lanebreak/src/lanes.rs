@@ -87,7 +87,7 @@ impl Lanes {
         if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls())
             && self.servers().filter(|partition| express::read_on(partition, runtime)).count() > 0
         {
-            self.express.set_serving_threads(runtime.metrics().num_workers());
+            self.express.set_serving_workers(runtime.metrics().num_workers());
         }
     }
 

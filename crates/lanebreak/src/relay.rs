@@ -18,7 +18,6 @@ use tokio::net::unix::pipe;
 use tokio::runtime::Handle;
 
 use crate::callbacks::{self, Guarded};
-use crate::express::Team;
 use crate::io_driver;
 use crate::serve::{Spawner, Waiter};
 use crate::watchdog::{Deadline, Watchdog};
@@ -43,8 +42,6 @@ pub(crate) struct Relays {
 
 pub(crate) struct Relay {
     runtime: Handle,
-    /// The readers of the calling partitions, and of the serving ones.
-    pub teams: [Arc<Team>; 2],
     spawner: Arc<Spawner>,
     watchdog: Arc<Watchdog>,
     /// `None` once the relay has been dismissed.
@@ -87,7 +84,7 @@ impl Relays {
         let (spawner, watchdog) = (Spawner::current(), self.watchdog.clone());
         let relay = Arc::new(Relay {
             runtime: runtime.clone(),
-            teams: Default::default(),
+
             spawner,
             watchdog,
             pending,

@@ -25,6 +25,9 @@ pub const GRANTS_PER_PASS: usize = 32;
 
 /// Eight of each kind carry about 300,000 calls a second each way (`journal/decisions/the-hottest-host.md`).
 pub const MAX_EXPRESS_PARTITIONS: usize = 8;
+/// Most of a call's work is done without its partition's lock, so one partition keeps this many threads busy. With a partition for each,
+/// a call costs 6 to 19% more (`journal/decisions/the-driver-of-bundles.md`).
+pub const THREADS_PER_PARTITION: usize = 2;
 /// Load is averaged over this long.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(10);
 /// The part of the time for which a calling partition's lock should be held at most. Its one reader spends about as

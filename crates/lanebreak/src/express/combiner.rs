@@ -45,6 +45,11 @@ impl<S, C> Combiner<S, C> {
         !self.commands.is_empty()
     }
 
+    #[cfg(feature = "tokio")]
+    pub fn count_commands(&self) -> usize {
+        self.commands.len()
+    }
+
     /// Takes the commands that are there now, so that a pass ends however fast more come.
     pub fn commands(&self) -> impl Iterator<Item = C> {
         std::iter::from_fn(|| self.commands.pop()).take(self.commands.len())

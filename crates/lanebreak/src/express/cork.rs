@@ -60,6 +60,17 @@ pub(super) fn has_idle_worker(runtime: &tokio::runtime::Handle) -> bool {
     (0..metrics.num_workers()).any(|worker| metrics.worker_park_unpark_count(worker) % 2 == 1)
 }
 
+/// Has an idle worker run `task`, and not this one.
+#[cfg(feature = "tokio")]
+pub(super) fn spawn_elsewhere(
+    runtime: &tokio::runtime::Handle,
+    task: impl Future<Output = ()> + Send + 'static,
+) {
+    runtime.spawn(task);
+    // Tokio keeps the newest task for this worker.
+    runtime.spawn(async {});
+}
+
 #[cfg(test)]
 #[path = "cork_tests.rs"]
 mod tests;

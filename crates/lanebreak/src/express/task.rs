@@ -1,16 +1,15 @@
-//! How a Tokio runtime reads a partition, fires its timers and sends what has been corked. A [team](super::team) gives it its turns.
+//! The task with which a Tokio runtime reads a partition, fires its timers and sends what has been corked.
 
+use std::future::poll_fn;
 use std::os::fd::AsFd;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::task::{Context, Poll};
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::yield_now;
 
-use super::Lanes;
 use super::partition::{Descriptors, Partition};
+use super::{Lanes, cork};
 use crate::serve::Spawner;
 
 /// Has `runtime` read the partition from now on, unless another does. Returns whether `runtime` is the one.
@@ -21,20 +20,14 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
         && let Some(relay) = lanes.express.relays.on(runtime)
         && registration.claim(runtime)
     {
-        let _entered = runtime.enter();
-        let reader = TokioReader {
-            partition: partition.clone(),
-            spawner: Spawner::current(),
-            held: None,
-            next: Next::FirstRead,
-        };
+        let (task, _entered) = (ReadingTask(partition.clone()), runtime.enter());
         // It fails if the runtime is shutting down, or there is no descriptor to spare.
         let watch = || {
             let descriptors = shared.descriptors().filter(|_| !lanes.is_closed())?;
             descriptors.iter().map(lanebreak_udp::watch_with_tokio).collect::<Result<_, _>>().ok()
         };
-        if registration.register(relay.clone(), watch) {
-            relay.teams[usize::from(partition.serves() && crate::knob!(TEAM, 1) == 1)].add(reader);
+        if registration.register(relay, watch) {
+            runtime.spawn(task.run());
         }
     }
     let is_ours = registration.is_with(runtime);
@@ -48,120 +41,115 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
     is_ours
 }
 
-/// A runtime's reader of one partition. It is dropped when its runtime shuts down, and another runtime may then take its place.
-pub(super) struct TokioReader {
-    pub partition: Partition,
-    spawner: Arc<Spawner>,
-    next: Next,
-    held: Option<(lanebreak_proto::Time, lanebreak_proto::Time)>,
-}
+/// It is dropped when its runtime shuts down, and another runtime may then take its place.
+struct ReadingTask(Partition);
 
-/// What a reader does in its next turn.
-#[derive(Clone, Copy, PartialEq)]
-enum Next {
-    /// That takes the partition from the background thread.
-    FirstRead,
-    Wait,
-    /// It has let the runtime's other tasks add to what is corked.
-    Uncork {
-        readable: u8,
-    },
-    ReadMore,
-}
-
-impl TokioReader {
-    /// Works once, if there is work. Gives the reader back, unless it has ended. `context` is woken for its next turn.
-    pub fn take_turn(mut self, context: &mut Context<'_>) -> Option<Self> {
-        let shared = self.partition.shared();
-        let (registration, was) = (&shared.readers.task, self.next);
-        let readable = match was {
-            Next::FirstRead | Next::ReadMore => 0,
-            Next::Uncork { readable } => {
-                if crate::knob!(H, 0) > 0 && !self.partition.serves() && registration.is_corked.load(SeqCst) {
-                    let clock = self.partition.lanes().clock;
-                    let now = clock.now();
-                    let (since, last) = *self.held.get_or_insert((now, lanebreak_proto::Time(0)));
-                    if now - since < std::time::Duration::from_micros(crate::knob!(H, 0) as u64) {
-                        shared.is_holding.store(true, Relaxed);
-                        let batches = self.partition.read().batches;
-                        shared.is_holding.store(false, Relaxed);
-                        if batches > 0
-                            || crate::knob!(Z, 0) == 1
-                            || now - last > std::time::Duration::from_micros(10)
-                        {
-                            self.held = Some((since, clock.now()));
-                            return Some(self.yield_before(was, context));
-                        }
-                    }
-                    self.held = None;
-                }
+impl ReadingTask {
+    async fn run(self) {
+        let shared = self.0.shared();
+        let registration = &shared.readers.task;
+        // The first read takes the partition from the background thread.
+        let (mut is_first, spawner) = (true, Spawner::current());
+        while let Some(readable) =
+            if is_first { Some(0) } else { poll_fn(|context| registration.poll_work(context)).await }
+        {
+            if registration.is_corked.load(SeqCst) {
+                self.gather().await;
                 registration.is_corked.store(false, SeqCst);
-                readable
             }
-            Next::Wait => match registration.poll_work(context) {
-                Poll::Pending => return Some(self),
-                Poll::Ready(readable) if registration.is_corked.load(SeqCst) => {
-                    return Some(self.yield_before(Next::Uncork { readable: readable? }, context));
-                }
-                Poll::Ready(readable) => readable?,
-            },
-        };
-        shared.port.are_others_empty.store(readable == Descriptors::SOCKET, Relaxed);
-        if !self.work() {
-            return Some(self.yield_before(Next::ReadMore, context));
-        }
-        let spins = SpinningTask::start(self.partition.lanes());
-        if was != Next::FirstRead && !spins && shared.readers.pollers.succeed() && !shared.has_open_calls() {
-            return self.retire(|partition| partition.shared().has_open_calls());
-        }
-        if registration.take_outside_calls() && !self.spawner.has_waiters() {
-            let spawner = self.spawner.clone();
-            return self.retire(|_| spawner.has_waiters());
-        }
-        match registration.poll_work(context) {
-            Poll::Pending => {
-                self.next = Next::Wait;
-                Some(self)
+            shared.port.are_others_empty.store(readable == Descriptors::SOCKET, Relaxed);
+            while !self.work() {
+                yield_now().await;
             }
-            // The tasks that this turn has woken come first.
-            Poll::Ready(readable) => Some(self.yield_before(Next::Uncork { readable: readable? }, context)),
+            let spins = SpinningTask::start(self.0.lanes());
+            if !std::mem::take(&mut is_first)
+                && !spins
+                && shared.readers.pollers.succeed()
+                && !shared.has_open_calls()
+            {
+                return self.retire(|partition| partition.shared().has_open_calls());
+            }
+            if registration.take_outside_calls() && !spawner.has_waiters() {
+                return self.retire(|_| spawner.has_waiters());
+            }
         }
     }
 
-    /// Has the next turn come once the worker has run its other tasks, and has looked for I/O.
-    fn yield_before(mut self, next: Next, context: &mut Context<'_>) -> Self {
-        _ = pin!(yield_now()).poll(context);
-        self.next = next;
-        self
+    /// Lets the runtime's other tasks add to what is corked. While replies keep ending steps, whose tasks may make more, that goes on
+    /// for a [little longer](cork::GATHER_FOR).
+    async fn gather(&self) {
+        yield_now().await;
+        if self.0.serves() || crate::knob!(H, 200) == 0 {
+            return;
+        }
+        let (shared, clock) = (self.0.shared(), self.0.lanes().clock);
+        let (until, mut commands) =
+            (clock.now() + std::time::Duration::from_micros(crate::knob!(H, 200) as u64), 0);
+        shared.gathers_until.store(until.0, Relaxed);
+        while clock.now() < until {
+            let has_grown = std::mem::replace(&mut commands, shared.commands()) < commands;
+            if self.0.read().batches == 0 && !has_grown {
+                break;
+            }
+            yield_now().await;
+        }
+        shared.gathers_until.store(0, Relaxed);
     }
 
-    /// Returns whether the reader may sleep.
+    /// Returns whether the task may sleep.
     fn work(&self) -> bool {
-        let partition = &self.partition;
-        if partition.serves() || !partition.is_relieved(partition.lanes().clock.now()) {
-            return partition.attend();
+        if self.0.serves() || !self.0.is_relieved(self.0.lanes().clock.now()) {
+            return self.0.attend();
         }
-        partition.review_lease();
-        partition.call_for_help();
+        self.0.review_lease();
+        self.0.call_for_help();
         true
     }
 
     /// Makes way for waiters that read for themselves, or each of their replies would wake a second worker for nothing. The next waiter that
-    /// has to sleep starts another reader.
-    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) -> Option<Self> {
-        let partition = self.partition.clone();
+    /// has to sleep starts another task.
+    fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
+        let partition = self.0.clone();
         drop(self);
-        // A call may have begun meanwhile, and its waiter have counted on this reader.
+        // A call may have begun meanwhile, and its waiter have counted on this task.
         if is_needed(&partition) || partition.shared().has_backlog() {
             read_on(&partition, &Handle::current());
         }
-        None
     }
 }
 
-impl Drop for TokioReader {
+impl Drop for ReadingTask {
     fn drop(&mut self) {
-        self.partition.shared().readers.task.give_up();
+        self.0.shared().readers.task.give_up();
+    }
+}
+
+/// A second worker, which reads and serves a partition beside its task for as long as that has a backlog.
+pub(super) struct Helper(Partition);
+
+impl Helper {
+    /// Calls one, if this thread is of the runtime that reads the partition, and a worker is idle.
+    pub fn call(partition: &Partition) {
+        let registration = &partition.shared().readers.task;
+        if crate::knob!(A, 1) == 1
+            && !registration.has_helper.load(Relaxed)
+            && let Some(runtime) = registration.with_idle_worker()
+            && !registration.has_helper.swap(true, Relaxed)
+        {
+            let helper = Self(partition.clone());
+            cork::spawn_elsewhere(&runtime, async move {
+                while !helper.0.attend() {
+                    yield_now().await;
+                }
+                drop(helper);
+            });
+        }
+    }
+}
+
+impl Drop for Helper {
+    fn drop(&mut self) {
+        self.0.shared().readers.task.has_helper.store(false, Relaxed);
     }
 }
 

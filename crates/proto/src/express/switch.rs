@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::bundles::{Hub, Lane};
+use super::bundles::{Half, Hub, Lane};
 use super::{
     Answer, CallHandle, Event, NewCall, PerCall, Read, RequestId, Reserve, Response, Sends, Sink, Watermarks,
 };
@@ -126,6 +126,13 @@ impl<T> Express<T> {
         fn unfinished_requests(&self) -> usize;
         fn held_bytes(&self) -> usize;
         fn is_empty(&self) -> bool;
+    }
+
+    /// From now on it is given the work of only this `half`, so a pass need not look at the other.
+    pub fn keep_to(&mut self, half: Half) {
+        if let Kind::Bundles(lane) = &mut self.0 {
+            lane.only = Some(half);
+        }
     }
 
     /// Starts a step of one call.

@@ -22,7 +22,7 @@ pub(crate) mod tests;
 
 pub use self::block::Request;
 pub use self::caller::{Call, Caller, Directory, Ended, Monitor, Recipient};
-pub use self::lane::Hub;
+pub use self::lane::{Half, Hub};
 pub(super) use self::lane::{Lane, hedges};
 pub use self::server::{Accepted, Acceptor, Announced, Answer, BundleId, Server, Unpacking, Work};
 pub use crate::wire::bundle::Mask;

@@ -47,7 +47,17 @@ impl Hub {
     }
 }
 
+/// What a partition does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Half {
+    Calling,
+    Serving,
+}
+
 pub struct Lane<T> {
+    /// The other half has no work, and a pass leaves it out of the processor's cache.
+    pub only: Option<Half>,
     caller: Caller<Owner<T>>,
     hedges: Hedges<T>,
     server: Server,
@@ -83,7 +93,21 @@ impl<T> Lane<T> {
         let mut server = Server::new(hub.acceptor.clone(), config.partition.into());
         server.monitor = hub.directory.monitor.clone();
         let caller = Caller::new(config, keys, seed, hub.directory.clone());
-        Self { caller, hedges, server, hooks, origin, now, answers, ended, work, events, orders, transmits }
+        Self {
+            only: None,
+            caller,
+            hedges,
+            server,
+            hooks,
+            origin,
+            now,
+            answers,
+            ended,
+            work,
+            events,
+            orders,
+            transmits,
+        }
     }
 
     pub fn keep_watermarks(&mut self, watermarks: &Arc<Watermarks>) {
@@ -158,19 +182,32 @@ impl<T> Lane<T> {
     /// Does all of a pass but the sealing.
     fn settle(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>) {
         self.now = now;
-        self.settle_calls(read, sink);
-        self.settle_requests(read, sink);
-        // Before anything is sent, or a grant might reach the bulk lane ahead of the order that it is for.
-        self.caller.orders().chain(self.server.orders()).for_each(|order| sink.order(order));
+        // Orders go before anything is sent, or a grant might reach the bulk lane ahead of the order that it is for.
+        if self.does(Half::Calling) {
+            self.settle_calls(read, sink);
+            self.caller.orders().for_each(|order| sink.order(order));
+        }
+        if self.does(Half::Serving) {
+            self.settle_requests(read, sink);
+            self.server.orders().for_each(|order| sink.order(order));
+        }
+    }
+
+    #[inline]
+    fn does(&self, half: Half) -> bool {
+        self.only.is_none_or(|only| only == half)
     }
 
     fn seal(&mut self, sends: &mut Sends) -> bool {
-        self.caller.seal(sends) | self.server.seal(self.now, sends)
+        (self.does(Half::Calling) && self.caller.seal(sends))
+            | (self.does(Half::Serving) && self.server.seal(self.now, sends))
     }
 
     pub fn poll_timeout(&mut self) -> Option<Time> {
-        Some(self.caller.poll_timeout().min(self.hedges.poll_timeout()).min(self.server.poll_timeout()))
-            .filter(|&at| at != Time::NEVER)
+        let of_calls =
+            self.does(Half::Calling).then(|| self.caller.poll_timeout().min(self.hedges.poll_timeout()));
+        let of_requests = self.does(Half::Serving).then(|| self.server.poll_timeout());
+        of_calls.into_iter().chain(of_requests).min().filter(|&at| at != Time::NEVER)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -208,8 +245,13 @@ impl<T> Lane<T> {
     }
 
     pub fn counters(&self) -> Counters {
+        if !self.does(Half::Calling) {
+            return self.server.counters().clone();
+        }
         let mut sum = self.caller.counters().clone();
-        sum += self.server.counters();
+        if self.does(Half::Serving) {
+            sum += self.server.counters();
+        }
         sum.hedges_sent = self.hedges.sent;
         sum
     }
