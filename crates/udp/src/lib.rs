@@ -51,6 +51,6 @@ pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
 pub use tenures::Tenures;
 pub use unshared::{Unshared, outside_fork};
-pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};
 #[cfg(feature = "tokio")]
-pub use wait::{watch_again_with_tokio, watch_with_tokio};
+pub use wait::watch_with_tokio;
+pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

@@ -124,14 +124,7 @@ fn timespec(time: Duration) -> libc::timespec {
 pub fn watch_with_tokio(
     descriptor: BorrowedFd<'_>,
 ) -> io::Result<tokio::io::unix::AsyncFd<crate::Unshared<std::os::fd::OwnedFd>>> {
-    watch_again_with_tokio(crate::Unshared::new(descriptor.try_clone_to_owned()?))
-}
-
-/// The same, for what has been taken out of the result of [`watch_with_tokio`].
-#[cfg(feature = "tokio")]
-pub fn watch_again_with_tokio(
-    copy: crate::Unshared<std::os::fd::OwnedFd>,
-) -> io::Result<tokio::io::unix::AsyncFd<crate::Unshared<std::os::fd::OwnedFd>>> {
+    let copy = crate::Unshared::new(descriptor.try_clone_to_owned()?);
     // SAFETY: it owns `copy`, which so stays open and stands for the same file.
     Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
 }

@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
 use lanebreak_udp::Unshared;
@@ -15,7 +15,6 @@ use rustc_hash::FxBuildHasher;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 
-use super::cork::has_idle_worker;
 use crate::callbacks::Guarded;
 use crate::relay::Relay;
 
@@ -25,17 +24,8 @@ const NO_RUNTIME: u64 = 0;
 /// nothing, and that many cost about as much as starting another task.
 const OUTSIDE_CALLS: u64 = 16;
 
-type Descriptor = Unshared<OwnedFd>;
-
-/// The partition's descriptors as the runtime watches them.
-struct Watched {
-    /// The socket is the first, unless it is `muted`.
-    descriptors: Vec<AsyncFd<Descriptor>>,
-    muted: Option<Descriptor>,
-    /// The task's, once it has waited.
-    waker: Option<Waker>,
-    relay: Arc<Relay>,
-}
+/// The partition's descriptors as the runtime watches them, and the relay on that runtime.
+type Watched = (Vec<AsyncFd<Unshared<OwnedFd>>>, Arc<Relay>);
 
 #[derive(Default)]
 pub(super) struct Registration {
@@ -55,37 +45,6 @@ impl Registration {
 
     pub fn is_with(&self, runtime: &Handle) -> bool {
         self.runtime.load(SeqCst) == hash_of(runtime)
-    }
-
-    /// The current runtime, if that is the one which reads, and one of its workers is idle.
-    pub fn with_idle_worker(&self) -> Option<Handle> {
-        let runtime = self.exists().then(Handle::try_current)?.ok()?;
-        (self.is_with(&runtime) && has_idle_worker(&runtime)).then_some(runtime)
-    }
-
-    /// Has packets wake no worker, until this thread [unmutes](Self::unmute) the socket. Returns whether it must.
-    pub fn mute(&self) -> bool {
-        let mut watched = self.watched();
-        let watched = watched.as_mut().filter(|watched| watched.muted.is_none() && watched.waker.is_some());
-        watched.map(|watched| watched.muted = Some(watched.descriptors.remove(0).into_inner())).is_some()
-    }
-
-    /// Has the current runtime watch the socket again. If it will not, the task ends, and the background thread takes over.
-    pub fn unmute(&self) {
-        let mut guard = self.watched();
-        let Some(watched) = &mut *guard else { return };
-        let Some((socket, waker)) = watched.muted.take().zip(watched.waker.as_ref()) else { return };
-        let sleeps = match lanebreak_udp::watch_again_with_tokio(socket) {
-            Ok(socket) => {
-                watched.descriptors.insert(0, socket);
-                watched.descriptors[0].poll_read_ready(&mut Context::from_waker(waker)).is_pending()
-            }
-            Err(_) => guard.take().is_none(),
-        };
-        drop(guard);
-        if !sleeps {
-            self.wake();
-        }
     }
 
     /// This thread starts a call in the partition.
@@ -110,10 +69,10 @@ impl Registration {
     pub fn register(
         &self,
         relay: Arc<Relay>,
-        watch: impl FnOnce() -> Option<Vec<AsyncFd<Descriptor>>>,
+        watch: impl FnOnce() -> Option<Vec<AsyncFd<Unshared<OwnedFd>>>>,
     ) -> bool {
         let mut watched = self.watched();
-        *watched = watch().map(|descriptors| Watched { descriptors, muted: None, waker: None, relay });
+        *watched = watch().map(|descriptors| (descriptors, relay));
         watched.is_some()
     }
 
@@ -133,11 +92,10 @@ impl Registration {
     /// Ready when the task has work, with a bit for each descriptor that is readable. `None` ends the task.
     pub fn poll_work(&self, context: &mut Context<'_>) -> Poll<Option<u8>> {
         self.task.register(context.waker());
-        let mut watched = self.watched();
-        let Some(Watched { descriptors, muted, waker, .. }) = &mut *watched else { return Poll::Ready(None) };
-        waker.get_or_insert_with(|| context.waker().clone());
+        let watched = self.watched();
+        let Some((descriptors, _)) = &*watched else { return Poll::Ready(None) };
         let mut readable = 0;
-        for (nth, descriptor) in (usize::from(muted.is_some())..).zip(descriptors) {
+        for (nth, descriptor) in descriptors.iter().enumerate() {
             match descriptor.poll_read_ready(context) {
                 Poll::Ready(Ok(mut ready)) => (ready.clear_ready(), readable |= 1 << nth).0,
                 Poll::Ready(Err(_)) => return Poll::Ready(None),
@@ -150,7 +108,7 @@ impl Registration {
     /// Wakes the task by way of its relay. At the end of a full runtime's queue, no packet could bring it forward.
     pub fn wake(&self) {
         let Some(task) = self.task.take() else { return };
-        let relay = self.watched().as_ref().map(|watched| watched.relay.clone());
+        let relay = self.watched().as_ref().map(|(_, relay)| relay.clone());
         match relay {
             Some(relay) => relay.wake(Guarded::new(task)),
             None => task.wake(),

@@ -78,15 +78,15 @@ impl ReadingTask {
     /// Lets the runtime's other tasks add to what is corked. While replies keep ending steps, whose tasks may make more, that goes on
     /// for a [little longer](cork::GATHER_FOR).
     async fn gather(&self) {
-        yield_now().await;
-        if self.0.serves() || crate::knob!(H, 200) == 0 {
-            return;
-        }
         let (shared, clock) = (self.0.shared(), self.0.lanes().clock);
         let (until, mut commands) =
-            (clock.now() + std::time::Duration::from_micros(crate::knob!(H, 200) as u64), 0);
+            (clock.now() + std::time::Duration::from_micros(crate::knob!(H, 400) as u64), 0);
+        yield_now().await;
+        if self.0.serves() {
+            return;
+        }
         shared.gathers_until.store(until.0, Relaxed);
-        while clock.now() < until {
+        while shared.has_open_calls() && clock.now() < until {
             let has_grown = std::mem::replace(&mut commands, shared.commands()) < commands;
             if self.0.read().batches == 0 && !has_grown {
                 break;
@@ -133,7 +133,9 @@ impl Helper {
         let registration = &partition.shared().readers.task;
         if crate::knob!(A, 1) == 1
             && !registration.has_helper.load(Relaxed)
-            && let Some(runtime) = registration.with_idle_worker()
+            && let Ok(runtime) = Handle::try_current()
+            && registration.is_with(&runtime)
+            && cork::has_idle_worker(&runtime)
             && !registration.has_helper.swap(true, Relaxed)
         {
             let helper = Self(partition.clone());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use lanebreak_proto::Time;
 use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
 
@@ -21,13 +22,8 @@ pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     }
     let now = lanes.clock.now();
     let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
-    let goes_on = match crate::knob!(POLL, 1) {
-        1 => true,
-        2 => !super::cork::this_thread_sends_much(lanes.clock.instant(now)),
-        3 => !partition.shared().has_commands(),
-        _ => false,
-    } && !has_no_time
-        && pollers.go_on(polls, now, lanes.settings.cores);
+    let goes_on =
+        crate::knob!(POLL, 1) > 0 && !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),
@@ -45,7 +41,14 @@ fn read_in_passing(partition: &Partition) {
 
 /// What a waiter was waiting for has come.
 pub(crate) fn end_polls(partition: &Partition, polls: &mut Polls) {
-    partition.shared().readers.pollers.end(polls);
+    let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
+    // A task on a busy runtime finds its result whenever it next runs. That is no success of its polling.
+    if crate::knob!(POLL, 1) == 1
+        && matches!(*polls, Polls::Until(until) if lanes.clock.now() > until + POLL_FOR)
+    {
+        pollers.go_on(polls, Time::NEVER, lanes.settings.cores);
+    }
+    pollers.end(polls);
 }
 
 /// Whether an event loop polls this call, and reads the partition.

@@ -61,3 +61,15 @@ fn the_last_requests_of_a_few_peers_are_no_crowd() {
         assert!(!queue.is_crowded());
     }
 }
+
+#[test]
+fn peers_take_turns_request_by_request_however_many_an_item_has() {
+    let queue = FairQueue::default();
+    for (port, requests) in [(0, 200), (1, 2), (1, 1)] {
+        queue.push_parts(peer(port), (port, requests), requests);
+    }
+    let next = || queue.pop_part(false, |(port, left)| (*left -= 1, (*port, *left == 0)).1);
+    assert_eq!(queue.len(), 203);
+    assert_eq!([(); 8].map(|()| next().unwrap()), [0, 1, 0, 1, 0, 1, 0, 0]);
+    assert_eq!((std::iter::from_fn(next).count(), queue.len()), (195, 0));
+}

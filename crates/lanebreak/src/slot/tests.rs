@@ -56,3 +56,27 @@ fn a_response_that_nobody_waits_for_does_not_last_as_long_as_its_step() {
     latch.of_call(1).abandon();
     assert!(response.is_unique());
 }
+
+#[test]
+fn calls_that_end_together_get_their_own_results_whatever_their_steps_and_outcomes() {
+    let [one, other] = [(); 2].map(|()| Slot::latch(Time(0), [None; 3].into_iter()));
+    other.of_call(0).expire();
+    other.of_call(1).set_role(false, lanebreak_proto::RoleId::FIRST_KEY);
+    let lost = || Err(Failure::Unknown(Doubt::SessionLost));
+    let results = [
+        (&one, 2, Ok("c")),
+        (&one, 0, lost()),
+        (&other, 0, Ok("late")),
+        (&other, 1, Ok("e")),
+        (&one, 1, Ok("b")),
+    ];
+    let mut ended = Vec::from(
+        results.map(|(step, call, result)| (Ending::new(step.of_call(call)), result.map(Bytes::from))),
+    );
+    Ending::end_all(&mut ended);
+    assert!(one.has_ended() && !other.has_ended());
+    other.expire();
+    let responses = |step: &Slot| Vec::from_iter(step.take_results(|it| it).into_iter().map(Result::ok));
+    assert_eq!(responses(&one), [None, Some("b".into()), Some("c".into())]);
+    assert_eq!(responses(&other), [None, Some("e".into()), None]);
+}

@@ -2,6 +2,8 @@
 
 use std::net::UdpSocket;
 use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::task::{Context, Waker};
 use std::thread;
@@ -190,5 +192,27 @@ fn a_panic_hook_may_wait_for_a_call_on_a_new_runtime() {
             eprintln!("the call hung");
             std::process::exit(1);
         }
+    });
+}
+
+#[test]
+fn a_second_worker_helps_with_one_callers_backlog_of_quick_requests() {
+    static RUNNING: AtomicUsize = AtomicUsize::new(0);
+    let (runtime, client) = (runtime(2), bind(builder()));
+    // It says whether it has run on a worker beside another of its kind.
+    let company = Handler::inline(|_| {
+        if tokio::task::try_id().is_none() {
+            return Ok(Bytes::new());
+        }
+        let has_company = RUNNING.fetch_add(1, SeqCst) > 0;
+        thread::sleep(Duration::from_micros(20));
+        RUNNING.fetch_sub(1, SeqCst);
+        Ok(vec![0; has_company.into()].into())
+    });
+    let serving = builder().handle("company", company);
+    let server = runtime.block_on(async { bind(serving.handle("async", Handler::tokio(echo))) });
+    eventually("two workers serve at once", || {
+        let results = client.step([(server.address(), "company", ""); 30]).wait();
+        results.into_iter().any(|result| !result.unwrap().is_empty())
     });
 }

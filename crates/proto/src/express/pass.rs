@@ -97,11 +97,6 @@ impl Sends {
         true
     }
 
-    /// How many there are.
-    pub fn count(&self) -> usize {
-        self.transmits.len()
-    }
-
     /// Takes them out, in the order in which to send them.
     pub fn drain(&mut self) -> impl ExactSizeIterator<Item = (Transmit, &[u8])> {
         self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))

@@ -135,6 +135,13 @@ impl<T> Express<T> {
         }
     }
 
+    /// Has the whole endpoint deal new sessions among only its first so many serving `partitions`. Only bundles heed this.
+    pub fn deal_among(&mut self, partitions: usize) {
+        if let Kind::Bundles(lane) = &mut self.0 {
+            lane.deal_among(partitions);
+        }
+    }
+
     /// Starts a step of one call.
     pub fn call(&mut self, now: Time, call: NewCall, token: T) -> CallHandle {
         let mut handle = CallHandle::default();

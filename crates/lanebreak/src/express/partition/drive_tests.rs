@@ -510,3 +510,27 @@ fn a_call_does_not_overtake_a_change_of_role_that_waits_behind_a_burst() {
         assert_eq!(client.call(server.address(), "role", "").wait().unwrap(), "weights");
     }
 }
+
+#[test]
+fn single_threaded_runtimes_that_share_an_endpoint_come_to_read_a_partition_each() {
+    lanebreak_test_support::in_own_process(|| {
+        let (server, client, began) = (endpoint(), endpoint(), Instant::now());
+        // Its replies come too late for a waiter that polls.
+        server.handle(
+            "echo",
+            Handler::blocking(|_| Ok((thread::sleep(Duration::from_millis(1)), "".into()).1)),
+        );
+        let owners = client.lanes().callers().count().min(2);
+        let has_own = [(); 2].map(|()| std::sync::atomic::AtomicBool::new(false));
+        let own = |nth: usize| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            while !has_own[..owners].iter().all(|it| it.load(SeqCst)) {
+                assert!(began.elapsed() < HUNG_AFTER, "the runtimes still share a partition");
+                runtime.block_on(async { client.call(server.address(), "echo", "").await.unwrap() });
+                has_own[nth]
+                    .store(client.lanes().caller().shared().readers.task.is_with(runtime.handle()), SeqCst);
+            }
+        };
+        thread::scope(|scope| (0..owners).for_each(|nth| _ = scope.spawn(move || own(nth))));
+    });
+}

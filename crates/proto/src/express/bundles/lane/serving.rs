@@ -15,6 +15,10 @@ impl<T> Lane<T> {
         self.server.acceptor().ask_for_tenures(tenure_of);
     }
 
+    pub fn deal_among(&mut self, shards: usize) {
+        self.server.deal_among(shards);
+    }
+
     pub fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
         self.answer_after(now, id, Duration::ZERO, answer);
     }

@@ -3,6 +3,8 @@
 //! What must stay true: once the acceptor has closed, no call runs in a channel that had not been opened by then (rule S3).
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ pub struct Acceptor {
     tokens: TokenKey,
     pub(super) memory: Arc<Memory>,
     tenure_of: OnceLock<Box<dyn Fn(IpAddr) -> Duration + Send + Sync>>,
+    /// New sessions are dealt among the first so many shards.
+    pub(super) shards_in_use: AtomicUsize,
     state: Mutex<State>,
 }
 
@@ -75,6 +79,7 @@ impl Acceptor {
             tokens: TokenKey::new(&seed),
             memory: Memory::new(config.held_bytes(1)),
             config,
+            shards_in_use: usize::MAX.into(),
             tenure_of: OnceLock::new(),
             state: Mutex::new(State { keys, sessions, watermarks, closed_at: None }),
         })
@@ -114,7 +119,9 @@ impl Acceptor {
         let name = match sessions.of_hello(now, hello, credential.id)? {
             Some(name) => name,
             None => {
-                let name = sessions.next_name(hello)?;
+                let name = sessions.next_name(hello, |route| {
+                    route % self.config.partitions < self.shards_in_use.load(Relaxed)
+                })?;
                 let secret =
                     credential.secret(hello.server, &hello.preamble.nonce, &self.incarnation, name.0);
                 let named = (name, credential.id, secret.with(features.data_width()));

@@ -461,6 +461,11 @@ impl Server {
         self.timers.next(due_of(&self.channels, &self.dormant, self.unconfirmed_due))
     }
 
+    /// Has the whole endpoint deal new sessions among only its first so many `shards`.
+    pub fn deal_among(&self, shards: usize) {
+        self.acceptor.shards_in_use.store(shards, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Totals so far.
     pub fn counters(&self) -> &Counters {
         &self.counters

@@ -163,8 +163,9 @@ impl Sessions {
         }
     }
 
-    /// A name for a new session, which is dealt to the route that has the fewest. It may displace an unconfirmed session.
-    pub fn next_name(&mut self, hello: &Hello) -> Result<SessionId, Dropped> {
+    /// A name for a new session, which is dealt to the route that has the fewest, of those whose top bits are `in_use`. It may
+    /// displace an unconfirmed session.
+    pub fn next_name(&mut self, hello: &Hello, in_use: impl Fn(usize) -> bool) -> Result<SessionId, Dropped> {
         if self.unconfirmed >= MAX_UNCONFIRMED
             && let Some(oldest) = self.oldest_unconfirmed()
         {
@@ -173,7 +174,8 @@ impl Sessions {
         if self.all.len() >= MAX_SESSIONS {
             return Err(Dropped::NoRoom);
         }
-        let dealt = (0..CHANNELS).min_by_key(|&bits| self.dealt[usize::from(bits)]).unwrap_or_default();
+        let routes = (0..CHANNELS).filter(|&bits| in_use(bits.into()));
+        let dealt = routes.min_by_key(|&bits| self.dealt[usize::from(bits)]).unwrap_or_default();
         let route = Route::new(hello.preamble.nonce[0] % CHANNELS, dealt);
         let mut names = std::iter::repeat_with(|| route.name(self.names.serial()));
         names.find(|name| !self.all.contains_key(&name.without_route())).ok_or(Dropped::NoRoom)
