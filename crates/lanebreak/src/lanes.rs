@@ -87,11 +87,7 @@ impl Lanes {
         if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls())
             && self.servers().filter(|partition| express::read_on(partition, runtime)).count() > 0
         {
-            let partitions = if crate::knob!(W, 2) == 1 {
-                8
-            } else {
-                self.partitions_worth(runtime.metrics().num_workers())
-            };
+            let partitions = self.partitions_worth(runtime.metrics().num_workers());
             self.servers().take(1).for_each(|first| first.submit(Command::DealAmong(partitions)));
         }
     }

@@ -17,6 +17,9 @@ const SEND_PARTS: u32 = 8;
 const SAVINGS: Duration = Duration::from_millis(6);
 /// Streams cork for so long after a send: about what a dozen of their calls take. A quarter of it gained half as much.
 const BURST: Duration = Duration::from_micros(200);
+/// Corked calls wait at most this long for the steps that replies set going. Half of it gained as much, less surely.
+#[cfg(feature = "tokio")]
+pub(super) const GATHER_FOR: Duration = Duration::from_micros(400);
 
 thread_local!(static SENT_AT: Cell<Option<Instant>> = const { Cell::new(None) });
 thread_local!(static BUDGET: Cell<SendBudget> = const { Cell::new(SendBudget { paid_at: None }) });
@@ -39,7 +42,7 @@ impl SendBudget {
     }
 }
 
-/// Counts one of this thread's sends.
+/// Counts the sends of one of this thread's passes.
 pub(super) fn on_send(began: Instant, took: Duration) {
     BUDGET.set(BUDGET.get().spend(began, took));
     SENT_AT.set(Some(began));

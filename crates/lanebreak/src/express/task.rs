@@ -79,15 +79,14 @@ impl ReadingTask {
     /// for a [little longer](cork::GATHER_FOR).
     async fn gather(&self) {
         let (shared, clock) = (self.0.shared(), self.0.lanes().clock);
-        let (until, mut commands) =
-            (clock.now() + std::time::Duration::from_micros(crate::knob!(H, 400) as u64), 0);
+        let (until, mut commands) = (clock.now() + cork::GATHER_FOR, 0);
         yield_now().await;
         if self.0.serves() {
             return;
         }
         shared.gathers_until.store(until.0, Relaxed);
         while shared.has_open_calls() && clock.now() < until {
-            let has_grown = std::mem::replace(&mut commands, shared.commands()) < commands;
+            let has_grown = std::mem::replace(&mut commands, shared.count_commands()) < commands;
             if self.0.read().batches == 0 && !has_grown {
                 break;
             }
@@ -131,8 +130,7 @@ impl Helper {
     /// Calls one, if this thread is of the runtime that reads the partition, and a worker is idle.
     pub fn call(partition: &Partition) {
         let registration = &partition.shared().readers.task;
-        if crate::knob!(A, 1) == 1
-            && !registration.has_helper.load(Relaxed)
+        if !registration.has_helper.load(Relaxed)
             && let Ok(runtime) = Handle::try_current()
             && registration.is_with(&runtime)
             && cork::has_idle_worker(&runtime)

@@ -22,8 +22,7 @@ pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     }
     let now = lanes.clock.now();
     let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
-    let goes_on =
-        crate::knob!(POLL, 1) > 0 && !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
+    let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),
@@ -43,9 +42,7 @@ fn read_in_passing(partition: &Partition) {
 pub(crate) fn end_polls(partition: &Partition, polls: &mut Polls) {
     let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
     // A task on a busy runtime finds its result whenever it next runs. That is no success of its polling.
-    if crate::knob!(POLL, 1) == 1
-        && matches!(*polls, Polls::Until(until) if lanes.clock.now() > until + POLL_FOR)
-    {
+    if matches!(*polls, Polls::Until(until) if lanes.clock.now() > until + POLL_FOR) {
         pollers.go_on(polls, Time::NEVER, lanes.settings.cores);
     }
     pollers.end(polls);
