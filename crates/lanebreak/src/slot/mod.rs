@@ -173,7 +173,7 @@ impl Slot {
             drop(self.with_waiter(|waiter| waiter.relay.take()));
         }
         let mut record = self.group.record();
-        if !self.has_ended() {
+        if !self.has_ended() && self.index < self.group.last() {
             self.extras_in(&mut record).is_abandoned = true;
         }
         let result = record.entries[self.index].result.take();
