@@ -52,6 +52,6 @@ fn a_failed_call_does_not_move_a_name_to_ipv6_where_its_server_may_not_listen() 
         let caller = builder().bind("0.0.0.0:0").unwrap();
         caller.call("both.test:7400", "echo", "").wait().unwrap_err();
         let _server = echo_builder().bind("127.0.0.1:7400").unwrap();
-        assert_eq!(caller.call("both.test:7400", "echo", "next").wait().unwrap(), "next");
+        assert_eq!(caller.wait_for_ready().call("both.test:7400", "echo", "next").wait().unwrap(), "next");
     });
 }

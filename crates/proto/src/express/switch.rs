@@ -20,7 +20,6 @@ use crate::{MAX_BATCH_BYTES, Method};
 /// One partition of an endpoint's express lane. [`PerCall`] documents the methods.
 pub struct Express<T>(Kind<T>);
 
-#[expect(clippy::large_enum_variant, reason = "an endpoint has few, and all of one kind")]
 enum Kind<T> {
     PerCall(PerCall<T>),
     Bundles(Lane<T>),

@@ -202,9 +202,9 @@ impl<T> Hedges<T> {
             return self.end(now, key, (Err(combine(earlier, failure)), timing), core);
         }
         let (handle, has_other) = (pair.handle, pair.legs[1 - leg].call.is_some());
-        if !has_other
-            && !(calls_for_second(&failure) && self.start_second(now, key, shows_peer_away(&failure), core))
-        {
+        let goes_on = has_other
+            || calls_for_second(&failure) && self.start_second(now, key, shows_peer_away(&failure), core);
+        if !goes_on {
             return self.end(now, key, (Err(failure), timing), core);
         }
         self.withdraw_if_hopeless(now, key, core);

@@ -40,18 +40,24 @@ pub struct Crowd {
 
 /// Counts a channel for as long as any of its requests has a [`Ticket`].
 #[derive(Default)]
-pub struct Member(Weak<Arc<()>>);
+pub struct Member(Weak<Counted>);
+
+/// One channel in the count of a [`Crowd`].
+struct Counted {
+    _among: Arc<()>,
+}
 
 /// Counts a request until it is dropped.
 pub struct Ticket {
     _request: Arc<()>,
-    _channel: Arc<Arc<()>>,
+    _channel: Arc<Counted>,
 }
 
 impl Crowd {
     /// Takes a request of this `member` that enters the bulk lane.
     pub fn enter(&self, member: &mut Member) -> Ticket {
-        let channel = member.0.upgrade().unwrap_or_else(|| self.channels.clone().into());
+        let channel =
+            member.0.upgrade().unwrap_or_else(|| Arc::new(Counted { _among: self.channels.clone() }));
         member.0 = Arc::downgrade(&channel);
         Ticket { _request: self.requests.clone(), _channel: channel }
     }
