@@ -52,7 +52,7 @@ impl<T> Caller<T> {
             self.end_silence(peer);
         }
         self.counters.packets_lost += u64::from(losses.lost);
-        self.peers.all[peer].path.count(losses);
+        self.peers.all[peer].path.count(now, losses);
         self.peers.monitor().on_packet(self.peers.all[peer].address);
         while let Some((frame, data)) = Frame::read(&mut body)? {
             self.handle_frame((now, arrived_at), (peer, path), frame, data)?;

@@ -23,7 +23,7 @@ const NETWORK_TARGET: f32 = 0.1;
 const MAX_ALLOWANCE: f32 = 0.3;
 /// The share of packets that may be lost behind a queue, and with none, as in TCP Veno.
 const QUEUED_LOSS: f32 = 0.08;
-const CALM_LOSS: f32 = 0.35;
+const CALM_LOSS: f32 = 0.6;
 /// The pressure from which a queue counts in full for that: 4 ms in the network.
 const QUEUE_PRESSURE: f32 = 0.04;
 /// So many losses beyond that share begin a limit. One report counts for no more, since an outage is reported all at once.
@@ -34,8 +34,8 @@ const LOSS_GAIN: f32 = 4.0;
 const SILENT_ROUND_TRIPS: f32 = 4.0;
 /// A longer silence is an outage, and no overload.
 const OUTAGE: Duration = Duration::from_millis(250);
-/// A limit lapses once no answer has needed it for so long.
-const LAPSE: Duration = Duration::from_millis(1_500);
+/// A limit lapses once no answer has needed it for so long, beyond twice the time that the last such answer took.
+const LAPSE: Duration = Duration::from_millis(500);
 
 /// What an echo shows of some calls of one bundle.
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,9 +80,9 @@ struct Limit {
     started_at: Time,
     step_calls: f32,
     peak: f32,
-    /// When an answer last came, when one last showed that the limit was needed, and when one last ended an outage.
+    /// When an answer last came, until when the limit is needed, and when one last ended an outage.
     heard_at: Time,
-    needed_at: Time,
+    needed_until: Time,
     moving_since: Time,
 }
 
@@ -111,6 +111,11 @@ impl Gate {
                 if std::mem::replace(&mut limit.step, step) == step { limit.step_calls } else { 0.0 };
             (limit.started_at, limit.step_calls, limit.peak) = (now, earlier + 1.0, self.open as f32);
         }
+    }
+
+    /// Drops its limit, and all that it has heard.
+    pub fn forget(&mut self) {
+        *self = Self { open: self.open, ..Self::default() };
     }
 
     /// When a step may pass, unless an answer comes first. A gate that has filled opens again below this `share` of its limit.
@@ -164,7 +169,7 @@ impl Gate {
                 calls: (open * if is_delayed { ratio } else { 0.5 }).max(1.0),
                 round_trip: sample.round_trip(ratio),
                 heard_at: now,
-                needed_at: now,
+                needed_until: sample.needed_until(now),
                 ..Limit::default()
             })
         });
@@ -211,7 +216,7 @@ impl Gate {
         }
         limit.heard_at = now;
         if ratio < 1.0 || waited.is_some() {
-            limit.needed_at = now;
+            limit.needed_until = sample.needed_until(now);
         }
     }
 }
@@ -224,7 +229,7 @@ impl Limit {
     }
 
     fn lapses_at(&self) -> Time {
-        self.needed_at + LAPSE + self.gap()
+        self.needed_until + self.gap()
     }
 
     fn active_at(&self) -> Time {
@@ -255,6 +260,10 @@ impl Sample {
         let target = delay / self.pressure() * (1.0 + window.sqrt().recip().min(4.0)) + allowance;
         let took = self.took.max(delay);
         (took - delay + target) / took
+    }
+
+    fn needed_until(&self, now: Time) -> Time {
+        now + LAPSE + seconds(2.0 * self.round_trip(1.0))
     }
 
     fn round_trip(&self, ratio: f32) -> f32 {

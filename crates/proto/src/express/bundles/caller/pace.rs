@@ -21,7 +21,7 @@ pub struct Pace {
     sent_at: Time,
     read_at: Time,
     waited: Duration,
-    round_trip: Duration,
+    pub round_trip: Duration,
 }
 
 impl Pace {

@@ -12,7 +12,7 @@ use super::gate::{Gate, HOST_TARGET, Sample, seconds};
 use super::peers::Peer;
 use crate::MAX_TIMEOUT;
 use crate::express::losses::Losses;
-use crate::units::Time;
+use crate::units::{Priority, Time};
 use crate::wire::bundle::Echo;
 
 /// A peer with over one part in so many of the open calls is busy.
@@ -45,9 +45,12 @@ pub struct Share {
 pub struct PathState {
     /// In seconds.
     least_round_trip: f32,
-    /// Since the last sample.
+    /// Since the last sample. Those that are reported before `counts_from` are not counted.
     losses: Losses,
-    /// When that came, and how many in a row have shown no trouble.
+    counts_from: Time,
+    /// When the newest try left that has been echoed: of the top priority, and of the others.
+    newest_tries: [Time; 2],
+    /// When the last sample came, and how many in a row have shown no trouble.
     sampled_at: Time,
     clean_samples: u8,
 }
@@ -77,6 +80,8 @@ impl Default for PathState {
         Self {
             least_round_trip: f32::INFINITY,
             losses: Losses::default(),
+            counts_from: Time(0),
+            newest_tries: [Time(0); 2],
             sampled_at: Time(0),
             clean_samples: 0,
         }
@@ -85,7 +90,8 @@ impl Default for PathState {
 
 impl PathState {
     #[inline]
-    pub fn count(&mut self, Losses { packets, lost }: Losses) {
+    pub fn count(&mut self, now: Time, Losses { packets, lost }: Losses) {
+        let lost = if now < self.counts_from { 0 } else { lost };
         self.losses = Losses {
             packets: self.losses.packets.saturating_add(packets),
             lost: self.losses.lost.saturating_add(lost),
@@ -135,6 +141,13 @@ impl<T> Caller<T> {
             share.in_handlers += (served - queued).max(0.0);
         }
         peer.path.least_round_trip = peer.path.least_round_trip.min(on_the_way);
+        // A queue keeps order, and no limit cures a path that holds some packets while later ones pass.
+        let (asked_at, newest) = (
+            echo.stamp.before(now),
+            &mut peer.path.newest_tries[usize::from(bundle.class.priority != Priority::TOP)],
+        );
+        let was_overtaken = asked_at < *newest;
+        *newest = asked_at.max(*newest);
         if let Some(link) = &mut peer.link {
             link.stated_wait = echo.waited + echo.queued;
         }
@@ -145,7 +158,7 @@ impl<T> Caller<T> {
             is_first: share.gates[0].0 == 0,
             took,
             in_hosts: in_server + waited,
-            in_network: on_the_way - peer.path.least_round_trip,
+            in_network: if was_overtaken { 0.0 } else { on_the_way - peer.path.least_round_trip },
             in_repairs: (took - served - waited - in_socket - on_the_way).max(0.0),
             losses: std::mem::take(&mut peer.path.losses),
         };
@@ -163,6 +176,16 @@ impl<T> Caller<T> {
             let ours = if is_busy { Sample { in_hosts: waited, ..without_network } } else { whole };
             self.admission.on_sample(now, None, &ours);
         }
+    }
+
+    /// A peer's path has turned out to drop large or marked packets. So its losses showed no congestion, and its route may be new.
+    pub(super) fn forget_trouble(&mut self, now: Time, peer: PeerKey) {
+        let peer = &mut self.peers.all[peer];
+        // Losses are still reported for two round trips.
+        let counts_from = now + peer.link.as_ref().map_or(Duration::ZERO, |link| 2 * link.pace.round_trip);
+        peer.path = PathState { counts_from, ..PathState::default() };
+        peer.gate.forget();
+        self.admission.on_ends(peer);
     }
 
     /// Takes an echo about a bundle that has ended. A server that is so far behind that all its answers are late has no other voice.

@@ -210,6 +210,7 @@ impl<T> Caller<T> {
         }
         self.send_tests(key);
         if has_shrunk || is_unmarked {
+            self.forget_trouble(now, key);
             // This also tells the server.
             self.probe_now(now, key);
         }
