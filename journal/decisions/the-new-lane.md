@@ -9,7 +9,7 @@ So the lane is being written again, beside the old one, around the *bundle*. [Wi
 |---|---|
 | `crates/proto/src/wire/bundle.rs` | The frames |
 | `crates/proto/src/express/bundles/` | The state machines, with no I/O and no clock. `tests/` runs them on a virtual network |
-| `crates/lanebreak/src/bundles/` | A driver for Tokio |
+| `crates/lanebreak/src/express/` | [The driver](the-driver-of-bundles.md), which both lanes share |
 
 It shares the old lane's channel, cipher, replay window, duplicate table, watermarks, retry timer, retry budget and check of addresses. None was copied.
 

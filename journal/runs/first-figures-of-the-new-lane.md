@@ -1,6 +1,6 @@
 # First figures of the new lane
 
-[The new lane](../decisions/the-new-lane.md) at 11b64f17, with a key and watermark files, beside the old lane and TCP at that commit. It has no gates and no long messages yet, so these figures flatter it somewhat. Nothing has been tuned.
+[The new lane](../decisions/the-new-lane.md) at 11b64f17, with a key and watermark files, beside the old lane and TCP at that commit. It has no gates and no long messages yet, so these figures flatter it somewhat. Nothing has been tuned. Its driver was a thin one for Tokio alone, which [the endpoint's own](../decisions/the-driver-of-bundles.md) has since replaced.
 
 On a virtual machine with 32 idle cores (AMD EPYC), three runs of 1.5 s each:
 

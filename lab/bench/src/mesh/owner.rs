@@ -2,10 +2,13 @@
 //!
 //! An owner is a single-threaded runtime with transport state of its own, so that its calls meet no other thread's.
 
+use std::net::SocketAddr;
 use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+
+use super::transport::PORTS_PER_OWNER;
 
 /// Steps are spawned from another thread. By default an owner would run 31 of its own tasks before it took each.
 const GLOBAL_QUEUE_INTERVAL: u32 = 2;
@@ -19,6 +22,11 @@ pub struct Owner {
 }
 
 impl Owner {
+    /// Where this owner of the host at `address` is called. Each has ports of its own.
+    pub fn address(self, address: SocketAddr) -> SocketAddr {
+        SocketAddr::new(address.ip(), address.port() + PORTS_PER_OWNER * self.index)
+    }
+
     /// Which of a server's `count` owners this owner of host number `host` calls. Callers are dealt evenly.
     pub fn dealt(self, host: u16, count: u16) -> Self {
         Self { index: (host % count + self.index) % count, count }

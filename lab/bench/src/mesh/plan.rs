@@ -76,7 +76,7 @@ impl Plan {
     /// The addresses that `owner` connects to, in the order of the peers' numbers.
     pub(super) fn peers(&self, owner: Owner) -> Vec<SocketAddr> {
         let aliases_of = |(host, &address)| {
-            let address = self.transport.address(address, owner.dealt(self.host, self.owners_of(host)));
+            let address = owner.dealt(self.host, self.owners_of(host)).address(address);
             (0..self.aliases).map(move |number| alias(address, number))
         };
         (0..=u16::MAX).zip(&self.addresses).flat_map(aliases_of).collect()
