@@ -101,5 +101,6 @@ An early run took 3 ms for a handshake, which was rcgen's default of P-384.
 
 - The audit's scenes `tls_calls`, `tls_heirs` and `tls_streams`, with certificates of 12 s that are renewed every 2 s: 122,824 calls, 899 streams and 919 gRPC calls through 21 kills, 8 drains, 25 cuts and 11 pauses. That was one seed, on the old lane and three shared cores, so the loads were scaled down and Fast was not judged.
   47 promises held, with P28 and P220. P221 broke, at 8.55 packets for a quiet call, since there a pair's key ends while it is quiet. That count is now left out of these scenes. The scene `heirs` with shared keys broke it too in that setting, at 4.00.
+- The same scenes on the new lane, with another seed: 124,429 calls, and all 46 promises that were judged held.
 - The fuzz target `certificates` ran 4.2 million inputs in 15 minutes, and found nothing. It does not reach rustls's records, which have their own fuzzers.
 - `openssl s_client` gets a grant only with TLS 1.3, our ALPN name and a certificate.

@@ -1,5 +1,7 @@
 //! Renewal, expiry and revocation, while sessions are open.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::SystemTime;
 
 use super::*;
@@ -150,4 +152,26 @@ fn a_quiet_pair_keeps_its_key_and_its_session() {
         thread::sleep(Duration::from_secs(1));
     }
     assert_eq!((agreed(&pair.client), pair.server.stats().counters.sessions_opened), (1, 1));
+}
+
+#[test]
+fn the_admin_port_has_the_guides_metrics_and_is_unready_while_the_certificate_has_expired() {
+    let ca = Authority::new("root");
+    let files = ca.folder(&ca.issue_until(&[TRAINER], SystemTime::now() - Duration::from_secs(60)));
+    let server = builder(&files).admin(([127, 0, 0, 1], 0).into()).bind("127.0.0.1:0").unwrap();
+    let get = |page: &str| {
+        let (mut stream, mut response) =
+            (TcpStream::connect(server.admin_address().unwrap()).unwrap(), String::new());
+        stream.write_all(format!("GET {page} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        stream.read_to_string(&mut response).map(|_| response).unwrap()
+    };
+    let (metrics, guide) = (get("/metrics"), include_str!("../../../../docs/certificates.md"));
+    for name in guide.split('`').filter(|word| word.starts_with("lanebreak_")) {
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");
+    }
+    assert!(metrics.contains("lanebreak_certificate_trouble 1\n") && get("/readyz").contains(" 503 "));
+    files.renew(&ca.issue(&[TRAINER]));
+    eventually(|| {
+        get("/readyz").contains(" 200 ") && get("/metrics").contains("lanebreak_certificate_trouble 0\n")
+    });
 }
