@@ -33,24 +33,25 @@ The prototype kept blocks sealed, and sent the same packets again. That cannot f
 frame       type:1 size:2 first:8 mask:4 ...
 
 From the caller
- 1 REQUESTS   stamp:4 above_floor:4 time_left:4 start_by:8 flags:1 piece
+ 1 REQUESTS   stamp:4 above_floor:4 time_left:4 start_by:8 round_trip:4 flags:1 piece
  2 PROBE      stamp:4
  3 CANCEL     stamp:4
- 4 ACK        end:8                  the calls from first up to end have ended
+ 4 ACK        end:8                  the calls from first up to end have ended, and so have those in mask
  5 FETCH      stamp:4 gap            asks for the blocks that answer mask; gap applies to one with exactly that mask
  6 INHERIT    channel:8 check:8      asks for a lost channel's watermark
- 7 GRANT      as 22                  credit for a page
+ 7 GRANT      as 23                  credit for a page
 From the server
 16 ANSWERS    echo piece
 17 STATUS     echo gap working:4 answered:4
 18 WATERMARK  channel:8 watermark:8  all ones for none
 19 CLOSED  20 DRAINING  21 RELAY     as in version 3
-22 GRANT      stamp:4 from:4 bytes:4 priority:1 hold:4
-23 LEASE      limit:8 until:8        credit for pushes that have yet to be made
+22 PUSH_WINDOW pushes:4              how many long requests the channel may have announced
+23 GRANT      stamp:4 from:4 bytes:4 priority:1 hold:4
+24 LEASE      limit:8 until:8        credit for pushes that have yet to be made
 
 piece       length:2 offset:2 data
 gap         from:2 to:2
-echo        stamp:4 waited:4 queued:4 held:4 clock:8
+echo        stamp:4 waited:4 queued:4 served:4 held:4 clock:8
 
 request     flags:1 length:2 [method:8] [long] [credit:4] body
 answer      kind:1 length:2 [long] body
@@ -61,10 +62,10 @@ long        total:4 chunk_bytes:2
 - An answer's kind is 0 for a response, 1 for a handler's error and 2 for a verdict, whose body is `code:1 retry_after:4`. With 128 added, `long` follows. So a verdict is saved and repeated as any answer is.
 - One STATUS replaces MISSING, WORKING and ANSWERED. Its `gap` is what the server lacks of the requests. A call of its `mask` that is in neither `working` nor `answered`, with no gap, is *forgotten*. One that is in both has run, and its answer is gone: a block cannot be rewritten to say so.
 - CLOSED names one above the highest number that its channel has *accepted*, and its `mask` has the session's opened channels. The watermark would not do, since declared calls raise none. [Endings](endings-of-the-new-lane.md) has the rule.
-- Invitations go. A long response's head is an answer like any other.
+- Invitations go. A long request is the only call of its bundle, and a long response's head is the only answer of its block. [Long messages](long-messages-on-the-new-lane.md) has the reasons, and those for `round_trip` and PUSH_WINDOW.
 - REQUESTS' flag 1 says that it is a copy, and flag 2 that its calls are declared idempotent.
 
-A call of 100 B costs 51 bytes of framing alone, where it cost 44, and 3 or 11 in a bundle.
+A call of 100 B costs 55 bytes of framing alone, where it cost 44, and 3 or 11 in a bundle.
 
 ### Clocks have 64 bits
 
@@ -104,8 +105,8 @@ Each serving shard has a file for its channels. One more file has, for each sess
 
 ## Overload
 
-An echo has three times. `waited` is in the server's socket, `queued` is from the read until the handler started, and `held` is from the read until the echo left. In a STATUS, `queued` is that of the latest call to start, if the call has waited so long.
-Those are the inputs of the caller's gates. Explicit credit, the rival, would be a further frame, and readers skip frames that they do not know. The crowded bit goes with rule R8.
+An echo has three times for this, and `served` for a call's timing. `waited` is in the server's socket, `queued` is from the read until the handler started, and `held` is from the read until the echo left. In a STATUS, `queued` is that of the latest call to start, if the call has waited so long.
+Those are the inputs of the caller's gates. Explicit credit, the rival, would be a further frame, and readers skip frames that they do not know. The crowded bit goes, and PUSH_WINDOW takes its place.
 
 ## Pages
 
@@ -138,7 +139,7 @@ A restarted server has lost those keys, so a REJECT of such a key starts TLS aga
 Certificates are built, as [their entry](certificates.md) tells. Calls over TCP are not.
 
 A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
-Curing those too takes a change of the wire: a cipher that tolerates repeats, or a nonce from the processor in each packet. **Measure both before the version is raised.**
+Curing those too takes a change of the wire: a cipher that tolerates repeats, or a nonce from the processor in each packet. [Both have been measured](nonces-after-a-snapshot.md).
 
 ## What a review changed
 
