@@ -57,7 +57,23 @@ Simulated, on a third of each family's loads, at 12bfe03c. Each cell is the new 
 | `long-overloads` | 5 | 1.01 | 0.72 | 1.00 |
 | `hardships` | 25 | 1.01 | 1.02 | 1.05 |
 
-The worst load is `crowds:24`, at 4.3 Gbit/s for 18.8. That has not been traced.
+The worst load is `crowds:24`, at 4.3 Gbit/s for 18.8. On a later build it had 16.0, with no change aimed at it.
+
+**The main job**, on real processes and 32 idle cores, in turn. The new lane is that of a6e6ce1d. No call failed.
+
+    LANEBREAK_LANE=bundles unshare -Ur lanebreak figures default --quick --transports lanebreak,tcp-careful
+
+| | bcfcbf23 | The new lane |
+|---|---|---|
+| Flood P99, us | 1,431; 2,039; 1,506 | 1,817; 1,402; 2,989 |
+| `tcp-careful`'s, us | 3,875; 2,391; 3,797 | 2,481; 3,976; 6,062 |
+| The ratio | 0.37; 0.85; 0.40 | 0.73; 0.35; 0.49 |
+| Quiet P50, us | 571; 640; 553 | 477; 477; 472 |
+| CPU a step, us | 1,654; 1,813; 1,678 | 1,528; 1,530; 1,523 |
+| Goodput, Gbit/s | 9.13; 9.03; 9.08 | 8.95; 9.08; 8.89 |
+
+The tail follows the time that the host stole, which was 0.02 to 1.09%, and the ranges overlap. So **these runs show no gain in the tail**, and its median is 21% higher.
+In one simulated `incast` the new lane's flood P99 is also higher, 1,962 us for 1,706, at 8.70 Gbit/s for 8.84. That has not been traced.
 
 ## What is missing
 

@@ -24,7 +24,7 @@ Nothing was built.
 |---|---|---|
 | Watch for the hypervisor's notice of a restore | Packets that are sealed after the notice | The notice comes while the process already runs, and a process that is restored by itself gets none |
 | Draw from the kernel for each handshake | Sessions that begin after the restore, if the kernel has been reseeded | Open sessions still repeat. The endpoint's identity and incarnation would have to be renewed too, and nothing says when |
-| A cipher that tolerates repeated nonces, such as AES-GCM-SIV | The leak and the forgery. An observer would learn only that two packets are equal | It is a new wire version, and takes two passes over every byte, which was not measured. Calls would still run twice |
+| A cipher that tolerates repeated nonces, such as AES-GCM-SIV | The leak and the forgery. An observer would learn only that two packets are equal | It is a new wire version, and takes two passes over every byte, and [four times the time](../../decisions/nonces-after-a-snapshot.md). Calls would still run twice |
 | Draw each packet's nonce from outside the snapshot, as by RDRAND, once its plaintext is fixed | The same, since a snapshot between the draw and the seal gives two equal packets | It is a new wire version, with 16 more bytes in each packet. Calls would still run twice |
 
 So the proof holds only for the second run of a call, as an independent review confirmed. The repeated nonces are no limit: either of the last two designs should cure them. That is reasoned, and neither was built.
