@@ -51,7 +51,7 @@ impl Host<'_> {
     }
 
     /// Runs `hook` as the endpoint begins to close, when [urgent](crate::Endpoint::urgent) calls still leave, or now if it has begun.
-    /// The latest hook runs first. It must not block.
+    /// The latest hook runs first. It may run on any thread, so it must not wait for long.
     pub fn on_close(&self, hook: impl FnOnce() + Send + 'static) {
         let mut closing = lock(&self.0.layers.closing);
         if !closing.1 {

@@ -531,6 +531,7 @@ fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
     match failure {
         Failure::NotExecuted(Refusal::Closed) => Err(Failure::Unknown(Doubt::Closed)),
         Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden | Refusal::Draining)
+        | Failure::NotExecuted(Refusal::KeyMismatch | Refusal::VersionMismatch { .. })
         | Failure::Executed(Fault::Handler(_)) => Err(Failure::Unknown(Doubt::SessionLost)),
         Failure::NotExecuted(Refusal::Overloaded { retry_after }) => Ok(HOLD.min(*retry_after)),
         // The endpoint's monitor has found the server silent, and goes on trying it.

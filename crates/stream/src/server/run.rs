@@ -70,9 +70,10 @@ impl Run {
         }
         self.has_started = true;
         let (last_write, last) = oneshot::channel();
-        let handler = start(self.exchange(call, last_write));
+        let exchange = self.exchange(call, last_write);
+        let (deadline, handler) = (Deadline(exchange.deadline.map(Instant::from_std)), start(exchange));
         let Self { table, key, requests, responses, client, place, operation, has_answered, .. } = &mut self;
-        let mut running = pin!(run(handler, last, responses, place.take(), operation));
+        let mut running = pin!(run(handler, last, deadline, responses, place.take(), operation));
         // It is polled after the handler, so that an item and the end that follows it at once travel together.
         let answering = async {
             responses.readable().await;
@@ -129,6 +130,7 @@ impl Drop for Run {
 async fn run(
     handler: Handling,
     mut last: oneshot::Receiver<LastWrite>,
+    deadline: Deadline,
     responses: &Pipe,
     place: Option<Arc<Place>>,
     operation: &Operation,
@@ -144,6 +146,10 @@ async fn run(
             (handler.await, (Vec::new(), end))
         }
     };
+    // A handler that watches its deadline may stop for that, and return success, before any timer has ended its stream.
+    if deadline.time_left().is_zero() {
+        responses.fail(Failure::Executed(Fault::Interrupted));
+    }
     let end = match result {
         Ok(Ok(())) if is_shutting_down() => failing(Failure::Executed(Fault::Interrupted)),
         Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),

@@ -154,13 +154,17 @@ impl Trunk {
         }
     }
 
-    /// Forgets all of its streams, for good.
-    pub fn end(&self) {
-        let state = lock(&self.state).take();
-        if let Some(held) = state.and_then(|state| state.held) {
+    /// Forgets all of its streams, for good. Returns whether any has a long silence, and there was no call here to tell its client by.
+    pub fn end(&self) -> bool {
+        let Some(State { mux, held, .. }) = lock(&self.state).take() else { return false };
+        let is_unheard =
+            held.is_none() && !mux.is_empty() && lock(&self.standing).lease.terms.outlast_a_call();
+        drop(mux);
+        if let Some(held) = held {
             held.responder.respond_gathered(start_answer(Contact::default()).finish());
         }
         self.wake_sooner.notify_one();
+        is_unheard
     }
 
     /// Answers the held `Fetch` if there is a reason to, now that a stream may have `changed`.

@@ -95,3 +95,12 @@ async fn an_endpoint_that_closes_or_is_dropped_tells_its_servers() {
         pair.keeps_nothing().await;
     }
 }
+
+#[tokio::test]
+async fn a_client_that_closes_while_its_open_is_held_loses_its_handler_whatever_its_silence() {
+    let pair = Pair::new();
+    let client = pair.client().with_silence(100 * LONG);
+    let closing = async { (eventually(|| pair.counts.begun.load(SeqCst) == 1).await, pair.calling.close()) };
+    tokio::join!(client.call("hang"), closing).0.unwrap_err();
+    pair.keeps_nothing().await;
+}

@@ -208,3 +208,20 @@ async fn requests_that_stop_because_their_runtime_shuts_down_open_no_stream() {
     });
     assert_eq!(opening.await.unwrap().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_handler_that_stops_at_its_deadline_does_not_end_its_stream_cleanly() {
+    let (_endpoint, client) = serve(async |stream: Exchange| {
+        let left = stream.deadline.unwrap() - std::time::Instant::now();
+        tokio::task::block_in_place(|| std::thread::sleep(left));
+        Ok(())
+    });
+    // On a trunk the client's timer has a tick of a millisecond, in which the end could come.
+    for _ in 0..50 {
+        let (_sender, requests) = channel();
+        if let Ok(mut responses) = client.clone().with_timeout(Duration::from_millis(30)).open(requests).await
+        {
+            assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+        }
+    }
+}

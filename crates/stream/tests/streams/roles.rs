@@ -119,3 +119,13 @@ async fn a_trunk_opens_no_forbidden_stream_and_takes_over_none_of_another_role()
     let absent = forge(forged::TRUNK, forged::tell(forged::JOIN, 1)).await.unwrap();
     assert_eq!(absent[16..], 1_u64.to_be_bytes());
 }
+
+#[tokio::test]
+async fn a_removed_key_ends_a_stream_at_both_ends_whatever_its_silence() {
+    let (pair, long) = (crate::Pair::new(), 100 * crate::LONG);
+    let mut responses = pair.client().with_silence(long).stream("hang").await.unwrap();
+    pair.serving.set_keys(Key::generate());
+    pair.keeps_nothing().await;
+    let ending = tokio::time::timeout(long / 10, responses.recv()).await.expect("the stream goes on");
+    assert_eq!(ending.unwrap_err().outcome(), Outcome::Unknown);
+}

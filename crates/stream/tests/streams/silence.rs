@@ -160,3 +160,23 @@ async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for
     sleep(TWO_SECONDS - LOST + LOST / 2).await;
     assert_eq!(pair.server.open_streams(), 0);
 }
+
+/// A busy trunk is mostly between two calls. A client that is held up just then may miss the close, but not every time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_closes_tells_a_busy_client_with_a_long_silence() {
+    let mut told = 0;
+    for _ in 0..10 {
+        let (serving, client) = serve(async |mut stream: Exchange| {
+            loop {
+                stream.responses.send("a token").await?;
+                tokio::task::yield_now().await;
+            }
+        });
+        let mut tokens = client.with_silence(LONG).stream("").await.unwrap().skip(1_000);
+        tokens.next().await;
+        serving.close();
+        let error = tokens.filter_map(async |token| token.err()).boxed().next().await.unwrap();
+        told += u32::from(error.failure == Failure::Unknown(Doubt::SessionLost));
+    }
+    assert!(told >= 8, "{told}");
+}
