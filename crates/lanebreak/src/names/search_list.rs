@@ -3,7 +3,7 @@
 use std::{env, fs};
 
 /// Each is [`absolute`], and they are in the order in which they are tried. There are none for a host in `/etc/hosts`.
-pub(super) fn full_names(host: &str) -> Vec<String> {
+pub(crate) fn full_names(host: &str) -> Vec<String> {
     if is_in_hosts_file(host) {
         return Vec::new();
     }

@@ -9,6 +9,7 @@ use lanebreak_proto::MAX_TIMEOUT;
 
 use super::dns::{MIN_INTERVAL, TTL_BOUNDS};
 use super::{Service, ServiceError, list};
+use crate::names::search_list::full_names;
 
 /// Returns after the first answer, or [`MAX_TIMEOUT`].
 pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError> {
@@ -16,7 +17,9 @@ pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError>
         // A port is a common slip, and the resolver's own parser would take it for part of a label.
         let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
         let parsed = Name::from_ascii(name).ok().filter(|parsed| is_plain && parsed.num_labels() > 0);
-        parsed.ok_or_else(|| ServiceError::SrvName(name.chars().take(Name::MAX_LENGTH).collect()))
+        parsed
+            .map(|_| name.to_owned())
+            .ok_or_else(|| ServiceError::SrvName(name.chars().take(Name::MAX_LENGTH).collect()))
     };
     let names = names.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
     service.write().complaint = Some("the name server has not answered yet".into());
@@ -41,7 +44,7 @@ pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError>
 }
 
 /// The members, and until when that holds. A name without records adds none, but a failure leaves the whole list unknown.
-fn look_up(names: &[Name]) -> Result<(Vec<String>, Instant), String> {
+fn look_up(names: &[String]) -> Result<(Vec<String>, Instant), String> {
     let failed = |error: &dyn std::fmt::Display| {
         format!("the lookup failed ({error}); check the name servers in /etc/resolv.conf")
     };
@@ -52,13 +55,18 @@ fn look_up(names: &[Name]) -> Result<(Vec<String>, Instant), String> {
         let resolver = TokioResolver::builder_tokio().and_then(|it| it.build()).map_err(|it| failed(&it))?;
         let (mut members, mut expires_at) = (Vec::new(), Instant::now() + TTL_BOUNDS.1);
         for name in names {
-            let found = match resolver.srv_lookup(name.clone()).await {
-                Ok(found) => found,
-                Err(error) if error.is_no_records_found() => {
-                    expires_at = Instant::now();
-                    continue;
+            // The resolver's own search would pass over a domain that fails, and then report that there are no records.
+            let mut found = None;
+            for full_name in full_names(name) {
+                match resolver.srv_lookup(Name::from_ascii(full_name).map_err(|it| failed(&it))?).await {
+                    Err(error) if error.is_no_records_found() => continue,
+                    answer => found = Some(answer.map_err(|it| failed(&it))?),
                 }
-                Err(error) => return Err(failed(&error)),
+                break;
+            }
+            let Some(found) = found else {
+                expires_at = Instant::now();
+                continue;
             };
             expires_at = expires_at.min(found.valid_until());
             let records = found.answers().iter().filter_map(|record| match &record.data {

@@ -19,11 +19,12 @@ fn several_workers_of_one_host_are_members_and_each_change_is_told() {
     in_own_network(|| {
         let (names, caller) = (NameServer::start(1), caller());
         let _servers = [server_at("127.0.0.2:7400", "a"), server_at("127.0.0.2:7402", "b")];
+        names.settings.write("nameserver 127.0.0.1\nsearch example\noptions ndots:5");
         names.list([]);
         names.set("pod.example", Reply::host(2));
         let workers = vec![(0, "Pod.example.", 7400), (0, "pod.example.", 7402), (1, "spare.example.", 7400)];
         names.set("_w._udp.example", Reply::Servers(workers));
-        let service: Service = "srv:_w._udp.example, _late._udp.example".parse().unwrap();
+        let service: Service = "srv:_w._udp, _late._udp.example".parse().unwrap();
         let (mut changes, both) = (service.changes(), ["pod.example.:7400", "pod.example.:7402"]);
         assert_eq!(next_within(&mut changes, 0).unwrap(), both);
         assert_eq!(both.map(|name| who(&caller, service.member(name)).unwrap()), ["a", "b"]);

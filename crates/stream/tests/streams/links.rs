@@ -100,12 +100,15 @@ fn streams_go_on_when_a_router_gives_their_client_another_address() {
             repeat(stream).await
         });
         let serving = builder().handle("talk", server.handler()).bind("127.0.0.1:0").unwrap();
-        let client = Client::new(&builder().bind("127.9.0.1:0").unwrap(), serving.address(), "talk");
+        let calling = builder().bind("127.9.0.1:0").unwrap();
+        let client = Client::new(&calling, serving.address(), "talk");
         let mut streams = Vec::new();
         for ip in ["127.9.0.2", "127.9.0.3", "127.9.0.4"] {
             assert!(shell(&translate_to(ip)));
             for is_new in [false, true] {
                 if is_new {
+                    // This thread may have another session than the trunk. A call ends only once its session has moved.
+                    calling.ping(serving.address(), "").await.unwrap();
                     let (requests, outgoing) = channel();
                     let mut responses = client.open(outgoing).await.unwrap();
                     assert_eq!(responses.recv().await.unwrap().unwrap(), ip);
