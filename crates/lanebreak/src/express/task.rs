@@ -36,7 +36,7 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
         && registration.exists()
         && runtime.runtime_flavor() == RuntimeFlavor::CurrentThread
     {
-        lanes.spread_callers();
+        lanes.move_caller(runtime);
     }
     is_ours
 }
