@@ -1,7 +1,7 @@
 # The endpoint's driver, made as cheap as a thin one
 
 **The problem.** [The new lane](the-new-lane.md) first ran under a thin driver for Tokio alone, with no watchdog, takeover, blocking callers or metrics. The endpoint's own driver has all of those, and cost
-about 1.7 us a call in a profile of `mesh saturated`: two allocations, about 40 atomic operations, two table entries, and a slot of about 340 bytes. Under it the new lane made 0.6 to 0.8 of TCP's calls, and under the thin one 1.1 to 1.3.
+about 1.7 us a call in a profile of `mesh saturated`: two allocations, about 40 atomic operations, two table entries, and a slot of about 340 bytes. A whole call under the thin driver took 3.1 to 3.6 us on that machine.
 
 **Chosen.** Keep the one driver, and change what it does for each call and when it sends. The thin driver is deleted.
 
@@ -37,7 +37,7 @@ On a virtual machine with 32 idle cores (AMD EPYC), three runs of 0.8 s, in turn
 | No second worker helps | 3.51; 3.36; 3.22 | 6.8; 7.0; 7.3 | 21.1; 21.9; 21.9 | 1,227; 1,390; 2,107 |
 
 So the endpoint makes 1.24 to 1.30 of TCP's calls, for a target of 1.6. In `busy` it needs 1.00 to 1.02 of TCP's CPU, for a target of 0.85. `mesh hot` failed no call in these runs, with step P99s of 1.9, 2.0 and 4.5 ms.
-On a day when the hypervisor took cores away for long spells, it failed calls in three runs of nine, up to 1.8 million. TCP failed calls in two of three runs on another such day, and was not run on that one.
+While the hypervisor took cores away for long spells, it failed calls in three runs of nine, up to 1.8 million. TCP was not run then. In another noisy series TCP failed calls in two runs of three, and the endpoint in none of six.
 
 The main job on the old lane is as it was. Its flood P99 was 1,188 to 1,754 us in six runs before (9f1bc41e), and 1,273 to 1,720 after, with medians of 1,449 and 1,391.
 The changes in the first table went in together, and were not timed apart.
@@ -47,11 +47,12 @@ The changes in the first table went in together, and were not timed apart.
 - **A poll that ends late is a failure.** A waiter polls for 200 us while that pays. But a task on a busy runtime found its result whenever it next ran, and that counted as a success. So polling never stopped under load.
   With a calling partition for each worker too, the saturated P99 was 14 to 33 ms. Polling itself stays: where a thread that sends much did not poll, the main job's P99 was 5 to 31% longer (together with muting, below).
 - **A partition for every two workers.** With one socket, a read finds more. A second worker helps a serving partition while it has a backlog, so handlers that compute still get every core.
-  A second calling partition on two cores cost up to a tenth at saturation. The old lane keeps one for each thread, since it does more under its lock.
+  A second calling partition on two cores cost 4 to 14% at saturation. The old lane keeps one for each thread, since it does more under its lock.
 - **Corked calls wait up to 400 us** while replies keep ending steps, since those tasks make the next steps. To wait the whole time, whatever came, lost the gain: 2.6 to 2.8 million calls a second against 2.8 to 3.3.
 - **Tasks that one pass has woken together cork**, whatever the load. The other rule needs every worker to be busy, and on contended cores one is often idle. This came after the table above.
   On six cores of a busy machine, three of them shared with a spinning process, it took a saturated call from 7.0 to 5.1 us of CPU (medians of three; TCP 4.5). Corking whenever another call was open gained no more.
 - **A single-threaded runtime gets a calling partition of its own**, once it finds another runtime reading the one that it uses. A server on such a runtime deals all sessions to one. This has a test, and has not been timed.
+  Choosing by thread number alone was wrong: a runtime keeps reading the partition that it has left, so two could go on meeting.
 
 ## What lost
 
