@@ -19,13 +19,18 @@ use crate::units::Time;
 pub const HOST_TARGET: f32 = 0.05;
 /// The target for the network's queues, which cannot be told from jitter of 50 ms each way.
 const NETWORK_TARGET: f32 = 0.1;
-/// A target grows by the wait of the oldest step, up to this.
-const MAX_ALLOWANCE: f32 = 0.3;
+/// A target grows with the steps' wait, up to this. It grows further in the network, whose delay may be others' doing.
+const HOST_ALLOWANCE: f32 = 0.3;
+const NETWORK_ALLOWANCE: f32 = 0.6;
+/// The wait and that allowance together leave a call time for its answer.
+const MAX_WAIT_AND_ALLOWANCE: f32 = 1.5;
 /// The share of packets that may be lost behind a queue, and with none, as in TCP Veno.
 const QUEUED_LOSS: f32 = 0.08;
 const CALM_LOSS: f32 = 0.6;
-/// The pressure from which a queue counts in full for that: 4 ms in the network.
-const QUEUE_PRESSURE: f32 = 0.04;
+/// The pressure from which a queue counts in full for that: 1 ms in the network.
+const QUEUE_PRESSURE: f32 = 0.01;
+/// So much more may be lost for each second of the steps' wait.
+const LOSS_PER_WAIT: f32 = 0.15;
 /// So many losses beyond that share begin a limit. One report counts for no more, since an outage is reported all at once.
 const OVERFLOW_LOSSES: f32 = 3.0;
 /// In a round trip, a limit moves by so many times the share by which the losses miss their mark.
@@ -46,6 +51,8 @@ pub struct Sample {
     pub limit: f32,
     /// No earlier bundle was open at their peer, so their wait is not their own step's doing.
     pub is_first: bool,
+    /// How long they waited to leave, which may have been at another gate.
+    pub before_leaving: f32,
     /// From their departure until now.
     pub took: f32,
     /// The parts of that time for which they waited for processors, in the network's queues, and for repairs.
@@ -75,6 +82,8 @@ struct Limit {
     calls: f32,
     /// How long calls take if their delay is within its target and nothing is lost.
     round_trip: f32,
+    /// How many were open when the limit began.
+    first_open: f32,
     /// Of the latest step: its number, when it started, its calls through this gate, and how many were then open.
     step: u64,
     started_at: Time,
@@ -91,9 +100,10 @@ impl Gate {
     #[inline]
     pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Option<Duration>) {
         let (pressure, packets) = (sample.pressure(), f32::from(sample.losses.packets));
-        self.pressure += (pressure.min(4.0 * QUEUE_PRESSURE) - self.pressure) / 8.0;
+        self.pressure += (pressure.min(16.0 * QUEUE_PRESSURE) - self.pressure) / 8.0;
         self.packets += (packets.min(64.0) - self.packets) / 16.0;
-        let excess = f32::from(sample.losses.lost).min(OVERFLOW_LOSSES) - self.bearable_loss() * packets;
+        let lost = f32::from(sample.losses.lost);
+        let excess = (lost - self.bearable_loss() * packets).min(OVERFLOW_LOSSES);
         self.excess_loss = (self.excess_loss + excess).clamp(0.0, 2.0 * OVERFLOW_LOSSES);
         if self.limit.is_none() && pressure <= 1.0 && self.excess_loss <= OVERFLOW_LOSSES {
             self.votes = self.votes.saturating_sub(sample.calls);
@@ -169,6 +179,7 @@ impl Gate {
                 calls: (open * if is_delayed { ratio } else { 0.5 }).max(1.0),
                 round_trip: sample.round_trip(ratio),
                 heard_at: now,
+                first_open: open,
                 needed_until: sample.needed_until(now),
                 ..Limit::default()
             })
@@ -177,18 +188,20 @@ impl Gate {
 
     #[cold]
     fn adjust_limit(&mut self, now: Time, sample: &Sample, waited: Option<Duration>) {
-        let (wait, bearable_loss) = (waited.unwrap_or_default().as_secs_f32(), self.bearable_loss());
+        let (wait, bearable_loss) =
+            (waited.unwrap_or_default().as_secs_f32().max(sample.before_leaving), self.bearable_loss());
         let Some(limit) = &mut self.limit else { return };
         // The first calls of a batch wait as long as the last, if they go to different hosts.
         let window = if sample.limit.is_finite() {
             sample.position.max(limit.peak).min(sample.limit)
         } else {
-            sample.position
+            // A delay that has come all at once has held up many more calls than were ahead of its first ones.
+            sample.position.max(limit.first_open)
         };
         let lost = (f32::from(sample.losses.lost) / self.packets.max(2.0)).min(OVERFLOW_LOSSES);
-        let by_delay = sample.ratio(window, wait.min(MAX_ALLOWANCE));
+        let by_delay = sample.ratio(window, sample.allowance(wait));
         let by_loss = if self.excess_loss > 0.0 {
-            1.0 + LOSS_GAIN * (bearable_loss + QUEUED_LOSS * wait - lost)
+            1.0 + LOSS_GAIN * (bearable_loss + LOSS_PER_WAIT * wait - lost)
         } else {
             2.0
         };
@@ -260,6 +273,13 @@ impl Sample {
         let target = delay / self.pressure() * (1.0 + window.sqrt().recip().min(4.0)) + allowance;
         let took = self.took.max(delay);
         (took - delay + target) / took
+    }
+
+    fn allowance(&self, wait: f32) -> f32 {
+        match self.in_network > self.in_hosts {
+            true => (1.5 * wait).min(NETWORK_ALLOWANCE).min(MAX_WAIT_AND_ALLOWANCE - wait).max(0.0),
+            false => wait.min(HOST_ALLOWANCE),
+        }
     }
 
     fn needed_until(&self, now: Time) -> Time {

@@ -156,6 +156,7 @@ impl<T> Caller<T> {
             position: in_all,
             limit: shared_limit,
             is_first: share.gates[0].0 == 0,
+            before_leaving: (left_at - (bundle.class.deadline - bundle.class.timeout)).as_secs_f32(),
             took,
             in_hosts: in_server + waited,
             in_network: if was_overtaken { 0.0 } else { on_the_way - peer.path.least_round_trip },
