@@ -42,7 +42,7 @@ The server keeps a key 3 s longer, for the last calls. A caller whose own certif
 
 An hour costs a server with 19,200 busy callers nine handshakes a second. No setting changes it: shorter certificates do.
 
-A warm call reads two flags of its key, and takes no lock. A call by name also looks up its demand's number, under a lock for reading.
+A warm call reads two flags of its key, and takes no lock. A call by name also looks up its demand's number under a lock for reading, and keeps a copy of itself. That has not been measured.
 
 ## Files
 
@@ -96,6 +96,19 @@ The first version gave handshakes half of the cores, on the old lane:
 
 A profile of the server's first calls is flat: P-256 29%, the express lane 14%, the kernel 12%, SHA-384 8%, X25519 6% and ML-KEM 5%. So ML-KEM stays, and only more threads could double the rate.
 An early run took 3 ms for a handshake, which was rcgen's default of P-384.
+
+## What an independent review found
+
+It attacked real processes, and all six finds are mended, each with a test.
+
+| Find | Cause | Cure |
+|---|---|---|
+| A server moved, and another service took its old address. Transfers failed for good, and so did each name's first call. With a shared key all followed the name | A wrong name gives no welcome, and the new lookup of rule S10 hangs on the welcome | A call by name keeps a copy of itself for one more try, which costs it an allocation. A transfer follows its name, or counts the refusal as an outage |
+| A CRL that OpenSSL 3.0 signed with RSA-PSS revoked nobody | x509-parser knows one length of salt, and we took its failure for another CA's signature | For PSS, as for an unknown algorithm, the issuer's name decides |
+| A revoked intermediate's own intermediate stayed trusted, if the CA file listed it | Only the revoked one left the list | All below it leave |
+| `/readyz` and the gauges ignored an expired intermediate | They read the leaf's dates | They read the path's |
+| A stream that outlasts 30 s of silence noticed a revocation after 34 s | It took the refusal for an outage | The refusal ends it |
+| A server's renewal without `clientAuth` was never taken up, even once the old certificate was revoked | The rule for files counted every usage, and no CRL | It counts CRLs, and only a usage that the endpoint has needed |
 
 ## What checked it
 

@@ -282,3 +282,23 @@ fn a_good_name_does_not_wait_while_every_lookup_hangs() {
         );
     });
 }
+
+#[test]
+fn a_call_that_meets_another_names_certificate_goes_where_its_name_leads_next() {
+    let ca = lanebreak_test_support::certificates::Authority::new("root");
+    let [right, wrong] = ["two.test", "other.test"].map(|name| ca.folder_for(name));
+    let certified = |files: &lanebreak_test_support::certificates::Folder, answer: &'static str| {
+        let builder =
+            Endpoint::builder().certificate(files.path("tls.crt")).private_key(files.path("tls.key"));
+        builder.ca(files.path("ca.crt")).handle("who", Handler::inline(move |_| Ok(answer.into())))
+    };
+    let server = certified(&right, "right").bind("127.0.0.1:0").unwrap();
+    let _squatter = certified(&wrong, "wrong").bind(("127.0.0.2", server.address().port())).unwrap();
+    let (peer, client) = (name("two.test", &server), || certified(&wrong, "").bind("127.0.0.1:0").unwrap());
+    assert_eq!(client().call(&peer, "who", "").wait().unwrap(), "right");
+    assert_eq!(client().call_into(&peer, "who", "", [0; 5]).wait().unwrap(), (*b"right", 5));
+    client().connect(&peer).wait().unwrap();
+    let stepping = client();
+    stepping.resolve(&peer).unwrap();
+    assert_eq!(stepping.step([(&peer, "who", ""); 2]).wait(), [Ok("right".into()), Ok("right".into())]);
+}

@@ -145,6 +145,8 @@ pub enum Doubt {
     TimedOut,
     #[error("the peer restarted or forgot the session")]
     SessionLost,
+    #[error("one end no longer accepts the other's certificate; a new call says why")]
+    Untrusted,
     #[error("this endpoint was closed")]
     Closed,
     #[error(

@@ -8,6 +8,7 @@
 //! - No bad file holds up a good CRL.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::{Duration, SystemTime};
@@ -54,13 +55,15 @@ pub struct FileError {
 pub struct Own {
     pub key: Arc<CertifiedKey>,
     pub names: Arc<[Box<str>]>,
-    pub expires_at: SystemTime,
-    starts_at: SystemTime,
+    /// When each certificate of its chain is valid. Its own is first.
+    validity: Vec<Range<SystemTime>>,
 }
 
 pub struct InUse {
     pub own: Arc<Own>,
     pub trust: Arc<Trust>,
+    /// When our certificate ends, or one of its issuers'.
+    pub expires_at: SystemTime,
     pub complaint: Option<String>,
     authorities: Authorities,
     crls: Crls,
@@ -155,7 +158,10 @@ impl Files {
         let (own, authorities) = (sources.own.parsed.clone()?, sources.authorities.parsed.clone()?);
         let crls = sources.crls.parsed.clone()?;
         let trust = Trust::new(&authorities, crls.to_vec()).into();
-        let in_use = sources.choose(&InUse { own, trust, complaint: None, authorities, crls });
+        let in_use = sources.choose(
+            &InUse { own, trust, expires_at: SystemTime::now(), complaint: None, authorities, crls },
+            None,
+        );
         Ok(Self { read, sources: sources.into(), in_use: Arc::new(in_use).into() })
     }
 
@@ -163,8 +169,8 @@ impl Files {
         read(&self.in_use).clone()
     }
 
-    /// Reads them all, and takes up what has changed.
-    pub fn follow(&self) {
+    /// Reads them all, and takes up what has changed. An endpoint that has `only` been at one end needs no certificate for the other.
+    pub fn follow(&self, only: Option<End>) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
         let Sources { own, authorities, crls, review_at } = &mut *sources;
         let has_changed =
@@ -173,7 +179,7 @@ impl Files {
             return;
         }
         let old = self.in_use();
-        let new = sources.choose(&old);
+        let new = sources.choose(&old, only);
         match &new.complaint {
             Some(complaint) if new.complaint != old.complaint => tracing::warn!("{complaint}"),
             None => tracing::info!("the certificate files have changed, and are in use"),
@@ -185,14 +191,18 @@ impl Files {
 
 impl Sources {
     /// The newest versions that may follow `old`.
-    fn choose(&mut self, old: &InUse) -> InUse {
+    fn choose(&mut self, old: &InUse, only: Option<End>) -> InUse {
         let new_own = self.own.parsed.as_ref().unwrap_or(&old.own);
         let new_authorities = self.authorities.parsed.as_ref().unwrap_or(&old.authorities);
         let crls = self.crls.parsed.as_ref().unwrap_or(&old.crls).clone();
-        let before = faults(&old.own, &Trust::new(&old.authorities, Vec::new()));
+        let before = faults(&old.own, &Trust::new(&old.authorities, crls.to_vec()));
         let new_fault = |own, authorities| {
-            let after = faults(own, &Trust::new(authorities, Vec::new()));
-            after.into_iter().zip(&before).find_map(|(after, before)| after.filter(|_| before.is_none()))
+            let after = faults(own, &Trust::new(authorities, crls.to_vec()));
+            let matters = |fault: &Distrust| !matches!(fault, Distrust::WrongUsage(end) if only.is_some_and(|only| only != *end));
+            after
+                .into_iter()
+                .zip(&before)
+                .find_map(|(after, before)| after.filter(|it| before.is_none() && matters(it)))
         };
         let (own, authorities) =
             [(new_own, new_authorities), (&old.own, new_authorities), (new_own, &old.authorities)]
@@ -221,22 +231,40 @@ impl Sources {
         let refused = refused.map(|fault| format!("our own certificate, {certificate}, {fault}"));
         let complaints = Vec::from_iter(unusable.chain(waiting).chain(refused));
 
-        let (now, moments) = (SystemTime::now(), [own.starts_at, own.expires_at, new_own.starts_at]);
+        let (now, expires_at) = (SystemTime::now(), end_of(own, &trust));
+        let moments = own
+            .validity
+            .iter()
+            .chain(&new_own.validity)
+            .flat_map(|it| [it.start, it.end])
+            .chain([expires_at]);
         let complaint = (!complaints.is_empty()).then(|| complaints.join("; "));
-        let in_use = InUse { own: own.clone(), trust, complaint, authorities: authorities.clone(), crls };
+        let in_use =
+            InUse { own: own.clone(), trust, expires_at, complaint, authorities: authorities.clone(), crls };
         // The margin covers a moment that has passed while this ran.
-        self.review_at = moments.into_iter().map(|at| at + READ_EVERY).filter(|&at| at > now).min();
+        self.review_at = moments.map(|at| at + READ_EVERY).filter(|&at| at > now).min();
         in_use
     }
 }
 
 /// What speaks against our own certificate: by its dates alone, as a caller's, and as a server's.
 fn faults(own: &Own, trust: &Trust) -> [Option<Distrust>; 3] {
-    let now = SystemTime::now();
-    let by_dates = (now >= own.expires_at).then_some(Distrust::Expired);
+    let (now, valid) = (SystemTime::now(), &own.validity[0]);
+    let by_dates = (now >= valid.end).then_some(Distrust::Expired);
     let [as_caller, as_server] =
         [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).err());
-    [by_dates.or((now < own.starts_at).then_some(Distrust::NotValidYet)), as_caller, as_server]
+    [by_dates.or((now < valid.start).then_some(Distrust::NotValidYet)), as_caller, as_server]
+}
+
+/// The earliest end on the path of our own certificate.
+fn end_of(own: &Own, trust: &Trust) -> SystemTime {
+    let checked =
+        [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).map(|it| it.expires_at));
+    let otherwise = match checked.contains(&Err(Distrust::Expired)) {
+        true => own.validity.iter().map(|it| it.end).fold(SystemTime::now(), Ord::min),
+        false => own.validity[0].end,
+    };
+    checked.into_iter().flatten().next().unwrap_or(otherwise)
 }
 
 fn parse_own(files: &[File]) -> Result<Arc<Own>, FileError> {
@@ -256,8 +284,10 @@ fn parse_own(files: &[File]) -> Result<Arc<Own>, FileError> {
         let no_match = || format!("no certificate in it is for the key in {}", private_key.path.display());
         let ours = all.iter().position(is_ours).ok_or_else(no_match)?;
         chain[..=ours].rotate_right(1);
-        let Facts { names, starts_at, expires_at, .. } = all.swap_remove(ours);
-        Ok(Arc::new(Own { key: CertifiedKey::new(chain, key).into(), names, starts_at, expires_at }))
+        all.swap(0, ours);
+        let (names, validity) =
+            (all[0].names.clone(), all.iter().map(|it| it.starts_at..it.expires_at).collect());
+        Ok(Arc::new(Own { key: CertifiedKey::new(chain, key).into(), names, validity }))
     })
 }
 

@@ -85,25 +85,34 @@ impl Tls {
 
     /// Its state now.
     pub fn summary(&self) -> Summary {
-        let InUse { own, complaint, .. } = &*self.files.in_use();
+        let InUse { own, expires_at, complaint, .. } = &*self.files.in_use();
         Summary {
             identity: own.names.first().map(|name| name.to_string()),
-            expires_at: own.expires_at,
+            expires_at: *expires_at,
             complaint: complaint.clone(),
             pair_keys: [self.servers.len(), self.callers.len()],
             handshakes: self.handshakes.each_ref().map(|end| end.each_ref().map(|it| it.load(Relaxed))),
         }
     }
 
-    /// The end of its own certificate.
+    /// The end of its own certificate, or of an issuer's.
     pub fn expires_at(&self) -> SystemTime {
-        self.files.in_use().own.expires_at
+        self.files.in_use().expires_at
     }
 
     /// The names and the end of the certificate with which `server` has agreed a key.
     pub fn certificate_of(&self, server: SocketAddr) -> Option<(Vec<String>, SystemTime)> {
         let chain = self.servers.chain_of(server)?;
         Some((chain.names.iter().map(|name| name.to_string()).collect(), chain.expires_at))
+    }
+
+    /// The end at which it has agreed keys, if it has at just one.
+    fn only_end(&self) -> Option<trust::End> {
+        match self.handshakes.each_ref().map(|[agreed, _]| agreed.load(Relaxed) > 0) {
+            [true, false] => Some(trust::End::Caller),
+            [false, true] => Some(trust::End::Server),
+            _ => None,
+        }
     }
 
     fn count(&self, end: trust::End, has_failed: bool) {

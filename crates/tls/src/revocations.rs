@@ -10,7 +10,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, RwLock};
 
 use rustls::pki_types::CertificateRevocationListDer;
-use x509_parser::prelude::{CertificateRevocationList, FromDer, SubjectPublicKeyInfo, X509Error};
+use x509_parser::oid_registry::OID_PKCS1_RSASSAPSS;
+use x509_parser::prelude::{
+    AlgorithmIdentifier, CertificateRevocationList, FromDer, SubjectPublicKeyInfo, X509Error,
+};
 
 use crate::{pem, read, write};
 
@@ -25,7 +28,7 @@ pub struct Crl {
     der: CertificateRevocationListDer<'static>,
     issuer_name: Box<[u8]>,
     serials: HashSet<Box<[u8]>>,
-    /// Whether each of these keys has signed it, or `None` if its algorithm is unknown. They are all of trusted issuers.
+    /// Whether each of these keys has signed it, or `None` if that cannot be told. They are all of trusted issuers.
     signers: RwLock<HashMap<Arc<[u8]>, Option<bool>>>,
 }
 
@@ -55,11 +58,19 @@ impl Crl {
         }
         let ((_, crl), (_, public_key)) =
             (CertificateRevocationList::from_der(&self.der).ok()?, SubjectPublicKeyInfo::from_der(key).ok()?);
-        let is_signed = match crl.verify_signature(&public_key) {
-            Ok(()) => Some(true),
-            Err(X509Error::SignatureVerificationError) => Some(false),
-            Err(_) => None,
-        };
+        let is_signed = is_signed(crl.verify_signature(&public_key), &crl.signature_algorithm);
         *write(&self.signers).entry(key.clone()).or_insert(is_signed)
+    }
+}
+
+/// What a check of a signature shows. Where it cannot tell, the issuer's name must decide, so that no revocation is missed.
+pub fn is_signed(check: Result<(), X509Error>, algorithm: &AlgorithmIdentifier<'_>) -> Option<bool> {
+    match check {
+        Ok(()) => Some(true),
+        // The check takes a PSS salt to be as long as its digest, and OpenSSL 3.0's is longer.
+        Err(X509Error::SignatureVerificationError) if algorithm.algorithm != OID_PKCS1_RSASSAPSS => {
+            Some(false)
+        }
+        Err(_) => None,
     }
 }

@@ -81,8 +81,13 @@ impl Tls {
         runtime.get().spawn(grant_wishes(self.clone(), local, host.clone()));
 
         let tls = self.clone();
-        let (keeps_reading, _) =
-            repeat("lb-tls-files", READ_EVERY, host.clone(), move |_| tls.files.follow(), || ())?;
+        let (keeps_reading, _) = repeat(
+            "lb-tls-files",
+            READ_EVERY,
+            host.clone(),
+            move |_| tls.files.follow(tls.only_end()),
+            || (),
+        )?;
         let tls = self.clone();
         let review = move |host: &dyn Host| {
             let files = tls.files.in_use();

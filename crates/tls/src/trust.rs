@@ -12,7 +12,7 @@ use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
 use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
 
 use crate::demands::{SPIFFE, check_identity};
-use crate::revocations::{Crl, Issued};
+use crate::revocations::{Crl, Issued, is_signed};
 
 /// A longer chain would let a stranger have many paths tried.
 const MAX_CHAIN: usize = 8;
@@ -111,6 +111,20 @@ impl Authority {
         let (anchor, facts) = anchor.zip(Facts::of(der).ok()).ok_or("a certificate in it is damaged")?;
         Ok(Arc::new(Self { der: der.clone(), anchor, facts }))
     }
+
+    fn names_as_issuer(&self, other: &Self) -> bool {
+        // An anchor's name lacks its outer tag and length.
+        self.der != other.der && self.facts.issuer_name.ends_with(&other.anchor.subject)
+    }
+
+    fn is_issued_by(&self, other: &Self) -> bool {
+        let check = || {
+            let ((_, own), (_, issuer)) =
+                (X509Certificate::from_der(&self.der).ok()?, X509Certificate::from_der(&other.der).ok()?);
+            is_signed(own.verify_signature(Some(issuer.public_key())), &own.signature_algorithm)
+        };
+        self.names_as_issuer(other) && check().unwrap_or(true)
+    }
 }
 
 /// A peer's chain that has been accepted.
@@ -137,17 +151,21 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// An intermediate CA that is listed beside its root is left out once that root revokes it.
+    /// An intermediate CA that is listed beside its root is left out once that root revokes it, with all those below it.
     pub fn new(listed: &[Arc<Authority>], crls: Vec<Arc<Crl>>) -> Self {
         static EDITIONS: AtomicU64 = AtomicU64::new(0);
-        let is_revoked = |it: &Authority| {
-            let is_above = |other: &&Arc<Authority>| other.der != it.der;
-            let issuers = listed.iter().filter(is_above).filter(|_| !crls.is_empty());
-            issuers
-                .filter(|issuer| it.facts.issuer_name.ends_with(&issuer.anchor.subject))
-                .any(|issuer| crls.iter().any(|crl| crl.revokes(&it.facts.issued_by(&issuer.facts))))
+        let (mut authorities, mut gone) = (listed.to_vec(), Vec::new());
+        let is_revoked = |it: &mut Arc<Authority>| {
+            let mut issuers = listed.iter().filter(|issuer| it.names_as_issuer(issuer));
+            issuers.any(|issuer| crls.iter().any(|crl| crl.revokes(&it.facts.issued_by(&issuer.facts))))
         };
-        let authorities = Vec::from_iter(listed.iter().filter(|it| !is_revoked(it)).cloned());
+        gone.extend(authorities.extract_if(.., is_revoked));
+        while let Some(above) = gone.pop() {
+            // It may have been certified again, with the same key.
+            if !authorities.iter().any(|it| it.anchor == above.anchor) {
+                gone.extend(authorities.extract_if(.., |it| it.is_issued_by(&above)));
+            }
+        }
         let anchors = authorities.iter().map(|it| it.anchor.clone()).collect();
         Self { edition: EDITIONS.fetch_add(1, Relaxed), authorities, anchors, crls }
     }

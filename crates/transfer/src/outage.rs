@@ -49,7 +49,10 @@ impl Outage {
         });
         let (mut span, now) = (lock(&self.span), Instant::now());
         let began = span.take().filter(|_| !was_there).map_or(now, |span| span.start);
-        *span = result.as_ref().is_err_and(TransferError::is_an_outage).then_some(began..now);
+        let is_away = |error: &TransferError| {
+            error.is_an_outage() || error.is_untrusted() && self.has_ever_been_there()
+        };
+        *span = result.as_ref().is_err_and(is_away).then_some(began..now);
         result
     }
 

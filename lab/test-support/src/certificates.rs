@@ -55,16 +55,22 @@ fn parameters(common_name: &str) -> CertificateParams {
 impl Authority {
     /// A root.
     pub fn new(name: &str) -> Self {
-        Self::below(None, name)
+        Self::below(None, name, |_| ())
     }
 
     /// A CA that this one has certified.
     pub fn intermediate(&self, name: &str) -> Self {
-        Self::below(Some(self), name)
+        self.intermediate_with(name, |_| ())
     }
 
-    fn below(above: Option<&Self>, name: &str) -> Self {
+    /// One with whatever `change` makes of it.
+    pub fn intermediate_with(&self, name: &str, change: impl FnOnce(&mut CertificateParams)) -> Self {
+        Self::below(Some(self), name, change)
+    }
+
+    fn below(above: Option<&Self>, name: &str, change: impl FnOnce(&mut CertificateParams)) -> Self {
         let (mut parameters, key) = (parameters(name), new_key());
+        change(&mut parameters);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let (root, chain) = match above {
             None => (parameters.self_signed(&key).unwrap().pem(), String::new()),

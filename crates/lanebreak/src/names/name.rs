@@ -137,6 +137,12 @@ impl Name {
         }
     }
 
+    pub(super) fn start_lookup(self: &Arc<Self>) {
+        if let Some(lookups) = self.lookups.upgrade() {
+            lookups.start(self);
+        }
+    }
+
     /// Has the next answer sent to `listener`. Returns whether a lookup must be started.
     pub(super) fn listen(&self, listener: mpsc::Sender<Addresses>, deadline: Time) -> bool {
         let mut state = self.state();

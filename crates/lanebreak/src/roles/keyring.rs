@@ -96,6 +96,10 @@ impl Keyring {
         Some(self.pairs.as_ref()?.0.role_for_identity(identity))
     }
 
+    pub fn has_certificate(&self) -> bool {
+        self.pairs.is_some()
+    }
+
     pub fn calls_by_certificate(&self) -> bool {
         self.pairs.as_ref().is_some_and(|(_, shared_keys)| *shared_keys != SharedKeys::Call)
     }

@@ -22,7 +22,7 @@ mod lookup;
 mod members;
 mod placement;
 mod resolving;
-mod returning_buffer;
+pub(crate) mod returning_buffer;
 mod roles;
 #[cfg(feature = "dns")]
 mod srv;

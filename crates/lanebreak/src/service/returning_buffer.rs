@@ -8,7 +8,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use lanebreak_proto::Buffer;
 
 /// Where the buffer is between two tries.
-pub(super) type Home = AtomicCell<Option<Box<dyn Buffer>>>;
+pub(crate) type Home = AtomicCell<Option<Box<dyn Buffer>>>;
 
 /// Goes home when it is dropped unfinished, if the call may still be sent again.
 struct Returning {
@@ -17,7 +17,7 @@ struct Returning {
 }
 
 /// `None` if the lanes still have the buffer.
-pub(super) fn lend(home: &Arc<Home>) -> Option<Box<dyn Buffer>> {
+pub(crate) fn lend(home: &Arc<Home>) -> Option<Box<dyn Buffer>> {
     Some(Box::new(Returning { buffer: Some(home.take()?), home: Arc::downgrade(home) }))
 }
 

@@ -156,7 +156,8 @@ fn every_usual_form_of_key_and_crl_from_openssl_works() -> io::Result<()> {
     }
     // With no `crlnumber` in its settings, it writes version 1.
     run("openssl ca -config ca.cnf -revoke tls.crt; openssl ca -config ca.cnf -gencrl -out ca.crl")?;
-    for convert in ["true", "openssl crl -in ca.crl -outform der >der; mv der ca.crl"] {
+    let with_pss = "openssl ca -config ca.cnf -gencrl -sigopt rsa_padding_mode:pss -out ca.crl";
+    for convert in ["true", with_pss, "openssl crl -in ca.crl -outform der >der; mv der ca.crl"] {
         run(convert)?;
         let both = endpoint(&files);
         assert_untrusted(who(&both, &both), "revoked");

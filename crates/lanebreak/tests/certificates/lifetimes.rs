@@ -175,3 +175,46 @@ fn the_admin_port_has_the_guides_metrics_and_is_unready_while_the_certificate_ha
         get("/readyz").contains(" 200 ") && get("/metrics").contains("lanebreak_certificate_trouble 0\n")
     });
 }
+
+#[test]
+fn a_revoked_ca_takes_those_below_it_out_of_the_ca_file() {
+    let root = Authority::new("root");
+    let upper = root.intermediate("upper");
+    let lower = upper.intermediate("lower");
+    let (issued, files) = (lower.issue(&[WORKER]), root.folder_for(TRAINER));
+    let (_, issuers) = issued.certificate.split_once("-----END CERTIFICATE-----").unwrap();
+    files.write("ca.crt", [issuers, &root.root].concat());
+    let (server, client) = (endpoint(&files), endpoint(&lower.folder(&issued)));
+    assert_eq!(who(&client, &server).unwrap(), WORKER);
+    files.write("ca.crl", root.crl(&[&upper.serial]));
+    eventually(|| is_untrusted(who(&client, &server), "is revoked"));
+}
+
+#[test]
+fn an_endpoint_knows_when_its_issuer_ends_and_begins() {
+    let (root, end) = (Authority::new("root"), in_seconds(3));
+    let brief = root.intermediate_with("brief", |it| it.not_after = end.into());
+    let files = brief.folder_for(TRAINER);
+    let server = endpoint(&files);
+    let expires_at = || server.certificate_summary().unwrap().expires_at;
+    assert!(expires_at() <= end);
+    eventually(|| complaint(&server).contains("has expired"));
+    assert!(expires_at() <= end);
+
+    files.renew(&root.issue(&[TRAINER]));
+    eventually(|| complaint(&server).is_empty());
+    files.renew(&root.intermediate_with("early", |it| it.not_before = in_seconds(3).into()).issue(&["new"]));
+    eventually(|| server.certificate_summary().unwrap().identity.unwrap() == "new");
+}
+
+#[test]
+fn a_renewal_may_drop_only_a_usage_that_the_endpoint_does_without() {
+    use lanebreak_test_support::certificates::rcgen::ExtendedKeyUsagePurpose::ServerAuth;
+    let pair = Pair::new();
+    assert_eq!(pair.who().unwrap(), WORKER);
+    let only_to_serve = pair.ca.issue_with(&["new"], |it| it.extended_key_usages = vec![ServerAuth]);
+    pair.files.iter().for_each(|files| files.renew(&only_to_serve));
+    eventually(|| pair.server.certificate_summary().unwrap().identity.unwrap() == "new");
+    eventually(|| complaint(&pair.client).contains("without clientAuth"));
+    assert_eq!(pair.who().unwrap(), WORKER);
+}

@@ -530,6 +530,7 @@ fn on_grid(most: Duration, now: Instant) -> Duration {
 fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
     match failure {
         Failure::NotExecuted(Refusal::Closed) => Err(Failure::Unknown(Doubt::Closed)),
+        Failure::NotExecuted(Refusal::Untrusted(_)) => Err(Failure::Unknown(Doubt::Untrusted)),
         Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden | Refusal::Draining)
         | Failure::NotExecuted(Refusal::KeyMismatch | Refusal::VersionMismatch { .. })
         | Failure::Executed(Fault::Handler(_)) => Err(Failure::Unknown(Doubt::SessionLost)),

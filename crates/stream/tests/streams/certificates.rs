@@ -24,7 +24,9 @@ fn start([of_server, of_client]: &[Folder; 2]) -> (Client, [Endpoint; 2]) {
     });
     let server = builder(of_server).handle("who", who.handler()).bind("127.0.0.1:0").unwrap();
     let caller = builder(of_client).bind("127.0.0.1:0").unwrap();
-    (Client::new(&caller, format!("localhost:{}", server.address().port()), "who"), [server, caller])
+    let client = Client::new(&caller, format!("localhost:{}", server.address().port()), "who");
+    // No test waits for so long, so silence ends no stream.
+    (client.with_silence(Duration::from_secs(60)), [server, caller])
 }
 
 #[tokio::test]

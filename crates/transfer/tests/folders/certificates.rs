@@ -45,3 +45,32 @@ fn a_transfer_checks_the_name_of_its_server_or_of_its_services_member() {
         );
     }
 }
+
+#[test]
+fn a_transfer_follows_its_servers_name_though_another_server_has_the_old_address() {
+    lanebreak_test_support::in_own_network(|| {
+        let (ca, client_root) = (Authority::new("root"), TempDir::new().unwrap());
+        let ([right, wrong], root) =
+            (["good.test", "other.test"].map(|name| ca.folder_for(name)), TempDir::new().unwrap());
+        let point_at = |ip: &str| right.write("hosts", format!("{ip} good.test\n"));
+        point_at("127.0.0.2");
+        assert!(sh(&right.path(""), "mount --bind hosts /etc/hosts"));
+        write(root.path().join("model/shard"), 24 * MIB);
+        let serve = |files, address| {
+            certified(files).link_gbps(0.1).serve(Folder::open(&root).unwrap()).bind(address).unwrap()
+        };
+        let (first, client) =
+            (serve(&right, "127.0.0.2:7400"), certified(&wrong).bind("127.0.0.1:0").unwrap());
+        let mut pull = client.pull_folder("good.test:7400", "model", client_root.path().join("copy"));
+        has_begun(&pull);
+        first.close();
+        let _squatter = serve(&wrong, "127.0.0.2:7400");
+        // The name lags behind, which is an outage and not the end.
+        assert!(pull.wait().is_err() && pull.outage().is_some());
+        let _second = serve(&right, "127.0.0.3:7400");
+        point_at("127.0.0.3");
+        pull.resume();
+        pull.wait().unwrap();
+        assert!(contents(&client_root.path().join("copy")) == contents(&root.path().join("model")));
+    });
+}
