@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use lanebreak_proto::{Failure, NewCall, Refusal, Timing};
 
@@ -26,6 +27,8 @@ pub(crate) struct Attempt {
     /// The index that the latest try's member had.
     member: usize,
     load: Option<Arc<()>>,
+    /// When a try met a certificate that it could not accept. The member's name may lead elsewhere by now.
+    untrusted_at: Option<Instant>,
 }
 
 /// What has become of a call that needed a member.
@@ -45,7 +48,16 @@ impl Attempt {
     ) -> Option<(NewCall, Ending)> {
         let buffer = call.into.take().map(|buffer| Arc::new(Home::new(Some(buffer))));
         let (ours, partition) = (choice.clone(), partition.clone());
-        match Box::new(Self { choice: ours, partition, call, buffer, member: 0, load: None }).advance(ending)
+        match Box::new(Self {
+            choice: ours,
+            partition,
+            call,
+            buffer,
+            member: 0,
+            load: None,
+            untrusted_at: None,
+        })
+        .advance(ending)
         {
             Progress::Ready(call, ending) => return Some((call, ending)),
             Progress::Waiting(attempt, ending) => choice.service.0.keeper.hold(attempt, ending),
@@ -67,6 +79,9 @@ impl Attempt {
         let obstacle = match self.choice.choose(&members, Some(self.partition.lanes()), tries_suspects) {
             Ok(destination) => {
                 drop(members);
+                if destination.is_last_resort && self.awaits_lookup(destination.member) {
+                    return Progress::Waiting(self, ending);
+                }
                 return self.send_to(destination, ending);
             }
             Err(obstacle) => obstacle,
@@ -85,6 +100,22 @@ impl Attempt {
             }
             None => Progress::Waiting(self, ending),
         }
+    }
+
+    /// Asks for a lookup of the member's name, unless one has ended since this call met the wrong certificate.
+    fn awaits_lookup(&self, member: usize) -> bool {
+        let Some(since) =
+            self.untrusted_at.filter(|_| !self.is_out_of_time() && !self.partition.lanes().is_closed())
+        else {
+            return false;
+        };
+        let members = &mut *self.choice.service.write();
+        let lookup =
+            members.all.get_mut(member).and_then(|it| it.lookup.as_mut()).or(members.lookup.as_mut());
+        let Some(lookup) = lookup.filter(|it| it.ended_at < Some(since)) else { return false };
+        lookup.is_needed |= lookup.running_since.is_none();
+        self.choice.service.wake_follower();
+        true
     }
 
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
@@ -149,6 +180,7 @@ impl Retry for Attempt {
             drop(self);
             return ending.end(Err(Failure::NotExecuted(refusal)));
         }
+        self.untrusted_at = matches!(refusal, Refusal::Untrusted(_)).then(Instant::now);
         self.load = None;
         ending.slot().on_refusal(peer);
         service.0.keeper.hold(self, ending);

@@ -62,6 +62,8 @@ fn a_transfer_follows_its_servers_name_though_another_server_has_the_old_address
         let (first, client) =
             (serve(&right, "127.0.0.2:7400"), certified(&wrong).bind("127.0.0.1:0").unwrap());
         let mut pull = client.pull_folder("good.test:7400", "model", client_root.path().join("copy"));
+        let (service, caller) =
+            (Service::new(["good.test:7400"]).unwrap(), certified(&wrong).bind("127.0.0.1:0").unwrap());
         has_begun(&pull);
         first.close();
         let _squatter = serve(&wrong, "127.0.0.2:7400");
@@ -69,6 +71,7 @@ fn a_transfer_follows_its_servers_name_though_another_server_has_the_old_address
         assert!(pull.wait().is_err() && pull.outage().is_some());
         let _second = serve(&right, "127.0.0.3:7400");
         point_at("127.0.0.3");
+        caller.ping(service.any(), "").wait().unwrap();
         pull.resume();
         pull.wait().unwrap();
         assert!(contents(&client_root.path().join("copy")) == contents(&root.path().join("model")));
