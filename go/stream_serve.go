@@ -45,9 +45,9 @@ func (e *Endpoint) serveStream() {
 	defer ctx.cancel()
 	opening := new(C.lb_opening)
 	token, _ := e.submit(ctx.giveUp, func(token C.uint64_t) *C.lb_error {
-		began := time.Now()
 		s.raw = C.lb_stream_accept(e.handle, token, opening)
-		ctx.setDeadline(began, opening.time_left_us)
+		// Never before the library's own, or a handler that stopped at it could end the stream as a success.
+		ctx.setDeadline(time.Now(), opening.time_left_us)
 		return nil
 	})
 	defer e.waiters.remove(token)

@@ -245,3 +245,27 @@ func TestAStreamThatCannotBeginIsNotExecuted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAHandlerThatStopsAtItsDeadlineDoesNotEndItsStreamWell(t *testing.T) {
+	client, _, peer := openStreams(t, func(ctx context.Context, stream *ServedStream) error {
+		_ = stream.Send(nil)
+		<-ctx.Done()
+		return nil
+	})
+	var all sync.WaitGroup
+	for nth := range 200 {
+		all.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(50+nth)*time.Millisecond)
+			defer cancel()
+			// With this, only the library knows of the deadline, so the client does not cancel first.
+			if _, err := client.LongCall(undone{ctx}, peer, "work", nil); err == nil {
+				t.Error("it looks whole")
+			}
+		})
+	}
+	all.Wait()
+}
+
+type undone struct{ context.Context }
+
+func (undone) Done() <-chan struct{} { return nil }

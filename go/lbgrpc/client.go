@@ -131,7 +131,7 @@ func (c *unaryCall) invoke(ctx context.Context, call lanebreak.Call, request, re
 	if err := c.configure(ctx, call.Method, options); err != nil {
 		return err
 	}
-	message, err := c.codec.Marshal(request)
+	message, err := marshal(c.codec, request)
 	if err != nil {
 		return status.Errorf(codes.Internal, "lbgrpc: cannot marshal the request: %v", err)
 	}

@@ -99,6 +99,14 @@ type codec interface {
 	Unmarshal(data mem.BufferSlice, value any) error
 }
 
+// marshal takes nil for an empty message, as grpc-go does.
+func marshal(codec codec, message any) (mem.BufferSlice, error) {
+	if message == nil {
+		return nil, nil
+	}
+	return codec.Marshal(message)
+}
+
 // codecNamed chooses as a server of grpc-go does: a codec of either version, or else protobuf's.
 func codecNamed(name string) codec {
 	name = cmp.Or(strings.ToLower(name), "proto")

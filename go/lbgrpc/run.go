@@ -133,7 +133,7 @@ func (r *run) RecvMsg(into any) error {
 }
 
 func (r *run) SendMsg(response any) error {
-	message, err := r.messageCodec().Marshal(response)
+	message, err := marshal(r.messageCodec(), response)
 	if err != nil {
 		return r.fail(status.Errorf(codes.Internal, "lbgrpc: cannot marshal the response: %v", err))
 	}

@@ -153,3 +153,17 @@ func TestStoppingWaitsForAHandlerWhoseCallWasCancelled(t *testing.T) {
 		}
 	}
 }
+
+func TestNilIsAnEmptyMessageEachWay(t *testing.T) {
+	address := freeAddress(t)
+	serve(t, lbgrpc.NewServer(grpc.UnaryInterceptor(func(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler) (any, error) {
+		return nil, nil
+	})), address, nil)
+	for _, dial := range transports {
+		conn := must(dial(address, plaintext))
+		defer conn.Close()
+		if err := conn.Invoke(t.Context(), pb.TestService_EmptyCall_FullMethodName, nil, new(pb.Empty), grpc.WaitForReady(true)); err != nil {
+			t.Error(err)
+		}
+	}
+}

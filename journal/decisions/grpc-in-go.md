@@ -2,7 +2,7 @@
 
 **Problem.** Generated clients and servers should run their unary methods on Lanebreak after a change of one line, and behave as before.
 
-The calls were first streams, then plain calls with tickets, and are now [streams again](#back-to-streams).
+The calls were first streams, then plain calls with tickets, and are now [streams again](#back-to-streams). [A later decision](a-quick-grpc-call-wakes-no-thread.md) took out `ServeHTTP`, the second round trip and the thread between.
 
 ## Where to hook in
 

@@ -24,6 +24,9 @@ So the reproduction's two calls still fail, but say why. Dropping the fields, as
 Nor was carrying them. h2 has no switch for its checks, in reading or in writing, so each proxy would have to rewrite header blocks both ways.
 Changing a name's last byte on the socket would keep HPACK's tables in step. But the only such spellings of `upgrade` are valid names, which would fail instead. And RFC 9113 forbids a proxy to pass these headers on.
 
+A later look found one way round the tables: h2 writes a *sensitive* value as a literal that no table keeps, so a stand-in name could be rewritten on the way out. It was not built either.
+Both proxies would have to buffer and parse all that h2 writes, and `proxy out` all that it reads, by estimate 200 lines. And a tonic server would then reset such a call, which turns today's "not executed" into "unknown".
+
 ## Test
 
 An expected failure in `crates/python/tests/test_proxies.py`:
