@@ -130,11 +130,11 @@ impl Link {
         Some(self.open[self.position(first)?].1)
     }
 
-    /// The bundle that would have the call with this number, and the call's index there.
-    pub fn find_call(&self, seq: Seq) -> Option<(BundleKey, usize)> {
+    /// The open bundle that has the call with this number, and the call's index there. `calls` says how many calls a bundle has.
+    pub fn find_call(&self, seq: Seq, calls: impl FnOnce(BundleKey) -> usize) -> Option<(BundleKey, usize)> {
         let (first, bundle) =
             self.open[self.open.partition_point(|&(first, _)| first <= seq).checked_sub(1)?];
-        Some((bundle, (seq.0 - first.0) as usize))
+        Some((bundle, (seq.0 - first.0) as usize)).filter(|&(_, index)| index < calls(bundle))
     }
 
     /// Every call below this has ended.

@@ -237,7 +237,7 @@ impl<T> Caller<T> {
         let link = self.peers.of_channel(id.session).ok().and_then(|key| self.peers.all[key].link.as_deref());
         let found = link
             .filter(|link| link.channel.peer == peer)
-            .and_then(|link| Some((link, link.find_call(id.seq)?)));
+            .and_then(|link| Some((link, link.find_call(id.seq, |key| self.bundles[key].calls())?)));
         let Some((link, (key, index))) = found else { return self.drop_report(report) };
         let bundle = &mut self.bundles[key];
         let (Some(long), Stage::Sent(flight)) = (&mut bundle.long, &mut bundle.stage) else {
@@ -267,9 +267,7 @@ impl<T> Caller<T> {
             }
             return;
         }
-        let Some((receiving, _)) =
-            long.receiving.as_mut().filter(|(calls, _)| index < Mask::CALLS && calls.has(index))
-        else {
+        let Some((receiving, _)) = long.receiving.as_mut().filter(|(calls, _)| calls.has(index)) else {
             return self.drop_report(report);
         };
         if matches!(report, Report::Received(_)) {

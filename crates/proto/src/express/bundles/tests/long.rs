@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::handoff::{Leg, MessageId, Report, ToExpress};
 use crate::tests::network::{ECHO, HOLD, MS, Network, US, address, on_time, payload};
+use crate::units::Seq;
 use crate::{Answer, Config, Failure, Fault, Method, NewCall, Outcome, Rate, Refusal};
 
 const SINK: Method = Method(3);
@@ -159,4 +161,19 @@ fn outcomes_are_true_through_loss_copies_cancellations_deadlines_and_a_restart()
         network.assert_nothing_is_left();
     }
     assert!(seen.iter().all(|&calls| calls > 20), "{seen:?}");
+}
+
+#[test]
+fn a_late_report_of_a_push_that_has_ended_says_nothing_of_the_push_before_it() {
+    let mut network = warm(Config::default());
+    let [(running, handle), (ended, _)] =
+        [HOLD, ECHO].map(|method| network.start(0, network.new_call(1, method, payload(20_000))));
+    assert!(network.finish(ended).is_ok());
+    network.run(MS);
+    network.hosts[0].express.cancel(network.now, handle);
+    let held = network.executed.iter().find(|(_, request)| request.method == HOLD).unwrap().1.id;
+    let id = MessageId { session: held.session, seq: Seq(held.seq.0 + 1), leg: Leg::Request };
+    let late = ToExpress { peer: address(1), id, report: Report::CutShort };
+    network.hosts[0].express.handle_handoff(network.now, late);
+    assert_eq!(network.finish(running).unwrap_err().outcome(), Outcome::Unknown);
 }
