@@ -39,7 +39,7 @@ Lanebreak over HTTP/2, in three runs of each commit in turn, on an otherwise idl
 | The proxies, before | 1.43, 1.54, 1.54 | 1.53, 1.57, 1.66 | 1.75, 1.81, 1.81 |
 | The proxies | 1.92, 1.72, 1.85 | 2.10, 1.78, 1.93 | 2.06, 2.17, 2.04 |
 
-Only tonic's busy processor time meets its target. **The proxies became worse, and the cause was not found.** Each call was still one Lanebreak call, when counted with one server. On a crowded machine, two runs of each showed no clear difference.
+Only tonic's busy processor time meets its target. **The proxies became worse, and the cause was not found.** Each call was still one Lanebreak call, when counted with one server. On a crowded machine, five runs of each showed no clear difference.
 There the proxies were two fifths of all processor time, and their profile was flat. A step took about 70 packets for 36 calls, so each process wakes for one call. grpcio's stubs in process are the way to 1.5.
 
 Each step's own gain is known only roughly. These are one or two runs on three cores of a crowded machine, where the same ratio varied by a third:

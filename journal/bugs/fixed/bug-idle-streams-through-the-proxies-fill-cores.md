@@ -36,6 +36,8 @@ All streams between two endpoints now share their calls, which ends the pulls an
 
 A server's connections take turns to be probed, 64 in an interval, first come first served. One that waits has no timer. If a probe in its turn is unanswered for 100 ms, every connection is probed at once, so a frozen server still loses all of its calls within two seconds.
 
+With 12,000 idle streams of grpc-go on two cores of a shared machine, the server, `proxy out` and `proxy in` took 69%, 77% and 45% of a core at bcfcbf23, in one run. They now take 0.8%, 1.1% and 0.2%, in the worse of two. No call failed in any of the three.
+
 **A wrong guess:** that the alarm could wait for the end of the interval, if the other connections were then given one interval less. A connection that got its turn just before the alarm kept its call for 2.1 s.
 
 ## Cost
