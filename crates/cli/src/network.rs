@@ -111,7 +111,7 @@ impl ClientArguments {
 
     /// Its calls check the server's certificate for `name`, though they go by address.
     pub fn bind(&self, builder: Builder, name: &str, peer: SocketAddr) -> anyhow::Result<Endpoint> {
-        Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?.in_role_of(name))
+        Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?.in_role_at(name, peer))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 use std::{env, io};
 
 use lanebreak_proto::{Key, Keys, SharedKeys};
@@ -247,6 +247,12 @@ impl Host for Ties {
         if let Some(lanes) = self.lanes.upgrade() {
             let keys = lanes.keyring.forget_lost_pairs();
             lanes.servers().for_each(|server| server.queue(Command::SetKeys(Box::new(keys.clone()))));
+        }
+    }
+
+    fn on_reviewed(&self, as_of: Instant) {
+        if let Some(lanes) = self.lanes.upgrade() {
+            lanes.keyring.trust_freshness.confirm(lanes.clock.time(as_of));
         }
     }
 

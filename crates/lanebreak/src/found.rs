@@ -60,10 +60,16 @@ impl Found {
     fn role(&self, kept: Option<RoleId>, lanes: &Lanes) -> Option<RoleId> {
         let (given, way) = match &self.role {
             RoleFrom::Address => return None,
-            RoleFrom::Name(name) => (kept.or_else(|| lanes.role_of_name(name)), Way::Name),
-            RoleFrom::Service(role, by_name) => (role_in_service(*role, kept).or(*by_name), Way::Service),
+            RoleFrom::Name(name) => (kept.or_else(|| lanes.role_of(&**name)), Way::Name),
+            RoleFrom::Service(role, _) => (role_in_service(*role, kept), Way::Service),
         };
-        Some(given.unwrap_or_else(|| lanes.role_of_found(self.address, way)))
+        let by_name = || match &self.role {
+            RoleFrom::Name(name) => lanes.keyring.role_for_name(|| Some(name)),
+            RoleFrom::Service(_, by_name) => *by_name,
+            RoleFrom::Address => None,
+        };
+        let role = given.unwrap_or_else(|| lanes.role_of_found(self.address, way));
+        Some((role == RoleId::FIRST_KEY).then(by_name).flatten().unwrap_or(role))
     }
 }
 

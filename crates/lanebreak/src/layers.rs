@@ -121,7 +121,7 @@ impl Endpoint {
                 (role_in_service(choice.role_of(lanes), self.kept_role()), KeptRole::Roleless(Way::Service))
             }
             (_, KeptRole::Role(_)) => (None, self.role),
-            (Peer::Name(name), _) => (lanes.role_of_name(name), KeptRole::Roleless(Way::Name)),
+            (Peer::Name(name), _) => (lanes.role_of(name), KeptRole::Roleless(Way::Name)),
             (Peer::Address(address), KeptRole::Roleless(way)) => {
                 (None, KeptRole::Role(lanes.role_of_found(address, way)))
             }
@@ -131,12 +131,18 @@ impl Endpoint {
         endpoint
     }
 
-    /// [`in_role_of`](Self::in_role_of) a service, with calls that check a certificate for the name of its member at `address`.
+    /// [`in_role_of`](Self::in_role_of) a name or a service, and then of the `address` that it has led to. Unless that gives a key's role,
+    /// calls check a certificate for the name, as a call to `peer` itself would.
     #[must_use]
-    pub fn in_role_of_member(&self, choice: &crate::Choice, address: SocketAddr) -> Self {
-        let mut endpoint = self.in_role_of(choice);
-        let by_name = || choice.role_by_name_at(address, self.lanes());
-        endpoint.role = endpoint.kept_role().or_else(by_name).map_or(endpoint.role, KeptRole::Role);
+    pub fn in_role_at(&self, peer: impl ToPeer, address: SocketAddr) -> Self {
+        let (mut endpoint, lanes) = (self.in_role_of(&peer).in_role_of(address), self.lanes());
+        let by_name = || match peer.to_peer() {
+            Peer::Address(_) => None,
+            Peer::Name(name) => lanes.keyring.role_for_name(|| Some(name)),
+            Peer::Service(choice) => choice.role_by_name_at(address, lanes),
+        };
+        let role = endpoint.kept_role().filter(|&role| role != RoleId::FIRST_KEY).or_else(by_name);
+        endpoint.role = role.map_or(endpoint.role, KeptRole::Role);
         endpoint
     }
 

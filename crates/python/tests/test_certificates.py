@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -206,3 +207,21 @@ def test_the_manifests_cache_keeps_its_rules(ca, start):
     with lanebreak.Cache([address], timeout=2, **ca.issue("spiffe://cluster.local/router")) as router:
         assert not router.clear()
         assert router.exists(["page"]) == [True]
+
+
+def test_a_server_that_wakes_from_a_pause_runs_no_call_of_a_caller_that_was_shut_out_meanwhile(
+    ca, start, tmp_path
+):
+    (tmp_path / "other").mkdir()
+    other, files = Authority(tmp_path / "other"), ca.issue(TRAINER)
+    own, both = files["ca"].read_text(), tmp_path / "both.crt"
+    both.write_text(own + (other.folder / "ca.crt").read_text())
+    server = start(BINARY, "cache", "--memory=64MiB", *flags({**files, "ca": both}))
+    with lanebreak.Cache([server.address], timeout=2, **{**other.issue(WORKER), "ca": files["ca"]}) as cache:
+        assert cache.set(["page"], [b"before"]) == [True]
+        time.sleep(0.5)
+        server.send_signal(signal.SIGSTOP)
+        both.write_text(own)
+        time.sleep(1.5)
+        server.send_signal(signal.SIGCONT)
+        assert cache.set(["page"], [b"after"]) == [False]

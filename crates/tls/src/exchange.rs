@@ -41,6 +41,9 @@ const UNACKNOWLEDGED_FOR: Duration = Duration::from_millis(900);
 /// TCP takes a second to repeat a lost SYN, which is half of a call's time. So a second connection is begun after this.
 const SECOND_SYN_AFTER: Duration = Duration::from_millis(200);
 
+/// A hop may drop larger packets in silence. The lanes find that out and send smaller ones, but TCP by default does not.
+const SEGMENT_BYTES: u32 = 512;
+
 /// What a server says of a new pair key.
 #[derive(Clone, Copy)]
 pub struct Grant {
@@ -174,6 +177,8 @@ async fn connect_once(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> 
     SockRef::from(&socket)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+    // The SYN states it, so it holds for the server too.
+    SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
     if !local.is_unspecified() {
         socket.bind((local, 0).into())?;
     }

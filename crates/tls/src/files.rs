@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustls::sign::CertifiedKey;
 
@@ -20,6 +20,8 @@ use crate::trust::{Authority, Distrust, End, Facts, PROVIDER, Trust};
 use crate::{pem, read, write};
 
 pub const READ_EVERY: Duration = Duration::from_millis(250);
+/// The time between the two readings that must agree.
+const SETTLE_FOR: Duration = Duration::from_millis(100);
 /// Room for a CRL of a million certificates.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -76,6 +78,8 @@ pub struct Files {
     read: Read,
     sources: Mutex<Sources>,
     in_use: RwLock<Arc<InUse>>,
+    /// When the latest reading began that has been taken up.
+    read_at: RwLock<Instant>,
 }
 
 struct Sources {
@@ -90,8 +94,6 @@ struct Sources {
 struct Source<T> {
     files: Vec<File>,
     parse: fn(&[File]) -> Result<T, FileError>,
-    /// The latest reading, if it differs from `files`.
-    unsettled: Option<Vec<File>>,
     parsed: Result<T, FileError>,
 }
 
@@ -121,22 +123,23 @@ impl File {
 
 impl<T> Source<T> {
     fn new(files: Vec<File>, parse: fn(&[File]) -> Result<T, FileError>) -> Self {
-        Self { parsed: parse(&files), files, parse, unsettled: None }
+        Self { parsed: parse(&files), files, parse }
     }
 
-    /// Returns whether a new text has settled.
-    fn read_again(&mut self, read: Read) -> bool {
-        let files = Vec::from_iter(self.files.iter().map(|it| File::read(it.what, &it.path, read)));
-        let before = self.unsettled.take();
-        if files == self.files {
-            return false;
-        }
-        let has_settled = before.is_some_and(|before| before == files);
-        match has_settled {
-            true => *self = Self::new(files, self.parse),
-            false => self.unsettled = Some(files),
-        }
-        has_settled
+    fn read(&self, read: Read) -> Vec<File> {
+        self.files.iter().map(|it| File::read(it.what, &it.path, read)).collect()
+    }
+
+    /// A new reading, if it differs from the last that has settled.
+    fn change(&self, read: Read) -> Option<Vec<File>> {
+        Some(self.read(read)).filter(|files| *files != self.files)
+    }
+
+    /// Takes up a `change` if the files are still so. Returns whether it did.
+    fn settle(&mut self, change: Option<Vec<File>>, read: Read) -> bool {
+        let Some(files) = change.filter(|files| *files == self.read(read)) else { return false };
+        *self = Self::new(files, self.parse);
+        true
     }
 }
 
@@ -162,19 +165,40 @@ impl Files {
             &InUse { own, trust, expires_at: SystemTime::now(), complaint: None, authorities, crls },
             None,
         );
-        Ok(Self { read, sources: sources.into(), in_use: Arc::new(in_use).into() })
+        Ok(Self {
+            read,
+            sources: sources.into(),
+            in_use: Arc::new(in_use).into(),
+            read_at: Instant::now().into(),
+        })
     }
 
     pub fn in_use(&self) -> Arc<InUse> {
         read(&self.in_use).clone()
     }
 
+    pub fn read_at(&self) -> Instant {
+        *read(&self.read_at)
+    }
+
     /// Reads them all, and takes up what has changed. An endpoint that has `only` been at one end needs no certificate for the other.
     pub fn follow(&self, only: Option<End>) {
+        let began_at = Instant::now();
+        self.take_up_changes(only);
+        *write(&self.read_at) = began_at;
+    }
+
+    fn take_up_changes(&self, only: Option<End>) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
         let Sources { own, authorities, crls, review_at } = &mut *sources;
-        let has_changed =
-            own.read_again(self.read) | authorities.read_again(self.read) | crls.read_again(self.read);
+        let changes = [own.change(self.read), authorities.change(self.read), crls.change(self.read)];
+        if changes.iter().any(Option::is_some) {
+            std::thread::sleep(SETTLE_FOR);
+        }
+        let [of_own, of_authorities, of_crls] = changes;
+        let has_changed = own.settle(of_own, self.read)
+            | authorities.settle(of_authorities, self.read)
+            | crls.settle(of_crls, self.read);
         if !has_changed && review_at.is_none_or(|at| SystemTime::now() < at) {
             return;
         }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 use tokio::time::{sleep_until, timeout};
@@ -18,6 +18,10 @@ use crate::servers::Wish;
 use crate::trust::{End, PROVIDER};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// A longer gap between two reviews was a pause of the process.
+const PAUSED_AFTER: Duration = Duration::from_millis(750);
+/// After one, a review waits so long for the files to be read. Calls wait for the review, for 450 ms at most.
+const MAX_WAIT_FOR_FILES: Duration = Duration::from_millis(400);
 /// Handshakes have a thread for each core, up to these. With half as many, a restart under 19,200 callers failed calls.
 const MAX_WORKERS: usize = 8;
 /// The most connections that are made at once for calls that wait, and for renewals.
@@ -35,6 +39,9 @@ pub trait Host: Send + Sync {
 
     /// Some callers' keys have gone, and their sessions must go too.
     fn on_keys_gone(&self);
+
+    /// Every key that should have gone by that time has. While this is overdue, callers' calls should wait.
+    fn on_reviewed(&self, as_of: Instant);
 
     /// Whether a hello with this id would be taken for a shared key's.
     fn has_shared_key(&self, id: u32) -> bool;
@@ -89,12 +96,19 @@ impl Tls {
             || (),
         )?;
         let tls = self.clone();
+        let mut reviewed_at = Instant::now();
         let review = move |host: &dyn Host| {
+            let now = Instant::now();
+            let was_paused = now > std::mem::replace(&mut reviewed_at, now) + PAUSED_AFTER;
+            while was_paused && tls.files.read_at() + READ_EVERY < now && now.elapsed() < MAX_WAIT_FOR_FILES {
+                thread::sleep(Duration::from_millis(5));
+            }
             let files = tls.files.in_use();
             tls.servers.review(&files);
             if tls.callers.review(&files.trust) {
                 host.on_keys_gone();
             }
+            host.on_reviewed(now);
         };
         let (keeps_reviewing, thread) =
             repeat("lb-tls-review", REVIEW_EVERY, host, review, move || runtime.join())?;
@@ -126,7 +140,7 @@ fn repeat(
     name: &str,
     period: Duration,
     host: Arc<dyn Host>,
-    work: impl Fn(&dyn Host) + Send + 'static,
+    mut work: impl FnMut(&dyn Host) + Send + 'static,
     last: impl FnOnce() + Send + 'static,
 ) -> io::Result<(mpsc::Sender<()>, JoinHandle<()>)> {
     let (keeps, kept) = mpsc::channel();
@@ -155,7 +169,7 @@ async fn grant_wishes(tls: Arc<Tls>, local: IpAddr, host: Arc<dyn Host>) {
 
 async fn dial(tls: &Tls, local: IpAddr, wish: Wish, turns: &[Semaphore; 2], host: &dyn Host) {
     // Even a timer that is due takes a millisecond.
-    if wish.not_before > std::time::Instant::now() {
+    if wish.not_before > Instant::now() {
         sleep_until(wish.not_before.into()).await;
     }
     let _turn = turns[usize::from(wish.is_renewal)].acquire().await;

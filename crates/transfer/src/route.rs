@@ -48,8 +48,8 @@ impl Route {
     /// `endpoint`, in the role in which it calls the peer that was found at this address.
     pub fn caller(&self, endpoint: &Endpoint, peer: SocketAddr) -> Endpoint {
         let known = lock(&self.0);
-        let by_service = known.choice.as_ref().map(|choice| endpoint.in_role_of_member(choice, peer));
-        by_service.unwrap_or_else(|| endpoint.in_role_of(&known.name)).in_role_of(peer)
+        let by_service = known.choice.as_ref().map(|choice| endpoint.in_role_at(choice, peer));
+        by_service.unwrap_or_else(|| endpoint.in_role_at(&known.name, peer))
     }
 
     pub fn is_an_address(&self) -> bool {

@@ -80,11 +80,6 @@ impl Lanes {
         self.keyring.has_claims().then(|| self.keyring.read_claims(|claims| claims.role_of(&peer.into())))?
     }
 
-    /// The role of a call by `HOST:PORT`: the one that was given to that, or else the one that checks the certificate for it.
-    pub fn role_of_name(&self, name: &str) -> Option<RoleId> {
-        self.role_of(name).or_else(|| self.keyring.role_for_name(|| Some(name)))
-    }
-
     /// The role of a call whose name or service has none, and has led to `address`.
     pub fn role_of_found(&self, address: SocketAddr, way: Way) -> RoleId {
         let claimed = || self.keyring.read_claims(|claims| claims.role_of_found(address, way));

@@ -21,6 +21,8 @@ pub(crate) struct Keyring {
     #[cfg(feature = "tls")]
     pub certified: std::sync::OnceLock<crate::certificates::Certified>,
     pub freshness: Arc<Freshness>,
+    /// The same for the CA file and the CRL file.
+    pub trust_freshness: Arc<Freshness>,
     /// Counts the changes of the keys themselves.
     edition: AtomicU64,
     /// Whether any guard has ever been made.
@@ -46,6 +48,7 @@ impl Keyring {
             #[cfg(feature = "tls")]
             certified: Default::default(),
             freshness: Freshness::new(clock).into(),
+            trust_freshness: Freshness::new(clock).into(),
             edition: 1.into(),
             has_claims: false.into(),
         }
@@ -172,9 +175,10 @@ impl AccessCache {
                 true => Caller::Certificate(keys.names_of(key)?),
                 false => Caller::Key(keys.role_of(key)?.map(Box::from)),
             };
+            let freshness = if key.is_of_a_pair() { &keyring.trust_freshness } else { &keyring.freshness };
             let key_held = Arc::downgrade(standings.entry(key).or_default());
             let access =
-                keyring.policy.access_of(caller, Standing { key_held, freshness: keyring.freshness.clone() });
+                keyring.policy.access_of(caller, Standing { key_held, freshness: freshness.clone() });
             self.by_key.insert(key, access.clone());
             Some(access)
         })

@@ -41,30 +41,31 @@ impl Service {
             (members.all[index].occupant.cleared_until(address, lookup.as_of), Box::new(checker) as Checker)
         });
         let role = caller.map(|caller| {
-            RoleFrom::Service(members.role_of(caller), self.role_by_name(members, Some(index), caller))
+            RoleFrom::Service(members.role_of(caller), self.role_by_name(Some(&members.names[index]), caller))
         });
         Found { address, lookup, role: role.unwrap_or(RoleFrom::Service(None, None)) }
     }
 
-    /// The role that checks a member's certificate for the DNS name which has led to it: its own, or else the service's.
-    pub(super) fn role_by_name(
-        &self,
-        members: &Members,
-        index: Option<usize>,
-        caller: &Lanes,
-    ) -> Option<RoleId> {
+    /// The role that checks a certificate for the DNS name which leads to a `member`: its own, or else the service's. The member
+    /// need not be listed any more.
+    pub(super) fn role_by_name(&self, member: Option<&str>, caller: &Lanes) -> Option<RoleId> {
         caller.keyring.role_for_name(|| {
-            let own = index
-                .filter(|&index| members.all[index].lookup.is_some())
-                .map(|index| &*members.names[index]);
-            own.or_else(|| members.lookup.as_ref().and(self.0.source.as_ref())?.strip_prefix("dns:"))
+            let own = member.filter(|name| name.parse::<SocketAddr>().is_err());
+            own.or_else(|| {
+                self.0
+                    .source
+                    .as_ref()?
+                    .strip_prefix("dns:")
+                    .filter(|name| name.parse::<SocketAddr>().is_err())
+            })
         })
     }
 
     /// The same, for whichever member is at `address`.
     pub(super) fn role_by_name_at(&self, address: SocketAddr, caller: &Lanes) -> Option<RoleId> {
         let members = caller.keyring.calls_by_certificate().then(|| self.read())?;
-        self.role_by_name(&members, members.all.iter().position(|it| it.is_at(address)), caller)
+        let index = members.all.iter().position(|it| it.is_at(address));
+        self.role_by_name(index.map(|index| &*members.names[index]), caller)
     }
 }
 

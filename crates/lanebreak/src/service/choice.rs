@@ -105,7 +105,10 @@ impl Choice {
 
     pub(crate) fn role_by_name_at(&self, address: SocketAddr, caller: &Lanes) -> Option<RoleId> {
         self.service.check_process().ok()?;
-        self.service.role_by_name_at(address, caller)
+        match &self.rule {
+            Rule::Named(name) => self.service.role_by_name(Some(name), caller),
+            _ => self.service.role_by_name_at(address, caller),
+        }
     }
 
     pub(crate) fn find(&self, caller: Option<&Lanes>) -> Result<Found, CallError> {

@@ -206,3 +206,26 @@ fn a_caller_that_waits_for_tls_sends_few_hellos() {
     let hellos = pair.client.stats().counters.hellos_sent;
     assert!(hellos <= 8, "{hellos}");
 }
+
+#[test]
+fn calls_that_go_on_by_address_keep_checking_the_name_of_a_member_that_has_left() {
+    let pair = Pair::new();
+    let name = format!("localhost:{}", pair.server.address().port());
+    let service = Service::new([&name]).unwrap();
+    service.set_members(["127.0.0.1:9"]).unwrap();
+    let going_on = pair.client.in_role_at(service.member(&name), pair.server.address());
+    assert_untrusted(who(&going_on, &pair.server), "not for localhost");
+}
+
+#[test]
+fn tls_passes_a_hop_that_drops_large_packets_in_silence() {
+    lanebreak_test_support::in_own_network(|| {
+        let rules = "add table ip hop; add chain ip hop in { type filter hook input priority 0; }; add rule ip hop in ip length > 1000 drop";
+        // With offloads, the hop would see many segments as one.
+        let script = format!("ip link set lo gso_max_segs 1 && nft '{rules}'");
+        if !std::process::Command::new("sh").args(["-c", &script]).status().unwrap().success() {
+            return lanebreak_test_support::skip("it needs nft");
+        }
+        assert_eq!(Pair::new().who().unwrap(), WORKER);
+    });
+}

@@ -42,6 +42,14 @@ fn failed_tls_never_falls_back_on_a_key_that_both_hold() {
     let (service, client) = (Service::new([server.address()]).unwrap(), with_both(&files, SharedKeys::Call));
     service.call_as(&client, "old").unwrap();
     assert_eq!(client.call(service.any(), "who", "").wait().unwrap(), "key old");
+    let (name, by_certificate) =
+        (format!("localhost:{}", server.address().port()), with_both(&files, SharedKeys::Accept));
+    let _guard = by_certificate.call_as("old", [server.address()]).unwrap();
+    assert_eq!(by_certificate.call(&name, "who", "").wait().unwrap(), "key old");
+    assert_eq!(
+        by_certificate.call(Service::new([name]).unwrap().any(), "who", "").wait().unwrap(),
+        "key old"
+    );
     let demanding = client.with_server_identity(TRAINER).unwrap();
     assert_untrusted(who(&demanding, &server), "not issued");
     assert!(demanding.call(service.any(), "who", "").wait().is_err());
