@@ -99,7 +99,7 @@ An early run took 3 ms for a handshake, which was rcgen's default of P-384.
 
 ## What an independent review found
 
-It attacked real processes, and all six finds are mended, each with a test.
+It attacked real processes, and all eleven finds are mended, each with a test.
 
 | Find | Cause | Cure |
 |---|---|---|
@@ -109,6 +109,11 @@ It attacked real processes, and all six finds are mended, each with a test.
 | `/readyz` and the gauges ignored an expired intermediate | They read the leaf's dates | They read the path's |
 | A stream that outlasts 30 s of silence noticed a revocation after 34 s | It took the refusal for an outage | The refusal ends it |
 | A server's renewal without `clientAuth` was never taken up, even once the old certificate was revoked | The rule for files counted every usage, and no CRL | It counts CRLs, and only a usage that the endpoint has needed |
+| **A push succeeded at another service.** Its member had left the list and died, and the stale name led to the new owner of the address | The name to check was found among the members, and no name meant any certificate | It comes from the transfer's own choice of a member |
+| A server that was paused over a revocation ran 12,000 of that caller's calls on waking | Only key files held calls back until they had been read | The same wait, for the CA file and the CRL file |
+| Behind a hop that drops large packets, TLS never finished | The lanes probe their MTU, and TCP does not | Segments of 512 bytes |
+| `call_as` for an address was ignored by calls that reached it by name | The name's demand came first | The demand is the last resort before the first key |
+| Calls to a restarted server ended with "does not listen for TLS" | A renewal had met the closed port while the server was down | A renewal's failure is no news, and a closed port counts only the second time |
 
 ## What checked it
 

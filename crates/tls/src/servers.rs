@@ -150,7 +150,7 @@ impl Servers {
     }
 
     /// Takes the outcome of a connection in which we showed `own`. A failure leaves any key as it was.
-    pub fn finish(&self, peer: SocketAddr, own: &Arc<Own>, outcome: Result<Agreed, Failure>) {
+    pub fn finish(&self, wish: &Wish, own: &Arc<Own>, outcome: Result<Agreed, Failure>) {
         let (now, draw) = (Instant::now(), getrandom::u32().unwrap_or_default());
         let pair = outcome.map(|Agreed { key, server, grant, granted_after }| {
             let lifetime = grant.lifetime.min(lifetime_until(server.expires_at));
@@ -164,10 +164,15 @@ impl Servers {
                 ends_at: granted_after + lifetime,
             }
         });
-        let refusal =
-            pair.as_ref().err().filter(|it| !matches!(it, Failure::BrokenOff(_))).map(Failure::to_string);
         let mut table = write(&self.table);
-        let server = table.by_address.entry(peer).or_default();
+        let server = table.by_address.entry(wish.peer).or_default();
+        // A server that is down refuses connections too. One that has rejected a hello between two refusals has no listener.
+        let is_news = |failure: &&Failure| match failure {
+            Failure::BrokenOff(_) => false,
+            Failure::NoListener => !wish.is_renewal && !server.gap.is_zero(),
+            _ => !wish.is_renewal,
+        };
+        let refusal = pair.as_ref().err().filter(is_news).map(Failure::to_string);
         (server.wish, server.latest) = (None, Some((now, refusal)));
         server.pair = pair.ok().or(server.pair.take());
     }
@@ -215,3 +220,7 @@ impl Servers {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "servers_tests.rs"]
+mod tests;

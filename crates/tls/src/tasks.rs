@@ -182,6 +182,6 @@ async fn dial(tls: &Tls, local: IpAddr, wish: Wish, turns: &[Semaphore; 2], host
     let has_key =
         outcome.as_ref().inspect_err(|failure| tracing::debug!(%peer, "TLS has failed: {failure}")).is_ok();
     tls.count(End::Caller, !has_key);
-    tls.servers.finish(peer, &files.own, outcome);
+    tls.servers.finish(&wish, &files.own, outcome);
     host.on_tls_ended(peer);
 }
