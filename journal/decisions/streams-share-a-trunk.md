@@ -56,10 +56,41 @@ These steered the work. They are single runs of `crates/python/bench/streams.py`
 - **A backlog fed itself.** In a large fleet some answers were 100 ms late. The trunk then pinged, took the ping's answer for traffic, and had its next call of 1.6 s asked after twenty times. Lateness is now a part of the hold, and a ping is no traffic.
 - On the lane of bundles each held call needed a handshake, since a session was trusted from when a call left and not from when its answer did.
 
+## Against the design before
+
+The old design is bcfcbf23, and the new 0d336dd4. They ran in turn, three times, on 32 idle cores, with the rows of one run side by side on cores of their own. Each cell has the three runs.
+
+| | Before | Trunks | Trunks on the lane of bundles | pyzmq, beside trunks |
+|---|---|---|---|---|
+| Python: us a token, 256 streams | 50, 61, 53 | 19, 21, 21 | 20, 22, 21 | 28, 26, 28 |
+| Rust | 16, 21, 20 | 11, 10, 10 | 10, 11, 10 | |
+| Python: median ms, 1,024 streams | 12.9, 26.9, 20.6 | 11.4, 12.1, 11.2 | 11.5, 11.9, 12.2 | 12.8, 13.7, 14.1 |
+| Rust | 8.4, 12.4, 12.2 | 4.0, 3.7, 3.8 | 4.2, 3.9, 3.5 | |
+| Python: % of a core, 400 idle | 52, 61, 57 | 3.9, 4.3, 4.0 | 6.3, 5.3, 6.4 | 0 |
+| Rust | 35, 40, 37 | 3.2, 3.0, 3.6 | 4.5, 4.6, 4.9 | |
+| Python: 19,200 idle | | 45, 50, 48 | 83, 76, 85 | |
+| Rust | | 39, 43, 42 | 48, 49, 49 | |
+| Five streams from each of 50 servers: P99 ms alone | 0.8, 0.6, 0.7 | 0.8, 1.7, 0.9 | 0.9, 0.9, 1.0 | |
+| In a flood of 9.4 Gbit/s | 0.9, 0.9, 1.0 | 1.6, 1.7, 1.9 | 1.6, 2.0, 1.6 | |
+| Their us a token, alone | 90, 82, 85 | 166, 179, 164 | 139, 129, 138 | |
+
+**Trunks lost with few streams to each server**, which I had not expected. Five pulls and their answers had shared a packet each way, and one thread read them. A trunk fetches an engine's step in two calls, since the first token leaves alone, and each passes three threads.
+Two causes were then removed. These are two runs each, of 20 such servers on a busy machine, and the table above was not run again:
+
+| us a token, at the reader and the server | |
+|---|---|
+| As above | 68 + 52, 72 + 51 |
+| The trunks' thread does not poll the socket while it waits | 52 + 52, 61 + 58 |
+| And a held call is asked after only once it is later than the last two were | 39 + 46, 41 + 50 |
+
+Holding the first token until its runtime has run its other tasks would save the second call. It was not built, since a handler that writes and then computes would keep its token from leaving.
+
+An idle trunk is now one packet each way for each hold, and 400 of them are 1,000 calls a second. The rest of the idle cost is that of a call, about 32 us here. For 19,200 under a quarter of a core it must fall to 20 us, or a call must be held for longer than 1.9 s.
+
 ## Python
 
 A reader's wait was two operations, a coroutine and an entry in the completion queue for each item. It is now one native poll and one future. All the items of a batch ring the loop once.
-What is left is mostly the interpreter's: the same generators and readers with a queue between them, and no transport at all, cost over half as much.
+What is left is mostly the interpreter's: the same generators and readers with a queue between them, and no transport at all, cost half as much.
 
 ## What is given up
 

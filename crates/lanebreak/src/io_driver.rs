@@ -21,9 +21,13 @@ const MAX_RUNTIMES: usize = 256;
 
 thread_local!(static HAS_NONE: Cell<bool> = const { Cell::new(false) });
 
-/// Says that no runtime is to be tried on this thread.
+/// Says that this thread's runtime is not to read sockets, and that its tasks are not to poll them while they wait.
 pub fn this_thread_has_no_io_driver() {
     HAS_NONE.set(true);
+}
+
+pub(crate) fn this_thread_may_read() -> bool {
+    !HAS_NONE.get()
 }
 
 /// The result of `register`, which is run inside `runtime`. If `has_io`, the application has said that there is a driver.

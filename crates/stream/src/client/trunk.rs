@@ -26,7 +26,7 @@ use crate::flow::Flow;
 use crate::frame::{Malformed, Writer};
 use crate::mux::{Entry, Mux, SHORT_BATCH_BYTES, Slot};
 use crate::pipe::{Pipe, Wakes};
-use crate::timing::{Deadline, HOLD};
+use crate::timing::{Deadline, HOLD, SILENCE};
 use crate::wire::{self, CHORES_IN_A_TELL, Chore, Contact, Fetch, Header, StreamId, TRUNK_METHOD, TrunkId};
 
 /// Before a failed call is made again, unless the peer has said when.
@@ -38,6 +38,8 @@ const TELL_AGAIN: Duration = Duration::from_millis(150);
 /// A trunk that has carried nothing for this long is idle. Its `Fetch` is not asked after during the hold, which would take more packets
 /// than the call itself. So a lost packet delays its next item by up to a hold.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// Any other trunk's `Fetch` is asked after once it is later than the last two were, or later than this.
+const BUSY_QUIET: Duration = Duration::from_millis(40);
 /// Holds end at multiples of this on our clock, so that the answers of many idle trunks are read together.
 const HOLD_GRID: Duration = Duration::from_millis(50);
 /// A trunk with this many streams rests between its first slot's `Fetch`es, so that each brings more. That is a tick of the helper's
@@ -183,6 +185,8 @@ pub struct Trunk {
     known_at: Instant,
     /// When a call last did more than keep the trunk alive.
     carried_at: Instant,
+    /// How long the first slot's last two `Fetch`es took. An engine's step is often fetched in two.
+    recent_holds: [Duration; 2],
     /// When it last had a stream or a chore.
     used_at: Instant,
 }
@@ -206,6 +210,7 @@ impl Trunk {
             told_at: now,
             known_at: now,
             carried_at: now,
+            recent_holds: Default::default(),
             used_at: now,
         }
     }
@@ -339,7 +344,9 @@ impl Trunk {
         let call = match purpose {
             Purpose::Tell(_) => endpoint.urgent().call(server, TRUNK_METHOD, request),
             Purpose::Fetch(Fetch { hold, .. }) if !hold.is_zero() => {
-                let quiet = if self.is_idle(now) { hold + hold / (2 * LATE_PARTS) } else { Duration::ZERO };
+                let usual = self.recent_holds[0].max(self.recent_holds[1]);
+                let expected = if self.is_idle(now) { hold } else { usual.min(BUSY_QUIET) };
+                let quiet = expected + expected / (2 * LATE_PARTS);
                 endpoint.for_long_polls(quiet).call(server, TRUNK_METHOD, request)
             }
             _ => endpoint.call(server, TRUNK_METHOD, request),
@@ -481,6 +488,7 @@ impl Trunk {
             if has_ended { drop(self.remove(id)) } else { self.mux.review(id) }
         }
         if slot == Slot::FIRST {
+            self.recent_holds = [now - made_at, self.recent_holds[0]];
             self.late_at = self.next_late_at(now);
             self.fetching.rests_until[slot.index()] = may_rest.then(|| now + Duration::from_micros(500));
         }
@@ -494,6 +502,12 @@ impl Trunk {
         failure: &Failure,
         now: Instant,
     ) -> Result<(), Over> {
+        // A server that refuses our key has forgotten the streams. It gets the usual silence, in case it is only late with a new key.
+        let is_expelled =
+            matches!(failure, Failure::NotExecuted(Refusal::KeyMismatch | Refusal::VersionMismatch { .. }));
+        if is_expelled && self.heard_at.is_some_and(|at| now >= at + SILENCE + self.mailbox.terms.hold()) {
+            return Err(Over::Failed(Failure::Unknown(Doubt::SessionLost)));
+        }
         let pause = retry_after(failure).map_err(Over::Failed)?;
         let (direction, slot, bytes, hold) = match purpose {
             // The next is due soon in any case.
@@ -532,7 +546,6 @@ fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
         Failure::NotExecuted(Refusal::Closed) => Err(Failure::Unknown(Doubt::Closed)),
         Failure::NotExecuted(Refusal::Untrusted(_)) => Err(Failure::Unknown(Doubt::Untrusted)),
         Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Forbidden | Refusal::Draining)
-        | Failure::NotExecuted(Refusal::KeyMismatch | Refusal::VersionMismatch { .. })
         | Failure::Executed(Fault::Handler(_)) => Err(Failure::Unknown(Doubt::SessionLost)),
         Failure::NotExecuted(Refusal::Overloaded { retry_after }) => Ok(HOLD.min(*retry_after)),
         // The endpoint's monitor has found the server silent, and goes on trying it.
