@@ -209,3 +209,18 @@ fn a_handler_that_returns_as_soon_as_its_stream_is_broken_off_does_not_make_its_
     crate::server::break_off(&requests.pipe, &responses, None);
     assert!(responses.end().unwrap().0.is_err(), "the responses ended cleanly");
 }
+
+/// A handler that stops with its requests could otherwise answer with a clean end, before the client has cancelled the stream.
+#[test]
+fn the_failure_of_the_requests_is_never_sent() {
+    let ((mut sender, requests), mut out) = (crate::channel(), Writer::default());
+    let mut flow =
+        Flow::new(Outgoing::of_requests(requests.pipe.clone()), Incoming::default(), Pipe::default());
+    sender.write(["an item".into()], None);
+    assert!(flow.backlog_bytes().is_some());
+    drop(sender);
+    flow.outgoing.write_first(&mut out, &mut Wakes::default());
+    assert!(decode_first(&out.finish().joined()).unwrap().pieces.iter().all(|piece| !piece.is_of_end));
+    flow.settle(true);
+    assert_eq!(flow.backlog_bytes(), None);
+}

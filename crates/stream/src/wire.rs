@@ -253,3 +253,7 @@ pub fn decode_streams(bytes: &[u8]) -> impl Iterator<Item = StreamId> {
 pub fn is_urgent(request: &[u8]) -> bool {
     matches!(request, [TELL | FETCH | GOODBYE, ..])
 }
+
+#[cfg(test)]
+#[path = "wire_tests.rs"]
+mod tests;

@@ -91,3 +91,7 @@ impl Drop for Kept {
         self.0.release(|counts| &mut counts.kept);
     }
 }
+
+#[cfg(test)]
+#[path = "places_tests.rs"]
+mod tests;

@@ -29,7 +29,9 @@ async fn outlast(server: Builder, hoarder: fn(Hoard) -> Handler, bytes: usize, l
     assert!(early.is_err(), "during the overload the stream gave {:?}", early.unwrap().map(drop));
 
     hoard.lock().unwrap().clear();
-    sender.send(item(7)).await.unwrap();
+    if bytes == 0 {
+        sender.send(item(7)).await.unwrap();
+    }
     expect(&mut responses, 7..8).await;
 }
 

@@ -38,17 +38,26 @@ async fn a_client_that_cannot_hear_does_not_keep_its_handler_alive_by_sending() 
 #[tokio::test]
 async fn a_late_answer_hides_a_cut_from_neither_end() {
     let (pair, is_cut, (cuts, mut cut)) = (Pair::new(), AtomicBool::new(false), mpsc::unbounded_channel());
-    let relay = pair.relay_with(move |kind| match is_cut.fetch_or(kind == FETCH, SeqCst) {
-        true => (Duration::ZERO, false),
-        false if kind == FETCH => (cuts.send(()).map(|()| Duration::from_millis(600)).unwrap(), true),
-        false => (Duration::ZERO, true),
-    });
+    let (onward, server) = (pair.calling.for_streams(), pair.serving.address());
+    let relay = forged::server(Handler::tokio(move |request| {
+        let was_cut = is_cut.fetch_or(request.body()[0] == FETCH, SeqCst);
+        let (is_last, cuts) = (!was_cut && request.body()[0] == FETCH, cuts.clone());
+        let call = onward.call(server, request.method(), request.into_body());
+        async move {
+            // Each end's cut begins when its last word has passed.
+            _ = is_last.then(|| cuts.send(tokio::time::Instant::now()));
+            let answer = call.await?;
+            if is_last {
+                cuts.send(tokio::time::Instant::now())?;
+                sleep(Duration::from_millis(600)).await;
+            }
+            if was_cut { std::future::pending().await } else { Ok(answer) }
+        }
+    }));
     let mut responses = client_through(&relay).stream("hang").await.unwrap();
-    cut.recv().await;
-    sleep(TWO_SECONDS).await;
+    tokio::time::sleep_until(cut.recv().await.unwrap() + TWO_SECONDS).await;
     responses.recv().now_or_never().expect("the stream has ended").unwrap_err();
-    // For the server the cut begins when that answer leaves, after its hold.
-    sleep(Duration::from_millis(400)).await;
+    tokio::time::sleep_until(cut.recv().await.unwrap() + TWO_SECONDS).await;
     assert_eq!(pair.server.open_streams(), 0);
 }
 
@@ -157,7 +166,7 @@ async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for
     let (pair, open) = (Pair::new(), forged::open(1, &forged::frame(0, &[(0, b"hang")])));
     let late = pair.calling.for_streams().with_timeout(lanebreak::MAX_TIMEOUT - LOST);
     late.call(pair.serving.address(), "obey", open).await.unwrap();
-    sleep(TWO_SECONDS - LOST + LOST / 2).await;
+    sleep(TWO_SECONDS - LOST).await;
     assert_eq!(pair.server.open_streams(), 0);
 }
 
@@ -179,4 +188,21 @@ async fn a_server_that_closes_tells_a_busy_client_with_a_long_silence() {
         told += u32::from(error.failure == Failure::Unknown(Doubt::SessionLost));
     }
     assert!(told >= 8, "{told}");
+}
+
+#[tokio::test]
+async fn a_stream_that_its_server_does_not_have_ends_alone() {
+    let first = std::sync::OnceLock::new();
+    let server = forged::server(Handler::deferred(move |call, responder| match call.body()[0] {
+        OPEN => {
+            first.get_or_init(|| forged::stream_of(call.body()).to_be_bytes());
+            responder.respond(Ok(forged::frame(0, &[]).into()));
+        }
+        TELL => responder.respond(Ok(forged::answer(first.get().unwrap()))),
+        _ => drop(responder),
+    }));
+    let client = client_through(&server);
+    let (mut forgotten, mut other) = (client.stream("").await.unwrap(), client.stream("").await.unwrap());
+    assert_eq!(forgotten.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::SessionLost));
+    assert!(timeout(LONG, other.recv()).await.is_err());
 }
