@@ -99,7 +99,7 @@ An early run took 3 ms for a handshake, which was rcgen's default of P-384.
 
 ## What an independent review found
 
-It attacked real processes, and all eleven finds are mended, each with a test.
+It attacked real processes, and all twelve finds are mended, each with a test.
 
 | Find | Cause | Cure |
 |---|---|---|
@@ -114,11 +114,12 @@ It attacked real processes, and all eleven finds are mended, each with a test.
 | Behind a hop that drops large packets, TLS never finished | The lanes probe their MTU, and TCP does not | Segments of 512 bytes |
 | `call_as` for an address was ignored by calls that reached it by name | The name's demand came first | The demand is the last resort before the first key |
 | Calls to a restarted server ended with "does not listen for TLS" | A renewal had met the closed port while the server was down | A renewal's failure is no news, and a closed port counts only the second time |
+| A hedged call whose backup was down did not follow its name | It kept no copy of itself | It does |
 
 ## What checked it
 
 - The audit's scenes `tls_calls`, `tls_heirs` and `tls_streams`, with certificates of 12 s that are renewed every 2 s: 122,824 calls, 899 streams and 919 gRPC calls through 21 kills, 8 drains, 25 cuts and 11 pauses. That was one seed, on the old lane and three shared cores, so the loads were scaled down and Fast was not judged.
-  47 promises held, with P28 and P220. P221 broke, at 8.55 packets for a quiet call, since there a pair's key ends while it is quiet. That count is now left out of these scenes. The scene `heirs` with shared keys broke it too in that setting, at 4.00.
+  47 promises held, with P28 and P220. P221 broke, at 8.55 packets for a quiet call, since there a pair's key ends while it is quiet. That count is now left out of these scenes, and a test of endpoints counts a quiet pair's packets with certificates and with a key instead. The scene `heirs` with shared keys broke it too in that setting, at 4.00.
 - The same scenes on the new lane, with another seed: 124,429 calls, and all 46 promises that were judged held.
 - The fuzz target `certificates` ran 4.2 million inputs in 15 minutes, and found nothing. It does not reach rustls's records, which have their own fuzzers.
 - `openssl s_client` gets a grant only with TLS 1.3, our ALPN name and a certificate.

@@ -297,6 +297,8 @@ fn a_call_that_meets_another_names_certificate_goes_where_its_name_leads_next() 
     let (peer, client) = (name("two.test", &server), || certified(&wrong, "").bind("127.0.0.1:0").unwrap());
     assert_eq!(client().call(&peer, "who", "").wait().unwrap(), "right");
     assert_eq!(client().call_into(&peer, "who", "", [0; 5]).wait().unwrap(), (*b"right", 5));
+    let hedged = lanebreak::ToPeer::or(&peer, name("wrong-too.test", &server));
+    assert_eq!(client().call(hedged, "who", "").wait().unwrap(), "right");
     client().connect(&peer).wait().unwrap();
     let stepping = client();
     stepping.resolve(&peer).unwrap();

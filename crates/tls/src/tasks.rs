@@ -97,6 +97,7 @@ impl Tls {
         )?;
         let tls = self.clone();
         let mut reviewed_at = Instant::now();
+        host.on_reviewed(reviewed_at);
         let review = move |host: &dyn Host| {
             let now = Instant::now();
             let was_paused = now > std::mem::replace(&mut reviewed_at, now) + PAUSED_AFTER;

@@ -218,3 +218,38 @@ fn a_renewal_may_drop_only_a_usage_that_the_endpoint_does_without() {
     eventually(|| complaint(&pair.client).contains("without clientAuth"));
     assert_eq!(pair.who().unwrap(), WORKER);
 }
+
+/// Whatever a lane spares a quiet pair with a shared key (P221), it must spare one with certificates.
+#[test]
+fn quiet_calls_to_many_peers_take_no_more_packets_than_with_a_key() {
+    lanebreak_test_support::in_own_network(|| {
+        let files = Authority::new("root").folder_for(WORKER);
+        let with_key = || Endpoint::builder().keys(lanebreak::Key::from([7; 32]));
+        let packets_a_call = |builder: &dyn Fn() -> Builder| {
+            let (server, client) =
+                (builder().bind("0.0.0.0:0").unwrap(), builder().bind("127.0.0.1:0").unwrap());
+            let echo = Handler::inline(|request| Ok(request.body().clone()));
+            server.handle("echo", echo);
+            let packets =
+                || [&server, &client].map(|it| it.stats().counters.packets_sent).iter().sum::<u64>();
+            let round = |client: &Endpoint| {
+                let before = packets();
+                for nth in 0..300 {
+                    let peer = SocketAddr::from((
+                        std::net::Ipv4Addr::from_bits(0x7f01_0001 + nth),
+                        server.address().port(),
+                    ));
+                    client.call(peer, "echo", "hello").wait().unwrap();
+                }
+                thread::sleep(Duration::from_millis(1_500));
+                (packets() - before) as f64 / 300.0
+            };
+            round(&client);
+            // A busy machine adds retries to some rounds.
+            round(&client).min(round(&client))
+        };
+        let (by_key, by_certificate) = (packets_a_call(&with_key), packets_a_call(&|| builder(&files)));
+        println!("packets for a quiet call: {by_key:?} with a key, {by_certificate:?} with certificates");
+        assert!(by_certificate <= by_key + 0.5, "{by_key} {by_certificate}");
+    });
+}
