@@ -28,7 +28,7 @@ use crate::timers::Timers;
 use crate::units::Time;
 
 /// A step may wait for this share of its time. A load that fits needs 1.2 s of 1.9 s.
-const PATIENCE: f32 = 0.65;
+const PATIENCE: f32 = 0.7;
 /// In an overloaded queue it may wait only so long.
 const BRIEF_WAIT: Duration = Duration::from_millis(80);
 /// An overload is over when no step has been refused for so long.

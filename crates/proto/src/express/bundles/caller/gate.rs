@@ -27,8 +27,8 @@ const MAX_WAIT_AND_ALLOWANCE: f32 = 1.5;
 /// The share of packets that may be lost behind a queue, and with none, as in TCP Veno.
 const QUEUED_LOSS: f32 = 0.08;
 const CALM_LOSS: f32 = 0.6;
-/// The pressure from which a queue counts in full for that: 1 ms in the network.
-const QUEUE_PRESSURE: f32 = 0.01;
+/// The pressure from which a queue counts in full for that: 4 ms in the network.
+const QUEUE_PRESSURE: f32 = 0.04;
 /// So much more may be lost for each second of the steps' wait.
 const LOSS_PER_WAIT: f32 = 0.15;
 /// So many losses beyond that share begin a limit. One report counts for no more, since an outage is reported all at once.
@@ -100,7 +100,7 @@ impl Gate {
     #[inline]
     pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Option<Duration>) {
         let (pressure, packets) = (sample.pressure(), f32::from(sample.losses.packets));
-        self.pressure += (pressure.min(16.0 * QUEUE_PRESSURE) - self.pressure) / 8.0;
+        self.pressure += (pressure.min(4.0 * QUEUE_PRESSURE) - self.pressure) / 8.0;
         self.packets += (packets.min(64.0) - self.packets) / 16.0;
         let lost = f32::from(sample.losses.lost);
         let excess = (lost - self.bearable_loss() * packets).min(OVERFLOW_LOSSES);
@@ -270,7 +270,9 @@ impl Sample {
             return f32::INFINITY;
         }
         // A small window has a higher target, as in Swift. So a light caller loses nothing beside heavy ones.
-        let target = delay / self.pressure() * (1.0 + window.sqrt().recip().min(4.0)) + allowance;
+        let lightness = window.sqrt().recip();
+        let target =
+            delay / self.pressure() * (1.0 + lightness.min(4.0)) + allowance * (1.0 + lightness.min(0.5));
         let took = self.took.max(delay);
         (took - delay + target) / took
     }

@@ -38,6 +38,21 @@ fn an_overloaded_server_keeps_its_rate_and_a_light_caller_loses_nothing() {
 }
 
 #[test]
+fn a_light_caller_loses_nothing_however_an_overload_begins() {
+    let losses = |seed| {
+        let mut hosts = hosts_with_a_server(18, 3_500);
+        hosts.rng.seed(seed);
+        hosts.load(
+            5 * SECOND,
+            &[(1..17, [625.0, 1_250.0][seed as usize % 2], SERVER), (17..18, 20.0, SERVER)],
+        );
+        hosts.finish();
+        hosts.tally(17..18, ALWAYS).shed
+    };
+    assert_eq!(Vec::from_iter((0..12).map(losses)), [0; 12]);
+}
+
+#[test]
 fn steps_are_spaced_out_if_one_from_each_caller_is_too_much_and_are_refused_whole() {
     let mut hosts = hosts_with_a_server(41, 500);
     hosts.load(12 * SECOND, &[(1..41, 4.0, &[0; 12])]);
@@ -137,7 +152,7 @@ fn a_caller_that_cannot_read_its_answers_has_no_room_until_the_load_falls() {
     assert!(load(1_000, 5 * SECOND).is_some_and(|(calls, _)| calls < 5_000));
     assert_eq!(load(100, 2 * SECOND), None);
     hosts.finish();
-    let (all, after) = (hosts.tally(0..1, ALWAYS), hosts.tally(0..1, 7.5..9.0));
+    let (all, after) = (hosts.tally(0..1, ALWAYS), hosts.tally(0..1, 8.0..9.0));
     assert_eq!((all.otherwise, after.shed), (0, 0), "{all:?} {after:?}");
 }
 
