@@ -35,6 +35,8 @@ const LOSS_PER_WAIT: f32 = 0.15;
 const OVERFLOW_LOSSES: f32 = 3.0;
 /// In a round trip, a limit moves by so many times the share by which the losses miss their mark.
 const LOSS_GAIN: f32 = 4.0;
+/// A limit begins from at least so many calls, as in RFC 6928. A light caller may by chance have hardly any open.
+const INITIAL_WINDOW: f32 = 10.0;
 /// A full gate that hears nothing for so many round trips lets one more step go. Calls to dead peers may be all that it holds.
 const SILENT_ROUND_TRIPS: f32 = 4.0;
 /// A longer silence is an outage, and no overload.
@@ -174,7 +176,7 @@ impl Gate {
         let is_delayed = ratio < 1.0 && now - self.delayed_since >= seconds(HOST_TARGET);
         self.limit = (is_delayed || self.excess_loss > OVERFLOW_LOSSES).then(|| {
             self.votes = 0;
-            let open = sample.position.max(self.open as f32);
+            let open = sample.position.max(self.open as f32).max(INITIAL_WINDOW);
             Box::new(Limit {
                 calls: (open * if is_delayed { ratio } else { 0.5 }).max(1.0),
                 round_trip: sample.round_trip(ratio),
