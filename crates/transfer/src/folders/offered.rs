@@ -1,7 +1,7 @@
 //! One version that a server offers, and the hosts that pull it.
 //!
 //! Hosts that pull together can finish without their source, and then do not get its last word. So while they pull, the source
-//! keeps looking at the folder, and tells them if that has been written to.
+//! keeps looking at the folder, and warns them unless it can vouch that nothing has been written to it.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -27,7 +27,7 @@ pub struct Offered {
 struct Lookout {
     /// `None` during a look.
     due_at: Option<Instant>,
-    has_seen_a_write: bool,
+    warns: bool,
 }
 
 impl Offered {
@@ -37,7 +37,7 @@ impl Offered {
             holder: Holder::of_all(survey.manifest.clone(), tree).into(),
             survey: Arc::new(survey).into(),
             members: Members::new(now).into(),
-            lookout: Lookout { due_at: Some(now), has_seen_a_write: false }.into(),
+            lookout: Lookout { due_at: Some(now), warns: false }.into(),
         }
     }
 
@@ -61,7 +61,7 @@ impl Offered {
         pins.renew().is_some_and(|files| files.have_outlived_their_folder(tree, &self.survey()))
     }
 
-    /// It also says whether the folder seems to have been written to, and waits for no disk.
+    /// It also says whether the folder may have been written to, and waits for no disk.
     pub fn join(self: &Arc<Self>, host: SocketAddr, is_pulling: bool) -> (Introductions, bool) {
         self.holder.make_offers();
         let (mut members, now) = (lock(&self.members), Instant::now());
@@ -75,7 +75,7 @@ impl Offered {
             let look = std::thread::Builder::new().name("lb-lookout".into()).spawn(move || offered.look());
             lookout.due_at.take_if(|_| look.is_ok());
         }
-        (introductions, lookout.has_seen_a_write)
+        (introductions, lookout.warns)
     }
 
     fn look(&self) {
@@ -84,10 +84,15 @@ impl Offered {
             self.pin();
         }
         let began = Instant::now();
-        let is_written_to = self.holder.tree.seems_written_to(&self.survey());
+        let (Holder { pins, tree, .. }, survey) = (&*self.holder, self.survey());
+        let is_whole = match tree.seems_written_to(&survey) {
+            Some(true) => false,
+            Some(false) => pins.renew().is_none_or(|files| files.are_unwritten(&survey)),
+            None => self.has_outlived_its_folder(),
+        };
         let rest = Duration::max(JOIN_EVERY, RESTS_A_LOOK * began.elapsed());
         let mut lookout = lock(&self.lookout);
         lookout.due_at = Some(Instant::now() + rest);
-        lookout.has_seen_a_write = is_written_to.unwrap_or(lookout.has_seen_a_write);
+        lookout.warns = !is_whole;
     }
 }

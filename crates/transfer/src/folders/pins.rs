@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use lanebreak::fork::{PerProcess, Unshared};
 use rustix::process::{Resource, getrlimit};
@@ -19,8 +19,10 @@ use super::survey::Survey;
 use super::tree::Tree;
 use super::watch::Watch;
 use super::wire;
+use crate::baseline::opened_to_read;
 use crate::descriptors::leaves_many_to_spare;
 use crate::ground::Ground;
+use crate::lease::Lease;
 use crate::link::Link;
 use crate::locality::has_only_local_locks;
 use crate::lock;
@@ -62,9 +64,13 @@ pub struct OpenFiles {
 }
 
 impl Pins {
-    /// Opens the files unless they are open and unwritten. They are closed after [`IDLE_AFTER`] without a [use](Self::renew).
+    /// Opens the files unless they are open, unwritten and in the folder that has the name now.
+    /// They are closed after [`IDLE_AFTER`] without a [use](Self::renew).
     pub fn take(self: &Arc<Self>, tree: &Tree, survey: &Survey) {
-        if self.renew().is_some_and(|files| !files.watch.has_seen_a_write()) {
+        if self
+            .renew()
+            .is_some_and(|files| !files.have_lost_their_name(tree) && !files.watch.has_seen_a_write())
+        {
             return;
         }
         self.release();
@@ -168,25 +174,40 @@ impl OpenFiles {
 
     /// Whether the version's folder has lost an entry or its name, though no volume has gone, and nothing had been written to it.
     pub fn have_outlived_their_folder(&self, tree: &Tree, survey: &Survey) -> bool {
-        let identity = |file: &File| file.metadata().map(|facts| (facts.dev(), facts.ino())).ok();
-        let is_missing =
-            |error: io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
-        let is_lost = tree.look("").map_or_else(is_missing, |top| identity(&top) != identity(&self.top))
+        let is_lost = self.have_lost_their_name(tree)
             || survey.manifest.entries.iter().any(|entry| tree.look(&entry.path).is_err_and(is_missing));
-        // A map that is still open shows only in its file's time.
-        let has_its_time = |(file, written_at): (&Option<Unshared>, &Option<SystemTime>)| {
-            file.as_ref().and_then(|file| file.metadata().ok()?.modified().ok()) == *written_at
-        };
         is_lost
             && self.is_watched_whole
             && ground_of(tree, &survey.manifest.entries).is_some_and(|now| now.has_stood_since(&self.ground))
-            && self.by_entry.iter().zip(&survey.written_at).all(has_its_time)
-            && !self.watch.has_seen_a_write()
+            && self.are_unwritten(survey)
+    }
+
+    /// Whether the version's name leads to nothing, or to another folder than the watched one.
+    fn have_lost_their_name(&self, tree: &Tree) -> bool {
+        let identity = |file: &File| file.metadata().map(|facts| (facts.dev(), facts.ino())).ok();
+        tree.look("").map_or_else(is_missing, |top| identity(&top) != identity(&self.top))
+    }
+
+    /// Whether no file has a writer or a new time, and the watch has seen no write. It may wait a second for a writer.
+    pub fn are_unwritten(&self, survey: &Survey) -> bool {
+        // A map that is still open raises no event, and in tmpfs may move no time. A lease belongs to one opening of a file.
+        let has_no_writer = |file| opened_to_read(file).and_then(|file| Lease::take(&file.into())).is_ok();
+        let mut files = self.by_entry.iter().zip(&survey.written_at);
+        // The watch comes last, since it hears of a writer that has closed its file meanwhile.
+        files.all(|(file, written_at)| {
+            file.as_deref().is_none_or(|file| {
+                has_no_writer(file) && file.metadata().and_then(|facts| facts.modified()).ok() == *written_at
+            })
+        }) && !self.watch.has_seen_a_write()
     }
 
     pub fn get(&self, entry: usize) -> Option<&File> {
         self.by_entry.get(entry)?.as_deref()
     }
+}
+
+fn is_missing(error: io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 /// It has the mounts of those `entries` that exist.

@@ -20,8 +20,8 @@ use crate::lock;
 
 pub struct Watch {
     events: OwnedFd,
-    /// The path within the version of each watched folder, by its watch descriptor.
-    folders: HashMap<i32, PathBuf>,
+    /// The paths within the version of each watched folder, by its watch descriptor. Links give a folder several.
+    folders: HashMap<i32, Vec<PathBuf>>,
     exclusions: Exclusions,
     has_seen_a_write: Mutex<bool>,
 }
@@ -40,7 +40,7 @@ impl Watch {
     /// Only a new entry counts as a write to a folder.
     pub fn add_folder(&mut self, folder: &File, path: &str) -> io::Result<()> {
         let descriptor = self.add(folder, WatchFlags::CREATE | WatchFlags::MOVED_TO)?;
-        self.folders.insert(descriptor, path.into());
+        self.folders.entry(descriptor).or_default().push(path.into());
         Ok(())
     }
 
@@ -62,12 +62,13 @@ impl Watch {
     }
 
     fn is_a_write(&self, event: &inotify::Event<'_>) -> bool {
-        let Some((folder, name)) = self.folders.get(&event.wd()).zip(event.file_name()) else {
+        let Some((paths, name)) = self.folders.get(&event.wd()).zip(event.file_name()) else {
             // The kernel ends the watch of an inode that has gone.
             return !event.events().contains(ReadFlags::IGNORED);
         };
-        let path = folder.join(std::ffi::OsStr::from_bytes(name.to_bytes()));
-        !name.to_bytes().starts_with(DRAFT_PREFIX.as_bytes())
-            && !self.exclusions.cover(&path, || event.events().contains(ReadFlags::ISDIR))
+        let name = std::ffi::OsStr::from_bytes(name.to_bytes());
+        let is_a_folder = || event.events().contains(ReadFlags::ISDIR);
+        !name.as_bytes().starts_with(DRAFT_PREFIX.as_bytes())
+            && paths.iter().any(|folder| !self.exclusions.cover(&folder.join(name), is_a_folder))
     }
 }

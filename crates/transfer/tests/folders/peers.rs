@@ -95,9 +95,9 @@ fn a_puller_calls_its_peers_in_the_role_in_which_it_calls_its_source() {
     assert!(roles.iter().all(|role| role.as_deref() == Some("reader")), "{roles:?}");
 }
 
-#[test]
-fn a_puller_in_a_crowd_does_not_finish_without_files_that_came_before_its_source_died() {
-    let (client, mut scene) = (Host::client(), Scene::new(builder, Duration::ZERO));
+/// The source dies after `change` to its folder, and the pull must wait for it though the peer has every piece.
+fn pull_that_waits_after(change: impl FnOnce(&Host)) -> (Transfer<Share>, Host, Scene) {
+    let (client, scene) = (Host::client(), Scene::new(builder, Duration::ZERO));
     // The peer serves the same folder, and says what a source would. Its answers are passed on with one introduction.
     let (peer, callers) = (scene._peer.address(), [(); 2].map(|()| Host::client()));
     let (warn, warnings) = std::sync::mpsc::channel();
@@ -115,13 +115,28 @@ fn a_puller_in_a_crowd_does_not_finish_without_files_that_came_before_its_source
     scene.source.endpoint.handle("lanebreak.folder.join", Handler::blocking(introduce));
     let mut pull = client.pull(&scene.source, "model", "copy");
     scene.wait_until_the_peer_is_asked();
-    write(scene.source.path("model/index"), 10);
+    change(&scene.source);
     // It asks again only once it has read the last answer.
     (0..2).for_each(|_| _ = warnings.recv_timeout(Duration::from_secs(10)));
     scene.source.endpoint.close();
     scene.peer_gives.store(true, SeqCst);
     let result = pull.wait();
     assert!(matches!(result, Err(TransferError::Silent { .. })), "{result:?}");
+    (pull, client, scene)
+}
+
+#[test]
+fn a_puller_in_a_crowd_is_warned_of_a_write_that_a_rename_hides() {
+    let (_pull, client, _scene) = pull_that_waits_after(|source| {
+        write(source.path("model/index"), 10);
+        fs::rename(source.path("model"), source.path("final")).unwrap();
+    });
+    assert!(!client.path("copy").exists());
+}
+
+#[test]
+fn a_puller_in_a_crowd_does_not_finish_without_files_that_came_before_its_source_died() {
+    let (mut pull, client, mut scene) = pull_that_waits_after(|source| write(source.path("model/index"), 10));
     scene.source.restart();
     pull.resume();
     finish(pull).unwrap();

@@ -119,6 +119,56 @@ fn a_version_that_is_written_to_behind_a_link_and_then_renamed_is_not_delivered(
 }
 
 #[test]
+fn a_pull_does_not_rely_on_the_watch_of_an_earlier_folder_with_the_same_files() {
+    let (client, server) = (Host::client(), sender());
+    assert!(sh(server.root.path(), "mkdir model/base && mv model/shard-* model/base"));
+    finish(client.pull(&server, "model", "first")).unwrap();
+    assert!(sh(server.root.path(), "mv model earlier && mkdir model && mv earlier/base model"));
+    let other = Host::client();
+    let pull = other.pull(&server, "model", "copy");
+    has_begun(&pull);
+    write(server.path("model/index"), 10);
+    finish(pull).unwrap();
+    assert!(other.has("copy", &contents(&server.path("model"))));
+}
+
+/// In tmpfs a write to a page that the map has read raises no event and moves no time.
+#[test]
+#[allow(unsafe_code)]
+fn a_version_that_is_written_to_through_an_open_map_and_then_renamed_is_not_delivered() {
+    let root = TempDir::new_in("/dev/shm").unwrap();
+    let (client, server) = (Host::client(), Host { root, ..sender() });
+    server.endpoint.replace_store(Folder::open(&server.root).unwrap());
+    write(server.path("model/config"), 4_096);
+    write(server.path("model/weights"), 24 * MIB);
+    let pull = client.pull(&server, "model", "copy");
+    eventually("the first file arrives", || pull.progress().done_bytes >= 8 * MIB as u64);
+    let file = fs::File::options().read(true).write(true).open(server.path("model/config")).unwrap();
+    // SAFETY: nobody shortens the file.
+    let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    map[0] = !std::hint::black_box(map[0]);
+    fs::rename(server.path("model"), server.path("final")).unwrap();
+    let result = finish(pull);
+    assert!(matches!(result, Err(TransferError::NotFound { .. })), "{result:?}");
+}
+
+#[test]
+fn a_write_to_a_subfolder_with_two_names_counts_unless_both_leave_it_out() {
+    for link in ["latest", "the-latest"] {
+        let (client, server) = (Host::client(), sender());
+        let line = format!("mkdir step-1 && mv shard-* step-1 && ln -s step-1 {link}");
+        assert!(sh(&server.path("model"), &line));
+        let (source, options) =
+            (server.endpoint.address(), FolderOptions::default().exclude(["/step-*/*"]).unwrap());
+        let pull = client.endpoint.pull_folder_with(source, "model", client.path("copy"), options);
+        has_begun(&pull);
+        assert!(sh(server.root.path(), "echo new > model/step-1/index && mv model final"));
+        let result = finish(pull);
+        assert!(matches!(result, Err(TransferError::NotFound { .. })), "{link}: {result:?}");
+    }
+}
+
+#[test]
 fn a_version_that_gains_a_pushed_subfolder_and_is_then_renamed_is_not_delivered() {
     let (client, server) = (Host::client(), sender());
     // As a push leaves it until its commit.
