@@ -16,21 +16,22 @@ The delay of a packet that was overtaken does not count, since a queue keeps ord
 A gate has no limit until most answers have been over the target for 50 ms, as in CoDel, or until Page's cumulative sum of losses passes 3. It then follows FAST TCP:
 
 ```text
-target = (50 ms in hosts, or 100 ms in the network) * (1 + 1 / sqrt(window)) + min(wait, 300 ms)
+target = (50 ms + min(wait, 300 ms)) * (1 + 1 / sqrt(window))     for a wait in hosts
 wanted = window * min((took - delay + target) / took, 1 + 4 * (bearable - lost), 2)
 limit += (wanted - limit) * calls / limit        for each answer
 ```
 
-`window` is what was open when the call left, and `wait` is that of the gate's oldest step. `bearable` is 8% of packets behind a queue and 60% with none, as in TCP Veno, plus 8% for each second of `wait`.
+`window` is what was open when the call left, and `wait` is that of the gate's oldest step, or of this call if that was longer. For the network the target is `100 ms + min(1.5 * wait, 600 ms, 1.5 s - wait)`, times the same factor. On the second term the factor is at most 1.5.
+A limit begins from the calls that are open, and from ten at least. `bearable` is 8% of packets behind a queue and 60% with none, as in TCP Veno, plus 15% for each second of `wait`.
 Delay can take a limit below one step, which spaces steps out, as in Swift. A full gate that hears nothing for four round trips lets one step go. A limit lapses 0.5 s and two round trips after an answer last needed it.
 The shared gate reopens at half of its limit, so that steps leave together. A step passes it by if each of its peers' last four answers showed no trouble. No probe leaves within twice a server's stated wait.
 
-**R7. Steps** start whole when all of their gates are open, earliest deadline first. A step is shed whole, as *overloaded*, after 65% of its time. If that was 1.2 s and answers kept coming throughout, the queue is **overloaded** until nothing has been shed for a second.
+**R7. Steps** start whole when all of their gates are open, earliest deadline first. A step is shed whole, as *overloaded*, after 70% of its time. If that was 1.33 s and answers kept coming throughout, the queue is **overloaded** until nothing has been shed for a second.
 The newest step then goes first, and none waits over 80 ms. Urgent calls and pings pass. A step whose results are taken one by one is **split**: each of its calls is a step.
 
 **R9.** While the shared gate's queue is overloaded, there is room for twice its limit. The driver refuses further steps without taking the lane's lock.
 
-They have 17 named constants, and about as many unnamed ones that smooth or clip a value.
+They have 22 named constants, and about as many unnamed ones that smooth or clip a value.
 
 ## The rivals
 
@@ -72,6 +73,10 @@ So credits are as good at one server, with a shorter tail. They lost because a c
 | Every gate may see every sign | A quiet peer's gate saw two losses, and spaced steps out for seconds | Busy and quiet peers |
 | A mean of the loss will do | It outlived each outage | A sum to begin, and no memory afterwards |
 | A limit should lapse when answers are good | It let a whole backlog go at once | It lasts while steps wait |
+| A gate's own queue shows the caller's wait | Under 150 ms of jitter the oldest steps were always at some other gate, so no target rose, and half of the load was shed | A call's own wait counts too |
+| One report may count for three losses | Its packets still counted in full, so 10 lost of 13 passed for none. One shallow uplink left 155,966 calls unknown | The excess is clipped instead: 833 |
+| 1 ms is a queue | It cost held-out `storms` 11,750 calls, for 1,574, with the two mends above. On tuning seeds this alone doubled them | 4 ms again |
+| A light caller is safe in its higher target | Beside a Python server it lost half of its calls in 3 runs of 12. It had by chance had one call open when its limit began | The factor applies to the allowance too, and a limit begins from ten calls |
 | A window's answers come in a round trip | When batches ended, a host's rate fell sixfold, and its limit took 2 s to follow | Time also moves the limit |
 
 ## Each part, in the simulator
@@ -94,6 +99,8 @@ These gained too little, and went: slower retries at a shut gate; a second peer 
 ## What is left
 
 - **The gates still fail loads that fit, where the old lane does not.** The worst is a mesh whose uplinks are nearly full and have shallow buffers, after an outage. The old lane aims at 2 ms of queue after an overflow, and the gate waits for loss.
+- **A delay or loss that is others' can still shut a gate for good:** a TCP neighbour's queue of 400 ms, 250 ms of jitter each way, or 25% of loss amid jitter. Once an overload is wrongly proven the allowance is gone, so the limit never grows back. The old lane keeps a window's *usual rate*, which is the next thing to try.
+- **One gate serves all of a peer's methods.** So a backlog at a slow handler holds back and sheds the calls to a quick one, which the old lane does not. An independent review found that. A gate for each method that has stated a wait would cure it.
 - **Loss with no queue begins no limit below 60%.** So an overload at a policer leaves calls unknown. Held packets look the same, and a load that fits comes first.
 - **Overloaded uplinks.** Quiet peers each need a handshake, which no gate counts. With the calls declared idempotent, one seed's goodput rose from 0.029 to 0.039 Gbit/s, where the old lane has 0.069.
 - **A backlog in front of the lane is no sign.** The old R9 counted a call's wait for its first pass. No gate does, so under a quota the backlog can stay in the runtime's queue.
