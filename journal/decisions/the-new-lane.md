@@ -36,7 +36,7 @@ carrier                                 UDP, or a TCP connection
 | **Growing with load** | A server has all of its shards' states from the start, and one reader may serve several. More readers are a change of the kernel's sorting, and move no channel | A channel's duplicate table must never be in two places |
 | **Above the core** | The core knows an address and a key. A hedge is a second step. Calls that are wanted as they arrive get a step each, and still share bundles | The old caller knew of names, roles and twins on every call |
 | **Liveness** | One monitor in the directory, by host. Shards tell it of authentic packets and of unanswered probes. Steps, streams, services and the bulk lane only read it | There are six owners today |
-| **Gates** | In the driver, before `step`. They read the echoed waits, which the core gives by peer. A step passes whole or not at all | Waiting work then costs nothing, and its failure is *not executed* |
+| **Gates** | In the calling shard, before a call joins a bundle. They read the echoed waits. A step passes whole or not at all | Waiting work then costs nothing, and its failure is *not executed* |
 | **Credit** | A page's credit comes from the bulk lane's scheduler, through the orders that a pass already hands over. The core only writes it into frames | One scheduler for a host's link |
 | **Carrier** | Below `Sends` and `handle_packet`. A connection stands for the peer's address | Numbers lie above it, so a change of carrier repeats no call |
 | **Credential** | The acceptor and the directory find a key by its `key_id`. TLS adds keys there, from its own thread | The handshake and the warm path do not change |
@@ -58,7 +58,7 @@ Each of these must be there before an endpoint may use the lane.
 | Part | What is missing |
 |---|---|
 | Long messages | Any request or response over 8 KiB is refused. Heads, hand-offs to the bulk lane and pages |
-| Congestion | No gate and no window. A flood of steps is sent as it comes, up to 8,192 open bundles a channel |
+| Congestion | [The gates](gates.md) are built, but in the network they [fail loads that the old lane carries](../runs/overload-on-the-new-lane.md) |
 | Endings | No fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3). Dead peers' hellos share one budget with a returning peer's |
 | Networks | One path, and packets of one size. A caller answers no challenge (V1, V3), and tests no terms (T) |
 | Keys | Only the first key calls. No roles, policy, rotation or revocation |
