@@ -4,6 +4,21 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## Since bcfcbf23
 
+- [A quick gRPC call is one call, and wakes no thread of the library's](a-quick-grpc-call-wakes-no-thread.md)
+- [Certificates: TLS agrees a key for a pair, and a reject asks for one](certificates.md)
+- [How the new lane drains, closes and drops a key](endings-of-the-new-lane.md)
+- [Gates: work waits at its caller, by one law](gates.md)
+- [Hedging above the new lane's core](hedging-above-the-core.md)
+- [Long messages on the new lane](long-messages-on-the-new-lane.md)
+- [What the new lane's server holds, and for whom](memory-at-the-new-server.md)
+- [What it would cost not to repeat nonces after a snapshot](nonces-after-a-snapshot.md)
+- [One monitor of liveness, and failing fast by default](one-monitor-of-liveness.md)
+- [Recovery, paths and terms on the new lane](recovery-and-paths-on-the-new-lane.md)
+- [Shards share their sessions, and a call carries its key and its lookup](shards-share-their-sessions.md)
+- [How long a stream outlasts silence, and how a drain ends](silence-and-drains-of-streams.md)
+- [Streams in C and Go say when to try again](streams-in-c-and-go.md)
+- [Streams share a trunk](streams-share-a-trunk.md)
+- [The endpoint's driver, made as cheap as a thin one](the-driver-of-bundles.md)
 - [A hot server shares no file, and deals its sessions](a-hot-server-shares-no-file.md)
 - [Computing handlers take turns, and a late call gives way](computing-handlers-take-turns.md)
 - [Quick handlers of long requests, and two changes to chunks](quick-handlers-of-long-requests.md)

@@ -3,12 +3,13 @@
 **The problem.** The old express lane keeps a record, a timer and a number for each call, and a short call enters about 90 files and 11 locks. Two rounds of tuning reached parity with TCP at best.
 So the lane is being written again, beside the old one, around the *bundle*. [Wire version 4](wire-version-4.md) has its packets. This entry has the seams of the code.
 
-**No endpoint uses it yet.** It is behind the cargo feature `bundles`, and `lanebreak mesh --transport bundles` is its only user. [Its first figures](../runs/first-figures-of-the-new-lane.md) are apart.
+**It is not yet the default.** In a build with the cargo feature `bundles`, as the lab's is, `LANEBREAK_LANE=bundles` gives it to every endpoint, to the simulator and to the scripted tests. [Its figures](../runs/the-new-lane-under-the-endpoint.md) are apart.
 
 | | |
 |---|---|
 | `crates/proto/src/wire/bundle.rs` | The frames |
 | `crates/proto/src/express/bundles/` | The state machines, with no I/O and no clock. `tests/` runs them on a virtual network |
+| `crates/proto/src/express/switch.rs` | `Express`, which forwards to either lane. It goes with the old one |
 | `crates/lanebreak/src/express/` | [The driver](the-driver-of-bundles.md), which both lanes share |
 
 It shares the old lane's channel, cipher, replay window, duplicate table, watermarks, retry timer, retry budget and check of addresses. None was copied.
@@ -31,12 +32,12 @@ carrier                                 UDP, or a TCP connection
 | Seam | The rule | Why |
 |---|---|---|
 | **A pass** | Hand in steps, answers and packets. Call `finish_pass`. Release the lock, and only then send, wake and run handlers | Tokio, a blocking caller, an event loop and the simulator all drive the same code. No user's code runs under a lock |
-| **A step** | One record and one token, which comes back with all results. `step` only forms bundles | Steps that are made between two passes share their sends. Without that the prototype made 1.07 of TCP's rate, and with it 1.80 |
+| **A step** | The driver has one record and one waker for it. In the core a call is only a token, and `step` only forms bundles | Steps that are made between two passes share their sends. Without that the prototype made 1.07 of TCP's rate, and with it 1.80 |
 | **Shards** | They share only the directory and the acceptor, which a handshake and a channel's first packet touch. Trust and last-heard times are atomics, written at most every 10 ms and 1 s | With one shard the prototype's hot host collapsed |
 | **Growing with load** | A server has all of its shards' states from the start, and one reader may serve several. More readers are a change of the kernel's sorting, and move no channel | A channel's duplicate table must never be in two places |
-| **Above the core** | The core knows an address and a key. A hedge is a second step. Calls that are wanted as they arrive get a step each, and still share bundles | The old caller knew of names, roles and twins on every call |
+| **Above the core** | The core knows an address and a key. [A hedge](hedging-above-the-core.md) is a second step. Calls that are wanted as they arrive get a step each, and still share bundles | The old caller knew of names, roles and twins on every call |
 | **Liveness** | One monitor in the directory, by host. Shards tell it of authentic packets and of unanswered probes. Steps, streams, services and the bulk lane only read it | There are six owners today |
-| **Gates** | In the calling shard, before a call joins a bundle. They read the echoed waits. A step passes whole or not at all | Waiting work then costs nothing, and its failure is *not executed* |
+| **Gates** | [In the core](gates.md), before a call joins a bundle, so that the simulator drives them. They read the echoed waits, which the core gives by peer. A step passes whole or not at all | Waiting work then costs nothing, and its failure is *not executed* |
 | **Credit** | A page's credit comes from the bulk lane's scheduler, through the orders that a pass already hands over. The core only writes it into frames | One scheduler for a host's link |
 | **Carrier** | Below `Sends` and `handle_packet`. A connection stands for the peer's address | Numbers lie above it, so a change of carrier repeats no call |
 | **Credential** | The acceptor and the directory find a key by its `key_id`. TLS adds keys there, from its own thread | The handshake and the warm path do not change |
@@ -49,27 +50,31 @@ carrier                                 UDP, or a TCP connection
 | Who sends a step | The shard's task, which first goes to the back of the runtime's queue | The first step's own future. If that is dropped, the others' calls stay unsent |
 | A handler | Its future is polled once in the pass, and becomes a task only if it has to wait | A task for every call |
 | A timeout | It resends a block of up to one packet, or else probes | Resending all. No timer can tell a loss from a queue |
+| The driver | The endpoint's own, behind a switch that is read at run time. Every existing test then reached the new lane at once, and one build runs both | A second driver. It would have had to earn takeover, `fork` and event loops again. A cargo feature alone would have changed the lane of every build in the workspace |
+| A call's result | A token and an event for each call | One result for a whole step, as first built. A service must hear of a refusal while the step's other calls still run |
 | Sockets | Two for each shard | One. A host's own answers would wait behind its backlog of requests |
 
-## What is not built
+Its parts have entries of their own: [endings](endings-of-the-new-lane.md), [the server's memory](memory-at-the-new-server.md), [long messages](long-messages-on-the-new-lane.md), [recovery and paths](recovery-and-paths-on-the-new-lane.md),
+[liveness](one-monitor-of-liveness.md), [sessions](shards-share-their-sessions.md) and [gates](gates.md).
 
-Each of these must be there before an endpoint may use the lane.
+## What keeps it from being the default
 
-| Part | What is missing |
+    LANEBREAK_LANE=bundles cargo nextest run -p lanebreak-proto -p lanebreak-sim -p lanebreak
+
+| Part | What is wrong |
 |---|---|
-| Long messages | Any request or response over 8 KiB is refused. Heads, hand-offs to the bulk lane and pages |
-| Congestion | [The gates](gates.md) are built, but in the network they [fail loads that the old lane carries](../runs/overload-on-the-new-lane.md) |
-| Endings | No fail-fast and no monitor of liveness. A wrong key is reported only at the deadline (F3). Dead peers' hellos share one budget with a returning peer's |
-| Networks | One path, and packets of one size. A caller answers no challenge (V1, V3), and tests no terms (T) |
-| Keys | Only the first key calls. No roles, policy, rotation or revocation |
-| Hedging | No `twin`, and the welcome's tenure is zero |
-| Sessions | Shards that begin together each send a hello, and those that always have a bundle open keep their own sessions |
-| The driver | Only Tokio, with its timers of 1 ms. No watchdog or takeover, blocking handlers, polling, `fork`, metrics or spans. Shards are fixed at the start. A step of the wall clock is not told from a wait in the socket |
-| Checks | The simulator, the endpoint tests, the audit and the caller's planted bugs do not reach it |
+| Gates and the network | The gates [fail loads that the old lane carries](../runs/overload-on-the-new-lane.md): shallow uplinks after an outage, storms, a neighbour's deep queue, and heavy loss amid jitter. On held-out ordinary loads 67 fail, for bcfcbf23's 29 |
+| Gates and handlers | A peer has one gate, so a backlog at one blocking method delays and sheds the quick methods of the same server. An independent review saw 28 quick calls refused under a load that fits, and thousands beside an overloaded method. The old lane refused none |
+| Pulls | They have no backpressure. A simulated caller behind a flood of pulled pages fails 39,878 calls, where the old lane fails none. Pages' credit is to cure that. A lone response of 8 to 40 KB also takes one more round trip |
+| Restarts | A slow server with hundreds of callers fails some of their calls as it returns from a pause or a restart. Moving a call to a successor takes one more round trip, which does not fit at 600 ms |
+| Order of sends | A narrow step no longer passes a wide one (rule W6's policy) |
+| Promises | P38: with over 40 dead ports a call waits about 6 ms, and does not end at once. P39: a port inherits its host's silence. Both need a checked change. P116 holds by 20 bytes |
+| Old scripted tests | Many speak the old wire or pin its times. The server's are ported, and the caller's are not, nor are the caller's planted bugs |
+| Its shape | `Caller` has over 20 fields, which a dozen files extend: the old lane's fault again. A short call enters 79 files, for a target of 30 |
 
 ## What a review found
 
-`crates/proto/tests/model/` checks bundles, channels and twins against Once. [An independent review](../runs/the-review-of-wire-version-4.md) then attacked the state machines, and found no double run, wrong byte or false outcome. It found these:
+`crates/proto/tests/model/` checks bundles and channels against Once. [An independent review](../runs/the-review-of-wire-version-4.md) then attacked the state machines, and found no double run, wrong byte or false outcome. It found these:
 
 | Find | Cause | Cure |
 |---|---|---|

@@ -2,6 +2,8 @@
 
 ## Since bcfcbf23
 
+- [Four reviews of streams, certificates, the new lane and pinned pulls](four-reviews-of-streams-certificates-and-the-new-lane.md)
+- [The new lane under the endpoint](the-new-lane-under-the-endpoint.md)
 - [First figures of the new lane](first-figures-of-the-new-lane.md), and [the review of its wire](the-review-of-wire-version-4.md)
 - [Three reviews of the cures](three-reviews-of-the-cures.md), with the tests that became weaker
 - [The main job and the meshes on the cured code](the-main-job-on-the-cured-code.md)

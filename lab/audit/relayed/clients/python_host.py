@@ -178,10 +178,12 @@ def copy_in_place(rng):
 
 
 async def open_async_endpoint():
-    return lanebreak.AsyncEndpoint(address(HOST, 17440), mtu=1500)
+    return lanebreak.AsyncEndpoint(address(HOST, 17440), mtu=1500, fail_fast=False)
 
 
-endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)], mtu=1500)
+endpoint = lanebreak.Endpoint(
+    address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)], mtu=1500, fail_fast=False
+)
 endpoint.serve_folder(os.environ["AUDIT_FOLDER"])
 loop = asyncio.new_event_loop()
 awaited = loop.run_until_complete(open_async_endpoint())

@@ -41,7 +41,7 @@ pub fn run() -> anyhow::Result<()> {
         _ if is_tuned() => tune(builder, me),
         _ => builder,
     };
-    let endpoint = builder.bind(real_address(me))?;
+    let endpoint = builder.bind(real_address(me))?.wait_for_ready();
     note("ready", json!({ "link_gbps": endpoint.link_gbps() }));
 
     for order in std::io::stdin().lines() {
