@@ -2,6 +2,7 @@
 
 ## Since bcfcbf23
 
+- [Overload on the new lane](overload-on-the-new-lane.md)
 - [Four reviews of streams, certificates, the new lane and pinned pulls](four-reviews-of-streams-certificates-and-the-new-lane.md)
 - [The new lane under the endpoint](the-new-lane-under-the-endpoint.md)
 - [First figures of the new lane](first-figures-of-the-new-lane.md), and [the review of its wire](the-review-of-wire-version-4.md)
