@@ -97,6 +97,22 @@ The first version gave handshakes half of the cores, on the old lane:
 A profile of the server's first calls is flat: P-256 29%, the express lane 14%, the kernel 12%, SHA-384 8%, X25519 6% and ML-KEM 5%. So ML-KEM stays, and only more threads could double the rate.
 An early run took 3 ms for a handshake, which was rcgen's default of P-384.
 
+Then handshakes got a thread for each core and the suite with SHA-256, and waiting callers stopped repeating their hellos. The three were measured together, and with other work on the lanes. The server has 8 cores:
+
+| | Shared key | Certificates |
+|---|---|---|
+| Old lane: all are served again after | 1.0 s | 2.0 to 2.8 s |
+| Failed calls that began after the restart | 0 | 0, 163 and 372 |
+| Those that began a second after it | 0 | **0, 7 and 14** |
+| New lane: all are served again after | 1.1 to 1.4 s | 2.1 to 2.7 s |
+| Failed calls that began after the restart | 0 | 22, 99 and 2,245 |
+| Those that began a second after it | 0 | 0 |
+| New lane: a warm call alone, median | 57 to 80 us | 40 to 104 us |
+| CPU for a warm call in a step of 32, at both ends | 5.2 to 5.6 us | 5.1 to 6.8 us |
+
+So P28 just holds for 19,200 callers on eight cores with the new lane, and just fails with the old. Two cores were not measured again, and cannot do it. The warm calls' ranges overlap, but are too wide to rule out a cost of a fifth.
+A successor that inherited its predecessor's pair keys, as it does watermarks, would need no handshake. That puts secrets in a file, and was not tried.
+
 ## What an independent review found
 
 It attacked real processes, and all twelve finds are mended, each with a test.
