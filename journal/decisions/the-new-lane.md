@@ -61,6 +61,8 @@ Its parts have entries of their own: [endings](endings-of-the-new-lane.md), [the
 
     LANEBREAK_LANE=bundles cargo nextest run -p lanebreak-proto -p lanebreak-sim -p lanebreak
 
+At ad3d89c2 that fails 57 scripted tests, 40 of the simulator's 227, and two of the endpoint's. Three of the swarm's seeds fail, none by a double run or a false outcome: 50000000993, 55000000052 and 55000000164.
+
 | Part | What is wrong |
 |---|---|
 | Gates and the network | The gates [fail loads that the old lane carries](../runs/overload-on-the-new-lane.md): shallow uplinks after an outage, storms, a neighbour's deep queue, and heavy loss amid jitter. On held-out ordinary loads 67 fail, for bcfcbf23's 29 |
@@ -68,7 +70,7 @@ Its parts have entries of their own: [endings](endings-of-the-new-lane.md), [the
 | Pulls | They have no backpressure. A simulated caller behind a flood of pulled pages fails 39,878 calls, where the old lane fails none. Pages' credit is to cure that. A lone response of 8 to 40 KB also takes one more round trip |
 | Restarts | A slow server with hundreds of callers fails some of their calls as it returns from a pause or a restart. Moving a call to a successor takes one more round trip, which does not fit at 600 ms |
 | Order of sends | A narrow step no longer passes a wide one (rule W6's policy) |
-| Promises | P38: with over 40 dead ports a call waits about 6 ms, and does not end at once. P39: a port inherits its host's silence. Both need a checked change. P116 holds by 20 bytes |
+| Promises | P38: with over 40 dead ports a call waits about 6 ms, and does not end at once. P39: a port inherits its host's silence. Both need a checked change. P116 held by 20 bytes, and `idle_peers` now fails |
 | Old scripted tests | Many speak the old wire or pin its times. The server's are ported, and the caller's are not, nor are the caller's planted bugs |
 | Its shape | `Caller` has over 20 fields, which a dozen files extend: the old lane's fault again. A short call enters 79 files, for a target of 30 |
 

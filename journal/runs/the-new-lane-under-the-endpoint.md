@@ -23,3 +23,17 @@ TCP itself collapsed in the first run of `hot`, and in bcfcbf23's third. The new
 
 **Only the hot host's target is met.** [The first figures](first-figures-of-the-new-lane.md) were better: 1.41 and 1.65 saturated, 0.62 with an owner, and 1.21 when crowded. Since then the lane has gained gates, paths and liveness, and the endpoint's driver.
 Their shares have not been measured apart. The loss is greatest where a bundle has one call and caches are cold, as in `crowded`, which suggests that the cost of a pass now matters more than the cost of a call.
+
+## The main job
+
+At ad3d89c2, on the same kind of machine:
+
+    unshare -Ur lanebreak figures default --quick --transports lanebreak,tcp-careful
+
+| | bcfcbf23 | Old lane | New lane |
+|---|---|---|---|
+| Flood P99, us | 1,418; 1,767; 2,008 | 1,884; 1,884; 3,193 | 1,500; 1,739; 4,864 |
+| Over `tcp-careful`'s (target 0.33) | 0.33; 0.37; 0.63 | 0.64; 0.49; 1.26 | |
+| CPU a step, us | 1,657; 1,720; 1,798 | 1,787; 1,612; 1,797 | 1,581; 1,509; 1,614 |
+
+No call failed. **The default lane's P99 was higher than bcfcbf23's in all three turns.** The runs are short and their spread is wide, but [the last comparison](the-main-job-on-the-cured-code.md) leaned the same way. It has not been traced.
