@@ -33,3 +33,10 @@ Nobody else has checked the restored ones, the changed tests of gRPC and of the 
 - 66 cancelled calls once ended *unknown* on the new lane. In two saturated loads calls ended hundreds of milliseconds late on both lanes, which may have been the harness.
 - A crowd's pull of a renamed folder fails about half of the time if its source is then killed, though nothing was written.
 - `test_a_copy_from_the_gpu_that_outlives_its_call_keeps_its_buffer_and_its_blocks` timed out once on an overloaded machine, and passed 72 times after that.
+
+## Two tests that failed in a full run
+
+- `a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them` failed in 2 runs of 24. Sends are shared only if 32 of them take over 150 us and the caller is not behind, and the test ensured neither. Which of the two failed was not traced.
+  Its requests now take two packets, lone calls come between its steps, and it steps until the threads start. Its assertions are the same. It then passed 80 runs of 80.
+- `a_ping_that_has_spent_half_of_its_time_on_a_handshake_proves_no_silence` failed once, and passed 40 times after that. By reading, a ping that the watchdog ends has no time of departure, and was taken to have left at once.
+  Such a ping now proves nothing. That this was the cause is a guess, and no test forces it.

@@ -37,3 +37,6 @@ At ad3d89c2, on the same kind of machine:
 | CPU a step, us | 1,657; 1,720; 1,798 | 1,787; 1,612; 1,797 | 1,581; 1,509; 1,614 |
 
 No call failed. **The default lane's P99 was higher than bcfcbf23's in all three turns.** The runs are short and their spread is wide, but [the last comparison](the-main-job-on-the-cured-code.md) leaned the same way. It has not been traced.
+
+The driver's last rule, which corks the tasks that one pass has woken, is not the cause: in ten turns the median was 1,548 us without it and 1,646 with it, and each won five.
+Ten more turns against bcfcbf23 met a noisy host, with P99s of up to 170 ms on both sides. Their medians were 3,327 us before and 4,384 now, and the new build won six.

@@ -141,9 +141,11 @@ impl State {
             let Poll::Ready(result) = Pin::new(&mut *call).poll(&mut Context::from_waker(waker)) else {
                 return true;
             };
-            // One that left late had waited for a handshake, which the peer has answered.
-            let left_late = call.left_at().is_some_and(|at| at > *sent_at + LONGEST_GAP);
+            // One that left late had waited for a handshake, which the peer has answered. If the watchdog has ended a ping
+            // that left, nobody knows when it did.
             let failure = result.err().map(|error| error.failure);
+            let has_left = matches!(failure, Some(Failure::Unknown(_)));
+            let left_late = call.left_at().map_or(has_left, |at| at > *sent_at + LONGEST_GAP);
             if !(left_late && failure.as_ref().is_some_and(is_silence)) {
                 ended.push((*sent_at, failure));
             }

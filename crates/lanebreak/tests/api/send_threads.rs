@@ -29,13 +29,20 @@ fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
         let own = cores_of(gettid()).unwrap();
         let niceness = getpriority_process(None).unwrap();
         setpriority_process(None, 19).unwrap();
-        for _ in 0..20 {
-            let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", payload(nth)))).wait();
-            assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(payload)));
-        }
+        // Sends are shared only if they are slow, as those of two packets are, and if the caller is not behind with its replies.
+        let step = || {
+            (0..50).for_each(|_| _ = caller.call(peer(1), "echo", "").wait().unwrap());
+            let request = |nth| payload(1_500 + nth);
+            let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", request(nth)))).wait();
+            assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(request)));
+        };
+        (0..20).for_each(|_| step());
         let threads = || started.lock().unwrap().clone();
         let has_one_core = std::thread::available_parallelism().unwrap().get() == 1;
-        eventually("send threads", || threads().is_empty() == has_one_core);
+        eventually("send threads", || {
+            step();
+            threads().is_empty() == has_one_core
+        });
         eventually("separate shares of our cores", || {
             let mut cores = Vec::from_iter(threads().into_iter().filter_map(cores_of).flatten());
             cores.sort_unstable();
