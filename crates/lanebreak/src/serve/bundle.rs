@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use lanebreak_proto::bundles::{Accepted, BundleId, Mask};
+use lanebreak_proto::{Accepted, BundleId, Mask};
 use lanebreak_proto::{Answer, CallerId, RequestId, Time, Verdict, pop_and_rewind};
 use smallvec::SmallVec;
 

@@ -63,13 +63,9 @@ fn expand(key: &[u8], info: &[&[u8]]) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &[&info.concat(), &[1][..]].concat())
 }
 
-fn uses_bundles() -> bool {
-    Config::default().uses_bundles
-}
-
 /// Rule W3. A bundle has one call.
 fn frame(kind: u8, seq: u64, fields: &[u8]) -> Vec<u8> {
-    let fields = &[if uses_bundles() { &[0, 0, 0, 1][..] } else { &[] }, fields].concat()[..];
+    let fields = &[&[0, 0, 0, 1][..], fields].concat()[..];
     [&[kind][..], &(8 + fields.len() as u16).to_be_bytes(), &seq.to_be_bytes(), fields].concat()
 }
 
@@ -88,7 +84,7 @@ impl Session {
         let SocketAddr::V4(server) = server else { unreachable!() };
         let server = [&server.ip().to_ipv6_mapped().octets()[..], &server.port().to_be_bytes()].concat();
         let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX, 1_472].map(u16::to_be_bytes);
-        let features = [0, 0, 0, if uses_bundles() { 16 } else { 0 }];
+        let features = [0, 0, 0, 16];
         let hello = [
             &[1, lanebreak_proto::VERSION][..],
             &nonce,
@@ -100,12 +96,10 @@ impl Session {
         ];
         let welcome = exchange(&with_trailer(&[0; 8], &hello.concat(), &[]));
         let (mut name, incarnation) = (<[u8; 8]>::try_from(&welcome[26..34]).unwrap(), &welcome[34..42]);
-        let mut secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, &name]);
-        if uses_bundles() {
-            // The session's first channel.
-            name[1] &= 0xf0;
-            secret = expand(secret.as_ref(), &[b"channel", &u64::from(name[1]).to_be_bytes()]);
-        }
+        let secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, &name]);
+        // The session's first channel.
+        name[1] &= 0xf0;
+        let secret = expand(secret.as_ref(), &[b"channel", &u64::from(name[1]).to_be_bytes()]);
         let iv = expand(secret.as_ref(), &[b"caller", &[0; 8]]).as_ref()[16..].to_vec();
         Self { name, token: welcome[90..94].try_into().unwrap(), iv, packets: 0, requests: Vec::new() }
     }
@@ -148,10 +142,8 @@ impl Session {
             _ if next == 0 => return Vec::new(),
             Act::Repeat => (1, old, self.requests[old as usize].fields(old)),
             // A PROBE or a FETCH.
-            Act::Probe if uses_bundles() => {
-                (if dice.u8(..) == 0 { 2 } else { 5 }, old, vec![0, 0, 0, 0, 0, 0, 0xff, 0xff])
-            }
-            Act::Probe => (if dice.u8(..) == 0 { 2 } else { 10 }, old, vec![0, 0, 0xff, 0xff, 0, 0, 0, 0]),
+            Act::Probe => (if dice.u8(..) == 0 { 2 } else { 5 }, old, vec![0, 0, 0, 0, 0, 0, 0xff, 0xff]),
+
             Act::Cancel => (3, old, vec![0; 4]),
             Act::Ack => (4, old, next.to_be_bytes().into()),
         };
@@ -173,23 +165,18 @@ impl Request {
         let Self { method, one_way, length, sent } = self;
         let (above_floor, method) =
             ((above_floor as u32).to_be_bytes(), Method::named(method).0.to_be_bytes());
-        let piece = [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 2], &1_436_u16.to_be_bytes()]
-            .concat();
         // A server's clock starts at 0, and no test lasts until it shows this.
         let (time_left, start_by) = (1_900_000_u32.to_be_bytes(), 2_000_000_000_u32.to_be_bytes());
-        if uses_bundles() {
-            let (is_long, flags) = (length > 8_192, 1 | u8::from(one_way) << 1);
-            let (head_bytes, long) = match is_long {
-                true => (sent, [&length.to_be_bytes()[..], &1_436_u16.to_be_bytes()].concat()),
-                false => (length as u16, Vec::new()),
-            };
-            let prefix =
-                [&[flags | u8::from(is_long) << 2][..], &head_bytes.to_be_bytes(), &method, &long].concat();
-            let this_try = [&[0; 4][..], &above_floor, &time_left, &[0; 4], &start_by, &[0; 5]].concat();
-            let piece = [prefix.len() as u16 + head_bytes, 0].map(u16::to_be_bytes);
-            return [&this_try, piece.as_flattened(), &prefix, &vec![0; sent.into()]].concat();
-        }
-        [&[0; 4][..], &above_floor, &method, &time_left, &start_by, &piece, &vec![0; sent.into()]].concat()
+        let (is_long, flags) = (length > 8_192, 1 | u8::from(one_way) << 1);
+        let (head_bytes, long) = match is_long {
+            true => (sent, [&length.to_be_bytes()[..], &1_436_u16.to_be_bytes()].concat()),
+            false => (length as u16, Vec::new()),
+        };
+        let prefix =
+            [&[flags | u8::from(is_long) << 2][..], &head_bytes.to_be_bytes(), &method, &long].concat();
+        let this_try = [&[0; 4][..], &above_floor, &time_left, &[0; 4], &start_by, &[0; 5]].concat();
+        let piece = [prefix.len() as u16 + head_bytes, 0].map(u16::to_be_bytes);
+        [&this_try, piece.as_flattened(), &prefix, &vec![0; sent.into()]].concat()
     }
 }
 

@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use super::bundles::Accepted;
-use super::{Answer, Event, PerCall, Request, RequestId};
+use super::{Accepted, Answer, BundledRequest, Event, Request, RequestId};
 use crate::MAX_BATCH_BYTES;
 use crate::handoff::ToBulk;
 use crate::units::Time;
@@ -47,7 +46,7 @@ pub trait Sink<T> {
     /// Takes a bundle's requests, and tells `answer` of those whose answers are known at once. By default each is an event.
     fn accept(&mut self, accepted: Accepted, mut answer: impl FnMut(RequestId, Answer)) {
         let Accepted { id, peer, caller, key, start_by, deadline, .. } = accepted;
-        for super::bundles::Request { index, method, one_way, body } in accepted.into_requests() {
+        for BundledRequest { index, method, one_way, body } in accepted.into_requests() {
             let request = Request {
                 id: id.request(index),
                 peer,
@@ -100,29 +99,5 @@ impl Sends {
     /// Takes them out, in the order in which to send them.
     pub fn drain(&mut self) -> impl ExactSizeIterator<Item = (Transmit, &[u8])> {
         self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))
-    }
-}
-
-impl<T> PerCall<T> {
-    /// Fires the timers that are due, empties the queues into `sink`, and seals a pass's worth of packets into
-    /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
-    pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
-        if let Read::Emptied(_) = read {
-            self.longest_wait = Duration::ZERO;
-        }
-        self.shared.socket_wait = self.longest_wait;
-        if let Some(at) = self.poll_timeout().and_then(|due| read.fires(due)) {
-            self.handle_timeout(at);
-        }
-        while let Some(event) = self.poll_event() {
-            if let Some((id, answer)) = sink.event(event) {
-                self.answer(now, id, answer);
-            }
-        }
-        // Before anything is sent, or a grant might reach the bulk lane ahead of the order that it is for.
-        while let Some(order) = self.poll_handoff() {
-            sink.order(order);
-        }
-        sends.fill(|room| self.poll_transmit(now, room))
     }
 }

@@ -352,7 +352,7 @@ impl Network {
                     self.executed.push((index, request));
                 }
                 Event::Cancelled(id) => self.cancelled.push(id),
-                Event::Announced { .. } | Event::LegFailed(..) | Event::Held(_) | Event::Suspect(_) => {}
+                Event::Announced { .. } | Event::LegFailed(..) | Event::Held(_) => {}
             }
         }
         while let Some(handoff) = host.express.poll_handoff() {

@@ -59,8 +59,8 @@ impl Partition {
         let mut responses = Vec::new();
         shared.responses.take(&mut responses);
         held.state().respond(clock.now(), &mut responses);
-        // The totals of a closed partition stay, but it suspects nobody.
-        shared.published.publish(held.state().stats(), Some(Arc::default()));
+        // The totals of a closed partition stay.
+        shared.stats.set(held.state().stats());
         shared.due.store(Time::NEVER.0, SeqCst);
         let mut state = shared.state.close(held);
         drop(deferral);

@@ -265,7 +265,7 @@ fn a_reader_comes_back_for_the_packets_that_it_had_no_time_for_though_the_own_th
             while caller.read().batches == 0 {}
         }
         // These use up the next pass's time.
-        (0..300_000).for_each(|_| caller.post(crate::express::Command::RepeatSuspects));
+        (0..300_000).for_each(|_| caller.post(crate::express::Command::DealAmong(1)));
     });
     // As a runtime's task or an event loop does, before it waits for another packet.
     while !caller.attend() {}
@@ -427,7 +427,7 @@ fn a_reader_whose_time_is_up_leaves_the_rest_of_a_backlog_in_the_socket() {
     packet[0] = lanebreak_proto::Route::FROM_CALLER;
     (0..PACKETS).for_each(|_| _ = socket.send_to(&packet, endpoint.address()).unwrap());
     // These use up the first pass's time, as dear sends do.
-    (0..1_000_000).for_each(|_| server.post(crate::express::Command::RepeatSuspects));
+    (0..1_000_000).for_each(|_| server.post(crate::express::Command::DealAmong(1)));
     let progress = server.read();
     assert!(progress.batches <= PACKETS / 4 && !progress.is_finished, "it read {}", progress.batches);
 }
@@ -489,7 +489,7 @@ fn a_callers_pass_ends_however_many_commands_wait_and_asks_for_another() {
     let (partition, mut output) = (client.lanes().caller(), Output::default());
     let held = std::iter::repeat_with(|| partition.lock()).flatten().next().unwrap();
     (0..3 * COMMANDS_PER_PASS)
-        .for_each(|_| partition.shared().state.push(crate::express::Command::RepeatSuspects));
+        .for_each(|_| partition.shared().state.push(crate::express::Command::DealAmong(1)));
     let mut is_left = false;
     let note = |_: &mut State, _, _| is_left = partition.shared().state.has_commands();
     assert!(partition.pass(held, (client.lanes().clock.now(), Read::Skipped), note, &mut output) && is_left);

@@ -14,7 +14,7 @@ use super::monitor::Patience;
 use super::samples::Share;
 use super::spare_blocks::SpareBlocks;
 use crate::counters::Counters;
-use crate::express::bundles::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
+use crate::express::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
 use crate::units::{Method, Priority, Seq, SessionId, Time};

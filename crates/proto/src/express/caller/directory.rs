@@ -165,6 +165,7 @@ impl Directory {
     }
 
     /// How many peers it has a session with, or is making one with.
+    #[cfg(any(test, fuzzing))]
     pub fn peers(&self) -> usize {
         self.entries().len()
     }

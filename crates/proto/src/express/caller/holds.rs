@@ -16,7 +16,7 @@ use super::directory::Session;
 use super::monitor::Patience;
 use super::{Call, Caller, LOST, Timer};
 use crate::crypto::RoleId;
-use crate::express::bundles::block::requests;
+use crate::express::block::requests;
 use crate::express::{CallHandle, Held, NewCall, Timing};
 use crate::failure::{Failure, Refusal};
 use crate::units::{Method, Time};

@@ -15,10 +15,10 @@ use super::retries::Overdue;
 use super::terms::Checks;
 
 use crate::config::Config;
-use crate::express::bundles::outbox::Outbox;
-use crate::express::bundles::{MAX_BUNDLES, channel_of};
 use crate::express::channel::{Addressing, Channel};
+use crate::express::outbox::Outbox;
 use crate::express::tokens::Tokens;
+use crate::express::{MAX_BUNDLES, channel_of};
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::bundle::{Frame, Mask, Says};

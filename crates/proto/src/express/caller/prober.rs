@@ -68,9 +68,6 @@ pub(in crate::express) struct Prober {
     check_at: Time,
     raise_at: Time,
     raise_after: Duration,
-    /// Until then nothing is in doubt, since it has just got through: a full packet of a request, and of a response.
-    /// A full port drops large packets more than small ones, but a path that cannot carry them drops them all.
-    pub trusted_until: [Time; 2],
     /// When the first call left that has since expired with a timeout too short to start a check.
     pub expiring_since: Option<Time>,
     /// What the caller has yet to send.
@@ -81,7 +78,6 @@ impl Default for Prober {
     fn default() -> Self {
         let (round, first_round, unanswered, ceiling, check_at, raise_at, outbox) = Default::default();
         let (phase, raise_after) = (Phase::Idle, FIRST_RAISE_AFTER);
-        let trusted_until = Default::default();
         Self {
             phase,
             round,
@@ -92,7 +88,6 @@ impl Default for Prober {
             check_at,
             raise_at,
             raise_after,
-            trusted_until,
             expiring_since: None,
             outbox,
         }
@@ -185,7 +180,7 @@ impl Prober {
             self.on_success(now, terms);
         } else if (round, probe) != (self.round, Probe::Control) {
             // Only the latest control shows a failure.
-        } else if rounds + 1 < limit.into() && !self.has_taken_too_long(now, rounds + 1) {
+        } else if rounds + 1 < u16::from(limit) && !self.has_taken_too_long(now, rounds + 1) {
             self.send_round(now);
             // A lost control voids the rounds before it, and stuck calls would wait for the next check.
             self.outbox.extend((limit == ROUNDS_TO_FALL_BACK).then_some(Probe::Control));

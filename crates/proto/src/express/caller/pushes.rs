@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::Caller;
 use super::bundle::{BundleKey, PeerKey};
 use crate::express::SHED;
-use crate::express::bundles::{FIRST_PUSH_WINDOW, LEAST_PUSH_WINDOW};
+use crate::express::{FIRST_PUSH_WINDOW, LEAST_PUSH_WINDOW};
 use crate::units::Time;
 
 /// A waiting push is shed if it has hardly more time left than the latest took. The load then does not fit, so for a while the next must have

@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 
-use crate::express::bundles::block::FULL_BYTES;
+use crate::express::block::FULL_BYTES;
 
 /// Most blocks fit in this, and so are never moved as they grow.
 const FIRST_CAPACITY: usize = 4_096;

@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
 use crate::MAX_TIMEOUT;
-use crate::express::bundles::{Call, Caller, Recipient};
 use crate::express::caller::rto::MAX_BACKOFF;
+use crate::express::caller::{Call, Caller, Recipient};
 use crate::express::{CallHandle, Event, HedgePolicy, Incarnation, NewCall, Timing};
 use crate::failure::{Doubt, Failure, Outcome, Refusal};
 use crate::timers::{TIMERS_PER_PASS, Timers};

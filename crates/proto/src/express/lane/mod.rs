@@ -1,7 +1,7 @@
-//! A calling shard and a serving one, behind the interface of [`Express`](crate::Express), which documents each method.
+//! A calling shard and a serving one, as a driver sees them.
 
 mod calling;
-pub mod hedges;
+mod hedges;
 mod serving;
 
 use std::collections::VecDeque;
@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use self::calling::Hooks;
 use self::hedges::{Hedges, Owner};
-use super::{Acceptor, Answer as Reply, Caller, Directory, Ended, Monitor, Server, Work};
+use super::caller::{Caller, Directory, Ended, Monitor};
+use super::server::{Acceptor, Answer as Reply, Server, Work};
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -55,9 +56,10 @@ pub enum Half {
     Serving,
 }
 
-pub struct Lane<T> {
+/// One partition of an endpoint's express lane. `T` is the token by which the driver knows a call.
+pub struct Express<T> {
     /// The other half has no work, and a pass leaves it out of the processor's cache.
-    pub only: Option<Half>,
+    only: Option<Half>,
     caller: Caller<Owner<T>>,
     hedges: Hedges<T>,
     server: Server,
@@ -77,17 +79,20 @@ pub struct Lane<T> {
     transmits: VecDeque<(Transmit, Vec<u8>)>,
 }
 
-impl<T> Lane<T> {
+impl<T> Express<T> {
+    /// A new incarnation. `seed` must be random, secret and never used again: all of at-most-once rests on that.
+    /// `config` must be [valid](Config::validate).
     pub fn new(config: Config, keys: Keys, seed: [u8; 32]) -> Self {
         Self::alone((config, keys, seed), &[])
     }
 
     fn alone(origin: (Config, Keys, [u8; 32]), watermarks: &[Option<Arc<Watermarks>>]) -> Self {
         let hub = Hub::new(&origin.0, &origin.1, origin.2, watermarks);
-        Self { origin: Some(origin.clone()), ..Self::within(origin, &hub) }
+        Self { origin: Some(origin.clone()), ..Self::within(&hub, origin.0, origin.1, origin.2) }
     }
 
-    pub fn within((config, keys, seed): (Config, Keys, [u8; 32]), hub: &Hub) -> Self {
+    /// The same, as one of the partitions that share `hub`.
+    pub fn within(hub: &Hub, config: Config, keys: Keys, seed: [u8; 32]) -> Self {
         let (hedges, hooks, origin, now, answers, ended, work, events, orders, transmits) =
             Default::default();
         let mut server = Server::new(hub.acceptor.clone(), config.partition.into());
@@ -110,17 +115,26 @@ impl<T> Lane<T> {
         }
     }
 
+    /// From now on it is given the work of only this `half`, so a pass need not look at the other.
+    pub fn keep_to(&mut self, half: Half) {
+        self.only = Some(half);
+    }
+
+    /// Has a lane that is [alone](Self::new) keep its watermarks for a successor, until it closes. This comes before any packet.
     pub fn keep_watermarks(&mut self, watermarks: &Arc<Watermarks>) {
         if let Some(origin) = self.origin.take() {
             *self = Self::alone(origin, &[Some(watermarks.clone())]);
         }
     }
 
+    /// Replaces the keys. Calls under way finish on their old sessions, if their servers still accept that
+    /// key.
     pub fn set_keys(&mut self, keys: Keys) {
         self.caller.set_keys(keys.clone());
         self.server.set_keys(keys);
     }
 
+    /// Ends every call of our own at once, and tells our callers that we are going.
     pub fn close(&mut self, now: Time) {
         self.now = now;
         self.close_calls();
@@ -128,6 +142,9 @@ impl<T> Lane<T> {
         self.server.close(now);
     }
 
+    /// Takes a UDP payload that reached the host at `arrived_at`. That may be after `now`, if the driver was held up in its
+    /// pass. The packet must not seem to have come sooner than it did, or a request would lose time (rule D1), a server's clock
+    /// would seem ahead (rule D4), and a round trip would seem too short.
     pub fn handle_arrival(
         &mut self,
         now: Time,
@@ -147,6 +164,7 @@ impl<T> Lane<T> {
         }
     }
 
+    /// Takes a UDP payload that has `waited` in the socket. Its requests have that much less time (rule D1).
     pub fn handle_stale_packet(
         &mut self,
         now: Time,
@@ -158,10 +176,13 @@ impl<T> Lane<T> {
         self.handle_arrival(now, now - waited, from, to, packet);
     }
 
+    /// Takes one UDP payload that has just arrived. `to` is the address that the socket is bound to or, on a
+    /// wildcard, the packet's destination.
     pub fn handle_packet(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
         self.handle_arrival(now, now, from, to, packet);
     }
 
+    /// Takes a report from the bulk lane.
     pub fn handle_handoff(&mut self, now: Time, handoff: ToExpress) {
         self.now = now;
         match handoff.destination() {
@@ -174,6 +195,8 @@ impl<T> Lane<T> {
         }
     }
 
+    /// Fires the timers that are due, empties the queues into `sink`, and seals a pass's worth of packets into
+    /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
     pub fn finish_pass(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
         self.settle(now, read, sink);
         self.seal(sends)
@@ -203,6 +226,7 @@ impl<T> Lane<T> {
             | (self.does(Half::Serving) && self.server.seal(self.now, sends))
     }
 
+    /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Option<Time> {
         let of_calls =
             self.does(Half::Calling).then(|| self.caller.poll_timeout().min(self.hedges.poll_timeout()));
@@ -210,20 +234,24 @@ impl<T> Lane<T> {
         of_calls.into_iter().chain(of_requests).min().filter(|&at| at != Time::NEVER)
     }
 
+    /// Does a bounded amount of what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.settle_into_queues(now, Read::Emptied(now));
     }
 
+    /// The next thing for the application.
     pub fn poll_event(&mut self) -> Option<Event<T>> {
         self.settle_into_queues(self.now, Read::Skipped);
         self.events.pop_front()
     }
 
+    /// The next thing for the bulk lane. Pass these on before sending, or a grant may get there first.
     pub fn poll_handoff(&mut self) -> Option<ToBulk> {
         self.settle_into_queues(self.now, Read::Skipped);
         self.orders.pop_front()
     }
 
+    /// Writes the next thing to send, most urgent first.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
         thread_local!(static SENDS: std::cell::RefCell<Sends> = Default::default());
         if self.transmits.is_empty() {
@@ -244,6 +272,7 @@ impl<T> Lane<T> {
         Queues(self.events, self.orders) = queues;
     }
 
+    /// Totals so far.
     pub fn counters(&self) -> Counters {
         if !self.does(Half::Calling) {
             return self.server.counters().clone();
@@ -256,14 +285,17 @@ impl<T> Lane<T> {
         sum
     }
 
+    /// How many channels are open, as caller and as server.
     pub fn sessions(&self) -> usize {
         self.caller.channels() + self.server.channels()
     }
 
+    /// How many calls have begun and not ended, as caller and as server.
     pub fn unfinished_calls(&self) -> usize {
         self.caller.open_calls() + self.unfinished_requests()
     }
 
+    /// Whether nothing at all is remembered, as after a minute of silence.
     pub fn is_empty(&self) -> bool {
         self.caller.is_empty() && self.hedges.is_empty() && self.server.is_empty()
     }

@@ -5,29 +5,34 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::{Lane, Reply};
-use crate::express::bundles::{Announced, BundleId};
+use super::{Express, Reply};
+use crate::express::server::{Announced, BundleId};
 use crate::express::{Answer, Event, Read, RequestId, Response, Sink};
 use crate::units::{Method, Time};
 
-impl<T> Lane<T> {
+impl<T> Express<T> {
+    /// Has `tenure_of` asked for how long the host has had the address at which a hello arrives (rule S10).
     pub fn ask_for_tenures(&mut self, tenure_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static) {
         self.server.acceptor().ask_for_tenures(tenure_of);
     }
 
+    /// Has the whole endpoint deal new sessions among only its first so many serving `shards`.
     pub fn deal_among(&mut self, shards: usize) {
         self.server.deal_among(shards);
     }
 
+    /// Answers a request. Ignored if the request has been answered or given up.
     pub fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
         self.answer_after(now, id, Duration::ZERO, answer);
     }
 
+    /// The same, for a request that waited so long for its handler to start. Its caller is told that.
     pub fn answer_after(&mut self, now: Time, id: RequestId, queued: Duration, answer: Answer) {
         self.now = now;
         self.answers.push((id, queued, reply(answer)));
     }
 
+    /// Answers requests with short `responses`. It drops no body that may have a destructor: the driver does that without its lock.
     pub fn respond(&mut self, now: Time, responses: &mut [Response]) {
         self.now = now;
         let mut lent = SmallVec::<[_; 8]>::new();
@@ -45,22 +50,29 @@ impl<T> Lane<T> {
         }
     }
 
+    /// From now on, new requests are refused. Those that have begun go on.
     pub fn drain(&mut self) {
         self.drain_except(Vec::new());
     }
 
+    /// The same, but until a [`drain`](Self::drain) or a close it takes short requests for `methods`. A server that is
+    /// draining already is left as it is.
     pub fn drain_except(&mut self, methods: Vec<Method>) {
         self.server.drain_except(methods);
     }
 
+    /// After a close, until when packets should still be handed in: a caller that has just been welcomed gets its goodbye
+    /// only in answer to one.
     pub fn lingers_until(&self) -> Option<Time> {
         self.server.lingers_until()
     }
 
+    /// How many calls have begun and not ended, as server alone. In a drain, one whose answer is not acknowledged has not ended.
     pub fn unfinished_requests(&self) -> usize {
         self.server.unfinished_requests()
     }
 
+    /// The memory that the server holds for requests and saved answers.
     pub fn held_bytes(&self) -> usize {
         self.server.holds()
     }

@@ -4,7 +4,7 @@
 
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
-use crate::express::bundles::block::Extent;
+use crate::express::block::Extent;
 use crate::express::channel::Channel;
 use crate::handoff::{Leg, LongMessage, Order, ToBulk};
 use crate::memory::Buffer;

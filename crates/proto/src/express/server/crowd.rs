@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::express::bundles::LEAST_PUSH_WINDOW;
+use crate::express::LEAST_PUSH_WINDOW;
 use crate::flows::{CROWD_STANDS_AFTER, Flows};
 use crate::units::Time;
 

@@ -88,12 +88,6 @@ impl<E: Entry> Entries<E> {
         }
     }
 
-    /// The lowest number that has an entry.
-    pub fn lowest(&self) -> Option<Seq> {
-        let tables = self.0.as_ref()?;
-        tables.by_seq.keys().next().copied().or_else(|| Some(tables.ring.front()?.seq()))
-    }
-
     /// Removes the lowest of these numbers.
     pub fn pop_within(&mut self, numbers: Range<Seq>) -> Option<E> {
         let tables = self.0.as_mut()?;

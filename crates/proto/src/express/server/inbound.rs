@@ -19,7 +19,7 @@ use super::served::{Asked, Served, Way};
 use super::sessions::Session;
 use super::work::{Accepted, BundleId, Requests, Work};
 use crate::MAX_TIMEOUT;
-use crate::express::bundles::block::{Answer, has_requests, requests, urgent_requests};
+use crate::express::block::{Answer, has_requests, requests, urgent_requests};
 use crate::express::channel::Channel;
 use crate::express::server::duplicates::DuplicateTable;
 use crate::express::server::entries::Entries;

@@ -3,8 +3,8 @@
 //! What must stay true: whatever the bulk lane has been asked to do is finished or called off when the bundle is freed.
 
 use super::crowd::Ticket;
-use crate::express::bundles::outbox::orders::Orders;
 use crate::express::channel::Channel;
+use crate::express::outbox::orders::Orders;
 use crate::handoff::{Leg, Order};
 use crate::units::{Method, Seq, Time};
 use crate::wire::bundle::Mask;

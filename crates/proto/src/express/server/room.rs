@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use derive_more::{AddAssign, SubAssign};
 
 use super::long::IN_BULK_BYTES;
-use crate::express::bundles::MAX_BUNDLES;
+use crate::express::MAX_BUNDLES;
 
 /// A channel may hold up to one part in so many of what is free.
 const PARTS_OF_FREE: usize = 3;

@@ -17,8 +17,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::crypto::{KeyId, Secret, Unguessable};
+use crate::express::CHANNELS;
 use crate::express::CallerId;
-use crate::express::bundles::CHANNELS;
 use crate::express::idle::expire_at;
 use crate::express::watermarks::{Slot, Watermarks};
 use crate::path::Path;

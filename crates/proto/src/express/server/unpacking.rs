@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 
-use crate::express::bundles::block::{Request, must_copy, take_request};
+use crate::express::block::{Request, must_copy, take_request};
 use crate::units::Method;
 use crate::wire::bundle::Mask;
 

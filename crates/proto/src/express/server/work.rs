@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Unpacking;
 use crate::crypto::KeyId;
-use crate::express::bundles::outbox::orders::Orders;
+use crate::express::outbox::orders::Orders;
 use crate::express::{CallerId, RequestId};
 use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::bundle::Mask;
@@ -81,14 +81,6 @@ pub struct Announced {
 }
 
 impl Accepted {
-    /// A request that came by itself, and was read `now`.
-    #[inline]
-    pub fn alone(now: Time, request: crate::Request) -> Self {
-        let crate::Request { id, peer, caller, key, method, body, deadline, start_by, one_way } = request;
-        let (id, calls, requests) = (BundleId::of(id), Mask::of(0), Requests::Long { method, one_way, body });
-        Self { id, peer, caller, key, read_at: now, start_by, deadline, calls, requests }
-    }
-
     /// The calls to run, in the order of their indexes.
     pub fn requests(&self) -> Unpacking {
         self.clone().into_requests()

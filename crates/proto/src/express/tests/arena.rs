@@ -9,7 +9,9 @@ use zerocopy::IntoBytes;
 
 use super::member::Member;
 use super::world::{CALLER, MS, ONE_WAY, SECOND, SERVER};
-use crate::express::bundles::{Accepted, Acceptor, Answer, Call, Caller, Directory, Server, Work};
+use crate::express::Accepted;
+use crate::express::caller::{Call, Caller, Directory};
+use crate::express::server::{Acceptor, Answer, Server, Work};
 use crate::handoff::{Leg, MessageId, Order, Report, ToBulk, ToExpress};
 use crate::route::Destination;
 use crate::units::SessionId;

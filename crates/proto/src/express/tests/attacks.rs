@@ -10,7 +10,7 @@ use super::member::{encode, seal};
 use super::world::{CALLER, MS, ONE_WAY, SERVER};
 use crate::crypto::TRAILER_BYTES;
 use crate::express::Pool;
-use crate::express::bundles::block::{
+use crate::express::block::{
     Assembly, has_requests, parse_long_request, parse_long_response, requests, take_answer, urgent_requests,
 };
 use crate::tests::hostile::input::Input;

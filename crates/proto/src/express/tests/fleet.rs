@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::world::{MS, ONE_WAY, SECOND};
-use crate::express::bundles::{Hub, Lane};
+use crate::express::{Express, Hub};
 use crate::route::Destination;
 use crate::wire::kind;
 use crate::{
@@ -38,7 +38,7 @@ pub struct Token {
 }
 
 pub struct Node {
-    pub shards: Vec<Lane<Token>>,
+    pub shards: Vec<Express<Token>>,
     /// Its packets wait in `inbox` meanwhile.
     pub is_paused: bool,
     inbox: Vec<(SocketAddr, Vec<u8>)>,
@@ -109,11 +109,11 @@ impl Fleet {
     pub fn start_with(&mut self, address: SocketAddr, partitions: usize, keys: &Keys) {
         self.count += 1;
         let seed = |nth: u8| crate::crypto::expand(&[nth; 32], &[&self.count.to_be_bytes()]);
-        let config = Config { partitions, uses_bundles: true, entropy: self.entropy, ..Config::default() };
+        let config = Config { partitions, entropy: self.entropy, ..Config::default() };
         let hub = Hub::new(&config, keys, seed(u8::MAX), &[]);
         let shard = |partition| {
             let mut lane =
-                Lane::within((Config { partition, ..config.clone() }, keys.clone(), seed(partition)), &hub);
+                Express::within(&hub, Config { partition, ..config.clone() }, keys.clone(), seed(partition));
             lane.ask_for_roles(|token: &Token, _| token.role);
             lane.hold_for_lookups(|token: &Token, _| token.looked_up_at);
             lane
@@ -174,7 +174,7 @@ impl Fleet {
     }
 
     pub fn suspects(&self) -> Vec<SocketAddr> {
-        self.nodes[&US].shards[0].suspects()
+        self.nodes[&US].shards[0].suspects().collect()
     }
 
     pub fn hellos(&self) -> usize {
@@ -226,7 +226,7 @@ impl Fleet {
     pub fn check(mut self) {
         self.run(130 * SECOND);
         assert!(self.log.calls.iter().all(|(_, ended)| ended.is_some()), "a call never ended");
-        assert!(self.nodes.values().flat_map(|node| &node.shards).all(Lane::is_empty), "state is left");
+        assert!(self.nodes.values().flat_map(|node| &node.shards).all(Express::is_empty), "state is left");
         assert_eq!(self.suspects(), []);
     }
 }

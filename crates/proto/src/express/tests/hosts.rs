@@ -68,8 +68,7 @@ impl Record {
 
 impl Hosts {
     pub fn new(count: usize) -> Self {
-        let (keys, config) =
-            (Keys::from(Key::generate()), Config { uses_bundles: true, ..Config::default() });
+        let (keys, config) = (Keys::from(Key::generate()), Config { ..Config::default() });
         let host = |index| Host {
             express: Express::new(config.clone(), keys.clone(), [index as u8; 32]),
             burns: Duration::ZERO,

@@ -11,7 +11,7 @@ const SINK: Method = Method(3);
 const SHARD: usize = 8_000_000;
 
 fn warm(config: Config) -> Network {
-    let mut network = Network::with(2, Config { uses_bundles: true, ..config });
+    let mut network = Network::with(2, Config { ..config });
     network.echo(0, 1, 10);
     network.executed.clear();
     network

@@ -8,14 +8,16 @@ use fastrand::Rng;
 use zerocopy::IntoBytes;
 
 use crate::crypto::{TRAILER_BYTES, TokenKey};
-use crate::express::bundles::block::{Extent, long_request, long_response, put_request};
-use crate::express::bundles::{Answer, Mask, channel_of};
+use crate::express::block::{Extent, long_request, long_response, put_request};
 use crate::express::channel::{Addressing, Channel};
+use crate::express::channel_of;
 use crate::express::return_address::ReturnAddress;
+use crate::express::server::Answer;
 use crate::express::tokens::Tokens;
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::{Seq, SessionId};
+use crate::wire::bundle::Mask;
 use crate::wire::bundle::{BUNDLES, Echo, Frame, Piece, Says, Try, Welcome};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::{Gap, Stamp};

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::express::bundles::{Acceptor, Answer, BundleId, Call, Caller, Directory, Server, Work};
+use crate::express::BundleId;
+use crate::express::caller::{Call, Caller, Directory};
+use crate::express::server::{Acceptor, Answer, Server, Work};
 use crate::route::Destination;
 use crate::{
     CallHandle, Config, Counters, Failure, Key, Keys, Method, NewCall, Outcome, Read, Sends, Time, Verdict,

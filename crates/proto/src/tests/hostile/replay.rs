@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{fs, panic};
 
-use crate::bundles::tests::attacks;
+use crate::express::tests::attacks;
 
 fn withstands(target: &str, attack: fn(&[u8])) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../lab/fuzz/kept").join(target);

@@ -5,10 +5,10 @@
 use std::sync::Arc;
 
 use super::Inbound;
-use crate::express::bundles::server::Acceptor;
-use crate::express::bundles::server::room::Tally;
-use crate::express::bundles::server::sessions::Session;
 use crate::express::channel::Remains;
+use crate::express::server::Acceptor;
+use crate::express::server::room::Tally;
+use crate::express::server::sessions::Session;
 use crate::express::watermarks::Slot;
 use crate::units::{Seq, SessionId, Time};
 

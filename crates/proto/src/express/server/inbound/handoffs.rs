@@ -6,11 +6,11 @@
 use bytes::Bytes;
 
 use super::{Context, Inbound};
-use crate::express::bundles::block::parse_long_request;
-use crate::express::bundles::outbox::orders::layout;
-use crate::express::bundles::server::long::Push;
-use crate::express::bundles::server::served::{Asked, Served};
-use crate::express::bundles::server::work::{Announced, BundleId, Requests};
+use crate::express::block::parse_long_request;
+use crate::express::outbox::orders::layout;
+use crate::express::server::long::Push;
+use crate::express::server::served::{Asked, Served};
+use crate::express::server::work::{Announced, BundleId, Requests};
 use crate::failure::Verdict;
 use crate::handoff::{Leg, Report};
 use crate::units::{Priority, Seq};
