@@ -48,6 +48,10 @@ type Config struct {
 	// Allow lists the methods that each role or identity may call. Unless it is nil, all else is denied.
 	Allow map[string][]string
 
+	// Idempotent lists the methods whose calls from this endpoint may run more than once, as a lookup may. Such a call needs no
+	// handshake after a silence, and outlasts a crash of its server. No other call is ever repeated. docs/failover.md has the rules.
+	Idempotent []string
+
 	// WaitForReady has a call wait until its deadline for a suspect peer. By default it ends at once, not executed.
 	WaitForReady bool
 	// FailFast ends a call at once even if its peer is only a service's member that is restarting. WaitForReady overrides it.
@@ -105,6 +109,9 @@ func (c *Config) settings() (settings [][2]string) {
 	}
 	for method := range c.Streams {
 		add("serve_stream", method)
+	}
+	for _, method := range c.Idempotent {
+		add("idempotent", method)
 	}
 	for _, alias := range c.Aliases {
 		add("alias", alias)

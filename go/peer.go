@@ -35,6 +35,11 @@ func (p Peer) WithBackup() Peer {
 	return p
 }
 
+// HasReplicas tells whether more than one member of a service may answer its calls, as with [Service.Any] and [Peer.OrNext].
+func (p Peer) HasReplicas() bool {
+	return p.service != nil && !p.isNamed && (p.flags&C.LB_BY_KEY == 0 || p.flags&C.LB_OR_NEXT != 0)
+}
+
 // fill says in call whom it is for.
 func (p *Peer) fill(call *C.lb_call, args *arguments) {
 	if p.isNamed {
@@ -52,7 +57,8 @@ func (p *Peer) fill(call *C.lb_call, args *arguments) {
 }
 
 // A Service is a set of servers that are called as one. A call that was not executed, because its member is draining or does
-// not answer, is sent again within its deadline. No other call is. A service needs no closing.
+// not answer, is sent again within its deadline. No other call is, unless [Config.Idempotent] lists its method. A service needs
+// no closing.
 type Service struct {
 	handle *C.lb_service
 }

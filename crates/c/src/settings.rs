@@ -80,6 +80,7 @@ impl Given<'_> {
             ("link_gbps", _) => builder.link_gbps(self.parse("a number")?),
             ("memory_bytes", _) => builder.memory_bytes(self.parse("a number of bytes")?),
             ("handler_queue", _) => builder.handler_queue(self.parse("a number of requests")?),
+            ("idempotent", method) => builder.idempotent([method]),
             ("alias", _) => builder.alias(self.parse("IP:PORT")?),
             ("admin", _) => builder.admin(self.parse("IP:PORT")?),
             ("dscp", table) => {

@@ -92,7 +92,7 @@ impl From<&Failure> for Kind {
                 _ => Self::Executed,
             },
             Failure::Unknown(doubt) => match doubt {
-                Doubt::TimedOut | Doubt::Stalled => Self::TimedOut,
+                Doubt::TimedOut | Doubt::Stalled | Doubt::Silent => Self::TimedOut,
                 Doubt::SessionLost => Self::SessionLost,
                 Doubt::Closed => Self::ClosedInFlight,
                 _ => Self::OutcomeUnknown,

@@ -1,6 +1,6 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -59,6 +59,7 @@ impl Builder {
             on_thread_start: Arc::new(|_| ()),
             watch: Arc::default(),
             policy: Policy::default(),
+            idempotent: BTreeSet::new(),
             admin: None,
         };
         Self {
@@ -95,6 +96,16 @@ impl Builder {
             self.routes.insert(Some(method), companion);
         }
         self.routes.insert(method, handler);
+        self
+    }
+
+    /// Declares that this endpoint's calls of `methods` **may run more than once**, as a lookup may. No other call is ever repeated.
+    ///
+    /// Such a call needs no handshake after a silence, and is sent again if its server restarts. Through a [service](crate::Service)
+    /// it also leaves a member that has died, and has a backup where any member may answer. Once a copy may have run, its failure is
+    /// "unknown". One-way messages, streams and transfers take no notice of this.
+    pub fn idempotent<M: Into<Method>>(mut self, methods: impl IntoIterator<Item = M>) -> Self {
+        self.settings.idempotent.extend(methods.into_iter().map(Into::into));
         self
     }
 

@@ -1,9 +1,10 @@
 //! What a [`Builder`](crate::Builder) has chosen, for the lanes to read.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use lanebreak_proto::{Config, Priority};
+use lanebreak_proto::{Config, Method, Priority};
 
 use crate::diagnosis::watch::Watch;
 use crate::roles::Policy;
@@ -28,5 +29,7 @@ pub(crate) struct Settings {
     pub on_thread_start: Hook<Role>,
     pub watch: Arc<Watch>,
     pub policy: Policy,
+    /// The methods whose calls may run twice.
+    pub idempotent: BTreeSet<Method>,
     pub admin: Option<SocketAddr>,
 }

@@ -145,6 +145,8 @@ pub enum Doubt {
     TimedOut,
     #[error("the peer restarted or forgot the session")]
     SessionLost,
+    #[error("the peer fell silent, and may have got the request of this idempotent call")]
+    Silent,
     #[error("one end no longer accepts the other's certificate; a new call says why")]
     Untrusted,
     #[error("this endpoint was closed")]

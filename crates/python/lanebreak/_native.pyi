@@ -269,6 +269,7 @@ class Settings:
         crl: _Path | None = None,
         server_identity: str | None = None,
         shared_keys: str | None = None,
+        idempotent: Sequence[str | int] = ...,
     ) -> Self: ...
 
 @final

@@ -13,6 +13,7 @@ class Settings(TypedDict, total=False):
     key            The cluster's key, or several on lines of their own. A role may stand before each.
     key_file       A file of keys, from `lanebreak keygen`. The endpoint follows its changes.
     without_keys   Anyone who can reach the port may call, and anyone on the path can read and forge.
+    idempotent     The methods whose calls from here may run more than once, as a lookup may. No other is ever repeated.
     polling        How the express lane waits for work: "briefly". "busy" spends a spare core on quicker calls.
     mtu            The largest IP packet. By default, what the path carries.
     link_gbps      The link's rate. By default what the interface reports.
@@ -37,6 +38,7 @@ class Settings(TypedDict, total=False):
     key: str
     key_file: str | os.PathLike[str]
     without_keys: bool
+    idempotent: Sequence[str | int]
     polling: Literal["briefly", "busy", "forever", "yielding"]
     mtu: int
     link_gbps: float

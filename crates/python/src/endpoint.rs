@@ -428,7 +428,7 @@ impl<'py> FromPyObject<'_, 'py> for StepCall<'py> {
 }
 
 /// A name or a number.
-struct Method(lanebreak::Method, Name);
+pub struct Method(pub lanebreak::Method, Name);
 
 impl FromPyObject<'_, '_> for Method {
     type Error = PyErr;

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use lanebreak::{Builder, Key, Keys, Lane, Polling};
 use pyo3::prelude::*;
 
+use crate::endpoint::Method;
 use crate::error;
 use crate::fork::ThisProcess;
 use crate::transfer::Path;
@@ -19,7 +20,7 @@ impl Settings {
     #[pyo3(signature = (
         *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
         memory_bytes=None, handler_queue=None, aliases=Vec::new(), allow=None, admin=None, certificate=None,
-        private_key=None, ca=None, crl=None, server_identity=None, shared_keys=None,
+        private_key=None, ca=None, crl=None, server_identity=None, shared_keys=None, idempotent=Vec::new(),
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -41,6 +42,7 @@ impl Settings {
         crl: Option<Path>,
         server_identity: Option<String>,
         shared_keys: Option<&str>,
+        #[pyo3(from_py_with = crate::sequence::listed)] idempotent: Vec<Method>,
     ) -> PyResult<Self> {
         let keys = match (key, &key_file, without_keys) {
             (None, _, false) => None,
@@ -64,6 +66,7 @@ impl Settings {
         let [key_file, certificate, private_key, ca, crl] =
             [key_file, certificate, private_key, ca, crl].map(|path| path.map(|path| path.0));
         let shared_keys = shared_keys.map(str::parse).transpose().map_err(error::setup)?;
+        let idempotent = Vec::from_iter(idempotent.iter().map(|method| method.0));
         Ok(Self(Box::new(move || {
             let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, polling);
             builder = given(builder, keys.clone(), Builder::keys);
@@ -79,6 +82,7 @@ impl Settings {
             builder = given(builder, dscp, Builder::dscp);
             builder = given(builder, memory_bytes, Builder::memory_bytes);
             builder = aliases.iter().copied().fold(builder, Builder::alias);
+            builder = builder.idempotent(idempotent.iter().copied());
             builder = given(builder, admin, Builder::admin);
             if let Some(rules) = &allow {
                 // An empty policy is a policy too, and denies all.

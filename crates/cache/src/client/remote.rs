@@ -292,6 +292,6 @@ fn means_outdated(error: &CallError) -> bool {
 fn means_gone(error: &CallError) -> bool {
     match &error.failure {
         Failure::NotExecuted(refusal) => refusal.shows_peer_away(),
-        failure => *failure == Failure::Unknown(Doubt::TimedOut),
+        failure => matches!(failure, Failure::Unknown(Doubt::TimedOut | Doubt::Silent)),
     }
 }

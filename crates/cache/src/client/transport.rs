@@ -12,7 +12,7 @@ use std::task::Poll;
 use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure, Lane};
 
 use super::Options;
-use crate::SetupError;
+use crate::{SetupError, wire};
 
 /// The most threads that move values. A server has no more.
 const MAX_THREADS: usize = 8;
@@ -45,6 +45,7 @@ impl Transport {
         let endpoint = threads
             .into_iter()
             .fold(builder, |it, count| it.threads(Lane::Bulk, count.clamp(1, MAX_THREADS)))
+            .idempotent([wire::LOOK_UP, wire::GET, wire::STATS])
             .bind(local)?
             // The client has a shorter timeout and a memory of outages of its own.
             .wait_for_ready();

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lanebreak_proto::{Failure, NewCall, Refusal};
+use lanebreak_proto::{Doubt, Failure, NewCall, Refusal};
 
 use super::Name;
 use crate::express::{Partition, dialled};
@@ -64,6 +64,11 @@ impl Retry for SecondTry {
         if needs_lookup {
             name.start_lookup();
         }
+    }
+
+    fn on_doubt(self: Box<Self>, doubt: Doubt, ending: Ending) {
+        drop(self);
+        ending.end(Err(Failure::Unknown(doubt)));
     }
 
     fn on_backups_answer(&self) {}

@@ -1,13 +1,14 @@
 //! A call through a service, with all that is needed to send it again.
 //!
 //! While the lanes have the call, its attempt lies in its slot. A result or a cancellation drops it there, and with it
-//! any memory that the caller has lent. Only a refusal takes it out again.
+//! any memory that the caller has lent. Only a refusal or a doubt takes it out again.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use lanebreak_proto::{Failure, NewCall, Refusal, Timing};
+use lanebreak_proto::{Doubt, Failure, NewCall, Refusal, Timing};
 
 use super::choice::{Choice, Destination, Obstacle};
 use super::keeper::Probe;
@@ -47,7 +48,7 @@ impl Attempt {
         ending: Ending,
     ) -> Option<(NewCall, Ending)> {
         let buffer = call.into.take().map(|buffer| Arc::new(Home::new(Some(buffer))));
-        let (ours, partition) = (choice.clone(), partition.clone());
+        let (ours, partition) = (choice.for_call(&call), partition.clone());
         match Box::new(Self {
             choice: ours,
             partition,
@@ -152,6 +153,15 @@ impl Attempt {
         Progress::Ended
     }
 
+    /// Has the keeper choose anew, after a try at `peer`.
+    fn try_again(mut self: Box<Self>, peer: SocketAddr, ending: Ending) {
+        let service = self.choice.service.clone();
+        self.load = None;
+        ending.slot().on_refusal(peer);
+        service.0.keeper.hold(self, ending);
+        service.0.keeper.wake();
+    }
+
     fn is_out_of_time(&self) -> bool {
         let NewCall { issued, timeout, .. } = self.call;
         self.partition.lanes().clock.now() >= issued + timeout - timeout / TOO_LATE_PARTS
@@ -181,10 +191,21 @@ impl Retry for Attempt {
             return ending.end(Err(Failure::NotExecuted(refusal)));
         }
         self.untrusted_at = matches!(refusal, Refusal::Untrusted(_)).then(Instant::now);
-        self.load = None;
-        ending.slot().on_refusal(peer);
-        service.0.keeper.hold(self, ending);
-        service.0.keeper.wake();
+        self.try_again(peer, ending);
+    }
+
+    /// Only an idempotent call goes on.
+    fn on_doubt(self: Box<Self>, doubt: Doubt, ending: Ending) {
+        if !self.call.idempotent || self.is_out_of_time() {
+            drop(self);
+            return ending.end(Err(Failure::Unknown(doubt)));
+        }
+        let (service, peer) = (&self.choice.service, ending.slot().peer().unwrap_or(self.call.peer));
+        if doubt == Doubt::Silent {
+            service.0.keeper.avoid(service, peer, &Refusal::Unreachable, Probe::new(self.partition.clone()));
+        }
+        ending.slot().on_doubt(doubt);
+        self.try_again(peer, ending);
     }
 
     /// A backup hides its member's failure, so the member's name may have moved unnoticed.

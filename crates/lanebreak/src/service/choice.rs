@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanebreak_proto::{CALL_LIFETIME, Failure, Refusal, RoleId};
+use lanebreak_proto::{CALL_LIFETIME, Failure, NewCall, Refusal, RoleId};
 
 use super::keeper::Probe;
 use super::members::Addresses;
@@ -18,7 +18,8 @@ use crate::{CallError, Endpoint, Peer, Target, ToPeer};
 /// A way to choose a member of a [`Service`]. It goes wherever a peer does, and chooses anew for each call.
 ///
 /// A call that ends "not executed", because its member is draining or does not answer, is sent again within its deadline:
-/// to another member if the choice allows that, and otherwise to the member's successor. No other call is ever sent again.
+/// to another member if the choice allows that, and otherwise to the member's successor. No other call is ever sent again,
+/// unless its method is declared [idempotent](crate::Builder::idempotent).
 #[derive(Clone, Debug)]
 pub struct Choice {
     pub(super) service: Service,
@@ -69,7 +70,8 @@ impl Choice {
     }
 
     /// Lets a call [by key](Service::by_key) move to the key's next member, instead of waiting for its owner. Use it where
-    /// any member can answer, and the key only keeps a cache warm. The call still runs at most once.
+    /// any member can answer, and the key only keeps a cache warm. The call still runs at most once, unless it is
+    /// [idempotent](crate::Builder::idempotent).
     #[must_use]
     pub fn or_next(mut self) -> Self {
         if let Rule::Owner(slot) = self.rule {
@@ -82,6 +84,15 @@ impl Choice {
     /// member, or for [`any`](Service::any) another at random. A [named member](Service::member) has none.
     pub fn with_backup(self) -> WithBackup {
         WithBackup(Self { has_backup: true, ..self })
+    }
+
+    /// The choice as `call` is to use it. An idempotent call has a backup if more than one member may answer it.
+    pub(super) fn for_call(&self, call: &NewCall) -> Self {
+        Self { has_backup: self.has_backup || call.idempotent && self.has_replicas(), ..self.clone() }
+    }
+
+    fn has_replicas(&self) -> bool {
+        matches!(self.rule, Rule::OwnerOrNext(_) | Rule::Any)
     }
 
     /// The address that a call would go to now. It never waits.
@@ -152,7 +163,7 @@ impl Choice {
     /// It moves only once, lest it feed the overload.
     #[doc(hidden)]
     pub fn move_from(&mut self, peer: SocketAddr, refusal: &Refusal) -> bool {
-        matches!(self.rule, Rule::OwnerOrNext(_) | Rule::Any)
+        self.has_replicas()
             && self.overload.replace((peer, refusal.clone()).into()).is_none()
     }
 

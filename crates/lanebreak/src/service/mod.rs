@@ -5,7 +5,7 @@
 //! sent again. `keeper` is the thread that does so. `resolving` looks up members' names, `lookup` keeps what came of
 //! that, and `checks` tells by it whether a member's address may have passed to a stranger.
 //!
-//! What must stay true: a call is sent again only after it has ended "not executed". No call is started or ended while
+//! What must stay true: a call is sent again only after it has ended "not executed", unless it is idempotent. No call is started or ended while
 //! the members are locked.
 
 mod attempt;

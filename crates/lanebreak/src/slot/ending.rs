@@ -49,6 +49,12 @@ impl Ending {
             attempt.on_refusal(refusal.clone(), self);
             return false;
         }
+        if let Err(Failure::Unknown(doubt @ (Doubt::Silent | Doubt::SessionLost))) = result
+            && let Some(attempt) = self.slot.take_attempt()
+        {
+            attempt.on_doubt(doubt, self);
+            return false;
+        }
         if self.slot.timeline.is_by_backup() {
             self.slot.take_attempt().inspect(|attempt| attempt.on_backups_answer());
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use lanebreak_proto::{Failure, Refusal, RoleId, Time, Timing};
+use lanebreak_proto::{Doubt, Failure, Refusal, RoleId, Time, Timing};
 
 use super::{Ending, Record, Slot, Waiter};
 use crate::CallError;
@@ -22,6 +22,9 @@ pub(crate) trait Failover: Send + Sync {
 /// A service's copy of a call, with which it can try another member.
 pub(crate) trait Retry: Send {
     fn on_refusal(self: Box<Self>, refusal: Refusal, ending: Ending);
+
+    /// Takes the end of a try that may have run.
+    fn on_doubt(self: Box<Self>, doubt: Doubt, ending: Ending);
 
     fn on_backups_answer(&self);
 }
@@ -43,6 +46,8 @@ pub(super) struct Extras {
     attempt: Option<Box<dyn Retry>>,
     /// How one leg of a hedged call has failed, while the other goes on.
     pub foreseen: Option<Box<Failure>>,
+    /// Why an earlier try of an idempotent call may have run. The call then never ends "not executed".
+    pub doubt: Option<Doubt>,
     detours: Option<Box<Detours>>,
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
@@ -173,6 +178,11 @@ impl Slot {
         self.change(|extras| _ = extras.detours.get_or_insert_default().refused_by.get_or_insert(member));
     }
 
+    /// Notes that a try may have run, before the call is sent again.
+    pub fn on_doubt(&self, doubt: Doubt) {
+        self.change(|extras| extras.doubt = Some(doubt));
+    }
+
     pub fn detours(&self) -> Detours {
         self.find(|extras| extras.detours.as_deref().copied()).unwrap_or_default()
     }
@@ -199,7 +209,7 @@ impl Slot {
         drop((record, attempt));
     }
 
-    /// Has `attempt` told of a refusal, unless the call is cancelled first.
+    /// Has `attempt` told of a refusal or a doubt, unless the call is cancelled first.
     pub fn keep(&self, attempt: Box<dyn Retry>) {
         let mut attempt = Some(attempt);
         self.change(|extras| {

@@ -241,7 +241,13 @@ impl Group {
             return false;
         }
         let Entry { peer, extras, .. } = &mut record.entries[index];
-        let error = |failure| Box::new(CallError::new(*peer, failure).with_send_error());
+        let error = |failure| {
+            let failure = match (failure, extras.as_ref().and_then(|extras| extras.doubt)) {
+                (Failure::NotExecuted(_), Some(doubt)) => Failure::Unknown(doubt),
+                (failure, _) => failure,
+            };
+            Box::new(CallError::new(*peer, failure).with_send_error())
+        };
         let mut result = Some(result.map_err(error));
         let (waiter, unwanted) = extras.as_mut().map(|extras| extras.on_end(&mut result)).unzip();
         let last_waiter = self.settle(&mut record, index, result);

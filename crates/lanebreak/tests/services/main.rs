@@ -6,6 +6,7 @@ mod files;
 mod floating_addresses;
 mod forks;
 mod former_members;
+mod idempotent;
 mod keys;
 mod lookups;
 mod name_server;

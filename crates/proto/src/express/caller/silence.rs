@@ -4,8 +4,8 @@ use super::bundle::{BundleKey, PeerKey, Stage};
 use super::handshake::Stage::Out;
 use super::monitor::{Monitor, Silence, TICK};
 use super::{Caller, Timer};
-use crate::express::caller::rto::MAX_RTO;
-use crate::failure::{Failure, Refusal};
+use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
+use crate::failure::{Doubt, Failure, Refusal};
 use crate::units::Time;
 
 impl<T> Caller<T> {
@@ -57,6 +57,22 @@ impl<T> Caller<T> {
                 self.counters.suspects_probed += 1;
                 self.send_hello(now, key);
             }
+        }
+    }
+
+    /// An idempotent bundle leaves without a handshake. So until its server says that it has it, a silence ends it as it would one
+    /// that waits for its welcome, though in doubt (rule F2).
+    pub(super) fn give_up_if_silent(&mut self, now: Time, key: BundleKey) {
+        let bundle = &mut self.bundles[key];
+        let is_unheard = matches!(&bundle.stage, Stage::Sent(flight) if !flight.is_working());
+        if !bundle.class.is_idempotent || !is_unheard {
+            return;
+        }
+        let (open, address) = (bundle.open, self.peers.all[bundle.peer].address);
+        if self.peers.monitor().of(now, address).ends(bundle.class.errand.patience) {
+            self.fail(key, open, &Failure::Unknown(Doubt::Silent));
+        } else {
+            self.timers.advance(Timer::Bundle(key), &mut bundle.due, now + MAX_BACKOFF);
         }
     }
 

@@ -73,6 +73,7 @@ impl<T> Caller<T> {
             _ => {}
         }
         self.set_timer(now, key);
+        self.give_up_if_silent(now, key);
     }
 
     /// Retries a bundle whose turn has come, unless it has moved on or its timeout has grown meanwhile. Returns whether it did.

@@ -4,7 +4,7 @@
 //! handle. Both legs have the same deadline. [`HedgePolicy`] has the delay and the budget.
 //!
 //! What must stay true: a pair ends once, at the first success, or else when every leg that was started has ended and no other will
-//! be. No host runs both legs.
+//! be. No host runs both legs, unless the call is idempotent.
 
 use std::time::Duration;
 
@@ -66,6 +66,7 @@ struct Pair<T> {
     is_movable: bool,
     /// It has stopped its legs for that reason.
     is_hopeless: bool,
+    is_idempotent: bool,
     /// Whether its latency says how long calls usually take.
     is_sample: bool,
 }
@@ -98,9 +99,11 @@ pub(in crate::express) fn second_leg(call: &NewCall) -> Option<NewCall> {
 impl<T> Hedges<T> {
     /// Makes a pair of two calls. Start `first` with the owner that this returns, and then call [`Self::on_started`].
     pub fn pair(&mut self, now: Time, (first, mut second): (&mut Call, Call), token: T) -> Owner<T> {
-        // A leg that gave up on a silent peer would lose the call if the other peer were dead too.
-        let is_movable =
-            std::mem::take(&mut first.request.movable) & std::mem::take(&mut second.request.movable);
+        // A leg that gave up on a silent peer would lose the call if the other peer were dead too. But a service can send
+        // an idempotent call again, whatever has become of its legs.
+        let is_idempotent = first.request.idempotent;
+        let is_movable = !is_idempotent
+            && std::mem::take(&mut first.request.movable) & std::mem::take(&mut second.request.movable);
         self.policy.earn();
         let pair = Pair {
             token,
@@ -113,6 +116,7 @@ impl<T> Hedges<T> {
             failure: None,
             is_movable,
             is_hopeless: false,
+            is_idempotent,
             is_sample: true,
         };
         Owner::Leg(self.pairs.insert(pair), FIRST)
@@ -145,8 +149,8 @@ impl<T> Hedges<T> {
     /// A server may have both of a pair's addresses. One that began after the other leg left may be the successor of that leg's,
     /// until that has answered since.
     pub fn lets_leave(&mut self, now: Time, (key, leg): (PairKey, usize), server: Recipient) -> bool {
-        let Some(Pair { legs, .. }) = self.pairs.get_mut(key) else { return false };
-        legs[leg].withheld_until = match legs[1 - leg].left_for {
+        let Some(Pair { legs, is_idempotent, .. }) = self.pairs.get_mut(key) else { return false };
+        legs[leg].withheld_until = match legs[1 - leg].left_for.filter(|_| !*is_idempotent) {
             Some((other, _)) if other == server.incarnation => Some(Time::NEVER),
             Some((_, lived_at)) if server.began_by > lived_at => Some(server.began_by),
             _ => None,
@@ -328,7 +332,7 @@ pub(in crate::express) fn calls_for_second(failure: &Failure) -> bool {
 pub(in crate::express) fn shows_peer_away(failure: &Failure) -> bool {
     match failure {
         Failure::NotExecuted(refusal) => refusal.shows_peer_away(),
-        other => *other == Failure::Unknown(Doubt::SessionLost),
+        other => matches!(other, Failure::Unknown(Doubt::SessionLost | Doubt::Silent)),
     }
 }
 

@@ -19,6 +19,8 @@ mod hostile;
 #[cfg(test)]
 mod hosts;
 #[cfg(test)]
+mod idempotent;
+#[cfg(test)]
 mod liveness;
 #[cfg(test)]
 mod long;
