@@ -100,15 +100,3 @@ The late P99 of 110 ms is probably ports that had no session yet after so short 
 **A cost.** One dead host of eight ports draws 80 hellos a second even if every call has a backup, where the old lane sent 2 to 13.
 
 **A wrong guess.** At first every watched port was probed at each tick. A server that was only behind, after a restart, then had to read 2,147 probes (`lanebreak scoreboard --replay outages:0`). So a port that is not yet suspect gets one every 300 ms, and that load now has 3. The table's figures are from before that change.
-
-## Not built: methods that are declared idempotent
-
-The core has the flag: such a call leaves on a known session with no handshake, and is sent again after a restart. Nothing above the core sets it. The design:
-
-- **The caller declares**, by `Builder::idempotent(method)`, with `idempotent=[...]` in Python, `Config.Idempotent` in Go and the setting `idempotent` in C. It is a property of the method, as in HTTP and protobuf, so there is no form for one call that could be passed on by mistake.
-- `Endpoint::call_at` looks the method up before it wraps the request in an envelope. The set is fixed at the bind, and is a short sorted slice.
-- One-way messages, streams and transfers ignore it. A backup is no declaration.
-- The cache declares its lookups, and gRPC the methods whose `idempotency_level` says so.
-
-A declaration by the server, in its WELCOME, was weighed. It cannot go stale, but a WELCOME may be no longer than its HELLO, and a successor might declare less.
-Two things must be settled first. A declared call's first try to a dead host ends *unknown*, so a service needs the right to send it elsewhere after 100 ms. And it skips the handshake that finds a new owner of a looked-up address, which is safe only because that owner cannot open the packet.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import inspect
 import threading
+import time
 from collections.abc import AsyncGenerator
 
 import pytest
@@ -118,3 +119,18 @@ def test_a_quorum_needs_only_so_many_and_says_why_it_cannot_have_them(caller, ru
     with pytest.raises(lanebreak.NoQuorum, match="3 of 3") as raised:
         run(caller.quorum(calls, 3))
     assert list(raised.value.errors) == [2] and isinstance(raised.value.errors[2], errors.HandlerFailed)
+
+
+@pytest.mark.parametrize("declared", ["echo", "another"])
+def test_only_a_declared_call_leaves_for_a_quiet_peer_without_a_handshake(style, run, peer, declared):
+    with contextlib.closing(style("127.0.0.1:0", idempotent=[declared, 7])) as caller:
+        assert run(caller.call(peer.address, "echo", b"hello")) == b"hello"
+        peer.kill()
+        time.sleep(1)
+        with pytest.raises(errors.OutcomeUnknown if declared == "echo" else errors.NotExecuted):
+            run(caller.call(peer.address, "echo", b"hello"))
+
+
+def test_one_name_is_not_taken_for_a_list_of_idempotent_methods():
+    with pytest.raises(TypeError):
+        lanebreak.Endpoint("127.0.0.1:0", idempotent="get")

@@ -8,7 +8,7 @@ With each of its source's packets 0.82 s late, a folder's pull raised `PeerSilen
 
 ## Cause
 
-A caller now [repeats its handshake after 750 ms without an answer](../open/bug-a-quiet-session-costs-a-fleet-a-handshake.md). On such a path a call then takes two round trips, and a ping has only 1.6 s.
+A caller now [repeats its handshake after 750 ms without an answer](bug-a-quiet-session-costs-a-fleet-a-handshake.md). On such a path a call then takes two round trips, and a ping has only 1.6 s.
 
 ## Fix
 

@@ -13,7 +13,7 @@ With over 256 sessions at either end, a request left without a handshake for 10 
 ## Fix
 
 The rule is deleted, with the guesses about IPC namespaces and aliases that served it. A quiet session is checked by a handshake, in a fleet of any size.
-P221 promised the two packets. [No protocol can keep both it and P28](../../decisions/sessions-that-last.md#proofs), so it is [now broken](../open/bug-a-quiet-session-costs-a-fleet-a-handshake.md).
+P221 promised the two packets. [No protocol can keep both it and P28](../../decisions/sessions-that-last.md#proofs), so it is [now broken](bug-a-quiet-session-costs-a-fleet-a-handshake.md).
 
 ## What else was considered
 

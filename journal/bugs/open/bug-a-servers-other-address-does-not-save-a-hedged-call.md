@@ -4,7 +4,7 @@ Found as: the price of [another fix](../fixed/bug-a-hedged-call-runs-twice-if-on
 
 Kind: Restarts, failover and the rest
 
-Users see: If a call's peer and backup are two addresses of one server, and the first is cut off, calls that have left for it end *unknown*. Later calls use the backup. A call also ends so if its peer dies and its backup starts while it is open, or within a round trip before.
+Users see: If a call's peer and backup are two addresses of one server, and the first is cut off, calls that have left for it end *unknown*. Later calls use the backup. A call also ends so if its peer dies and its backup starts while it is open, or within a round trip before. A method that is declared idempotent is spared.
 
 ## Cause
 

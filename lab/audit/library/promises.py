@@ -85,6 +85,7 @@ TABLE = [
     ("P201", "moves.*", "stripes"),
     ("P220", "restart.heir once.*", "*heirs"),
     ("P221", "quiet.packets", "*"),
+    ("P281", "restart.declared once.not-executed", "*heirs"),
     ("P222", "drain.goodbye", "*"),
     ("P223", "drain.finish", "*"),
     ("P224", "stream.needless", "nat"),

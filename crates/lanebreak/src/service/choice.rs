@@ -163,8 +163,7 @@ impl Choice {
     /// It moves only once, lest it feed the overload.
     #[doc(hidden)]
     pub fn move_from(&mut self, peer: SocketAddr, refusal: &Refusal) -> bool {
-        self.has_replicas()
-            && self.overload.replace((peer, refusal.clone()).into()).is_none()
+        self.has_replicas() && self.overload.replace((peer, refusal.clone()).into()).is_none()
     }
 
     /// With `tries_suspects`, a call does not wait if every member that it may go to is suspect. It goes to one, and the express lane

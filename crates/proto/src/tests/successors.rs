@@ -260,19 +260,6 @@ fn a_successor_takes_calls_over_though_their_callers_first_key_has_changed() {
     network.assert_nothing_is_left();
 }
 
-#[test]
-fn a_quiet_session_needs_no_handshake_if_either_end_has_many() {
-    let mut network = fleet();
-    network.echo(0, 1, 100);
-    let packets = network.sent.len();
-    lanebreak_test_support::expect_excess(
-        "bug-a-quiet-session-costs-a-fleet-a-handshake",
-        "packets",
-        packets,
-        2..=4,
-    );
-}
-
 /// Rule R6. Only the successor's welcome arrives, so a call that waits for a window never leaves.
 #[test]
 fn urgent_calls_still_pass_the_windows_once_they_have_moved_to_a_successor() {

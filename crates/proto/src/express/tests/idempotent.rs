@@ -22,7 +22,8 @@ fn declared(fleet: &Fleet, port: u16) -> NewCall {
 fn after_ten_seconds_of_silence_a_declared_call_takes_two_packets_and_another_four() {
     for (idempotent, packets) in [(true, 2), (false, 4)] {
         let mut fleet = quiet();
-        let (before, call) = (fleet.sent.len(), fleet.begin(0, NewCall { idempotent, ..declared(&fleet, 0) }));
+        let (before, call) =
+            (fleet.sent.len(), fleet.begin(0, NewCall { idempotent, ..declared(&fleet, 0) }));
         assert_eq!(fleet.finish(call).0, Ok(()));
         fleet.run(10 * SECOND);
         assert_eq!(fleet.sent.len() - before, packets);

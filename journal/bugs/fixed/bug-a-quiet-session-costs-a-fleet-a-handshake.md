@@ -1,6 +1,6 @@
 # A quiet session costs a large fleet a handshake
 
-Found as: the cost of [a fix](../fixed/bug-a-large-fleet-lost-calls-to-a-replaced-server.md)
+Found as: the cost of [a fix](bug-a-large-fleet-lost-calls-to-a-replaced-server.md)
 
 Kind: Restarts, failover and the rest
 
@@ -14,8 +14,12 @@ Users see: A call after 750 ms of silence takes four packets and two round trips
 
 The decision has every proof that was tried in place of the handshake.
 
+## Fix
+
+P221 is now a promise about [calls that are declared idempotent](../../decisions/idempotent-methods.md), which need no handshake. An undeclared call still takes four packets, and keeps P28.
+
 ## Test
 
-The audit's rule `quiet.packets` is broken by it, and so is this:
+    cargo test -p lanebreak-proto --lib after_ten_seconds_of_silence
 
-    cargo test -p lanebreak-proto --lib needs_no_handshake
+The audit's rule `quiet.packets` counts the packets of declared calls.
