@@ -32,7 +32,6 @@ use crate::timing::Terms;
 /// Every endpoint that serves streams serves this too, to any caller. A trunk reaches only streams that its client was allowed to open.
 pub const TRUNK_METHOD: Method = Method::named("lanebreak.stream.trunk");
 
-/// Earlier releases have the kinds up to 5.
 const OPEN: u8 = 16;
 const TELL: u8 = 17;
 const FETCH: u8 = 18;

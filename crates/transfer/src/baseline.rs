@@ -51,7 +51,7 @@ thread_local!(static CLAIMED: Cell<Option<Sighting>> = const { Cell::new(None) }
 pub(crate) struct Ctime(pub u64);
 
 impl Ctime {
-    /// There was no file, or a peer has not kept its ctime.
+    /// There was no file.
     pub const UNKNOWN: Self = Self(0);
 
     pub fn of(sighting: Option<Sighting>) -> Self {

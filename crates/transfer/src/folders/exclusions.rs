@@ -46,11 +46,8 @@ impl Exclusions {
         Ok(Self { matcher: Some(builder.build().map_err(|error| invalid(error.to_string()))?), patterns })
     }
 
-    /// From the end of a puller's request, which earlier releases leave empty. It also gives what follows.
+    /// From a puller's request. It also gives what follows.
     pub fn decode(encoded: &[u8]) -> Result<(Self, &[u8]), ServerError> {
-        if encoded.is_empty() {
-            return Ok((Self::default(), encoded));
-        }
         // A pattern's length takes up to two bytes, and so does their count.
         let start = &encoded[..encoded.len().min(2 * MAX_BYTES)];
         let (patterns, rest) = decode(start)?;

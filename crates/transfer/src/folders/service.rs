@@ -36,9 +36,9 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         let _permit = listings.take(request.peer()).ok_or(ServerError::Busy)?;
         let (list, rest) = wire::decode(request.body())?;
         let (exclusions, rest) = Exclusions::decode(rest)?;
-        let arrived = wire::decode(rest).map_or(None, |(id, _)| id);
+        let (arrived, _) = wire::decode(rest)?;
         let (listing, details) = listed.list(&list, &exclusions, arrived)?;
-        Ok(wire::encode(&(listing, &details, &details.modes)))
+        Ok(wire::encode(&(listing, details)))
     };
     let described = catalog.clone();
     let manifest = move |request: &Request| {

@@ -14,7 +14,7 @@ use crate::ground::Ground;
 use crate::link::Link;
 pub(super) use crate::message::{decode, encode};
 
-/// A [`List`], any patterns to exclude and any id of a version that has wholly arrived in, and a [`Listing`], any [`Details`] and any [`Modes`] out.
+/// A [`List`], the patterns to exclude and any id of a version that has wholly arrived in, and a [`Listing`] and its [`Details`] out.
 pub const LIST: &str = "lanebreak.folder.list";
 /// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
@@ -75,10 +75,7 @@ pub struct Details {
     pub total_bytes: u64,
     /// As in a [`Walk`](super::tree::Walk).
     pub ground: Option<Ground>,
-    /// Zeros. Earlier releases cannot decode the other fields without these.
-    pub reserved: (i64, i64),
-    /// Of a version that is ready. They are the answer's optional end.
-    #[serde(skip)]
+    /// Of a version that is ready.
     pub modes: Modes,
 }
 

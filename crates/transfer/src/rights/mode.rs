@@ -43,13 +43,13 @@ impl SourceMode {
         0o700 | self.for_a_file()
     }
 
-    /// As the start of the range of a [`Begin`](crate::message::Verb::Begin), where zero stands for no mode.
+    /// As the start of the range of a [`Begin`](crate::message::Verb::Begin).
     pub fn to_word(self) -> u64 {
-        u64::from(self.0) + 1
+        self.0.into()
     }
 
     pub fn from_word(word: u64) -> Self {
-        word.checked_sub(1).map_or(Self::OF_MEMORY, |mode| Self(mode as u8))
+        Self(word as u8)
     }
 }
 

@@ -212,7 +212,7 @@ fn a_pull_ends_if_its_server_always_restarts_before_its_survey_has_ended() {
     let (client, server) = (Host::client(), Host::server(builder()));
     let runs = std::sync::atomic::AtomicU64::new(0);
     let pending = move |_| {
-        let details = (runs.fetch_add(1, std::sync::atomic::Ordering::SeqCst), [0_u8; 6]);
+        let details = (runs.fetch_add(1, std::sync::atomic::Ordering::SeqCst), [0_u8; 5]);
         std::thread::sleep(Duration::from_millis(100));
         Ok(postcard::to_vec(&([0_u8, 1], details)).unwrap().into())
     };

@@ -128,17 +128,6 @@ fn a_folder_with_another_users_live_log_is_copied() {
 
 /// Such a puller reads a file twice only if its offer ends with that flag.
 #[test]
-fn a_puller_from_before_files_had_to_settle_is_still_told_to_read_twice() {
-    with_another_users_writer(|server, mut writer| {
-        writer.write_all(b"new").unwrap();
-        let find = [&[0; 25][..], &[11, 0], b"model/shard"].concat();
-        let offer =
-            server.endpoint.call(server.endpoint.address(), "lanebreak.transfer", find).wait().unwrap();
-        assert_eq!(offer[16..], [1]);
-    });
-}
-
-#[test]
 #[allow(unsafe_code)]
 fn a_writer_through_a_map_shows_though_its_pages_were_dirty_long_before() {
     with_another_users_writer(|server, writer| {

@@ -122,7 +122,7 @@ fn malformed_requests_are_refused_and_nothing_panics() {
         [&[verb], ticket, &start.to_le_bytes(), &end.to_le_bytes(), b"\x01\0a", data].concat()
     };
     let object = call(request(0, &[0; 8], 0, 0, b"")).unwrap().slice(..8);
-    let claim = call(request(7, &[0; 8], 0, 0, b"")).unwrap();
+    let claim = call(request(7, &[0; 8], 0, 0, b"")).unwrap().slice(..25);
     let draft = call(request(3, &[0; 8], 0, 6, &claim)).unwrap().slice(claim.len()..claim.len() + 8);
     for bad in [
         Vec::new(),

@@ -201,54 +201,6 @@ fn a_role_that_may_only_push_does_not_take_a_later_file_for_its_own_commit() {
     assert_eq!(fs::read(there.path().join("a")).unwrap(), b"NEW");
 }
 
-/// Its time is a whole second, so the last release took samples of it on any file system.
-fn with_an_unpacked_file() -> TempDir {
-    let there = crate::turns::with_an_old_file();
-    fs::File::open(there.path().join("a")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    there
-}
-
-/// For a file that fits in one sample.
-fn version_in_the_last_release(path: &Path) -> u64 {
-    use std::os::unix::fs::MetadataExt;
-
-    const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
-    let (facts, kind) = (path.metadata().unwrap(), rustix::fs::statfs(path).unwrap().f_type as u32);
-    let born =
-        facts.created().ok().filter(|_| EXT4_AND_XFS.contains(&kind) && rustix::fs::major(facts.dev()) != 0);
-    let born = born.map_or(0, |at| at.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos() as u64);
-    let words = [facts.ino() ^ born, facts.len(), facts.mtime() as u64, facts.mtime_nsec() as u64];
-    let samples = blake3::hash(&fs::read(path).unwrap());
-    let hash = blake3::hash(&[words.map(u64::to_le_bytes).as_flattened(), samples.as_bytes()].concat());
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap())
-}
-
-#[test]
-fn a_claim_from_the_last_release_replaces_its_own_version_and_no_other() {
-    let (there, client) = (with_an_unpacked_file(), bind(builder()));
-    let (server, version) = (serve(folder(&there)), version_in_the_last_release(&there.path().join("a")));
-    let claim = [version, 0, 1 << 62].map(u64::to_le_bytes);
-    let request = [&[3][..], &[0; 24], b"\x01\0a", &[0b101], claim.as_flattened()].concat();
-    let begin = || client.call(server.address(), "lanebreak.transfer", request.clone()).wait();
-    begin().unwrap();
-    fs::write(there.path().join("a"), "later").unwrap();
-    assert!(begin().unwrap_err().to_string().contains("409"));
-}
-
-#[test]
-fn a_file_keeps_the_version_that_the_last_release_gave_it() {
-    let there = with_an_unpacked_file();
-    let version = folder(&there).version("a").unwrap().unwrap();
-    assert_eq!(folder(&there).version("a").unwrap(), Some(version));
-    lanebreak_test_support::expect_failure(
-        "bug-a-downgrade-supersedes-a-running-push",
-        "has changed",
-        || {
-            assert!(version.0 == version_in_the_last_release(&there.path().join("a")), "it has changed");
-        },
-    );
-}
-
 #[test]
 fn a_push_that_is_resumed_keeps_to_its_server_though_its_name_has_another() {
     lanebreak_test_support::in_own_network(|| {

@@ -57,7 +57,7 @@ fn long_names(hog: &mut Hog) {
 /// A new name, and the ticket for its draft.
 fn begin(hog: &mut Hog, length: usize) -> Option<(String, Bytes)> {
     let name = hog.rng.u64(..).to_string();
-    let claim = hog.ask(METHOD, header(Verb::Claim, &[0; 8], 0, &name))?;
+    let claim = hog.ask(METHOD, header(Verb::Claim, &[0; 8], 0, &name))?.slice(..25);
     let answer = hog.ask(METHOD, [&header(Verb::Begin, &[0; 8], length, &name)[..], &claim].concat())?;
     Some((name, answer.slice(claim.len()..claim.len() + 8)))
 }

@@ -14,3 +14,8 @@ A pusher would have to keep a claim of each form, and show the weaker when the o
 ## Test
 
     cargo test -p lanebreak-transfer --test transfers the_last_release_gave
+
+## Fix
+
+The case cannot arise since wire version 4. A pusher does not talk to that release at all, and its push fails with the error that names both versions.
+The test went with the code that read that release's claims.
