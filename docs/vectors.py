@@ -12,11 +12,12 @@ KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 8, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
+SALT = b"12345678"
 TOKEN = bytes([10, 11, 12, 13])
 UNMARKED, HAS_CHUNKS = 1 << 15, 1 << 14
 SUCCESSION = 1 << 62 | 12
 SIGHTING = CALLER + TOKEN
-PARAMETERS = pack(">7H", 1472, 8192, 1387, 2048, 8192, 65535, 9188)
+PARAMETERS = pack(">7H", 1472, 8192, 1379, 2048, 8192, 65535, 9188)
 
 
 def expand(key, info, length):
@@ -80,9 +81,9 @@ def packets(key):
         key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32
     )
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
-    hello = pack(">BB16sIQQ14s18sI", 1, 3, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
+    hello = pack(">BB16sIQQ14s18sI", 1, 4, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
     welcome = pack(
-        ">BB16sQQ8sQ14s4sI", 2, 3, NONCE, 1000, SESSION, INCARNATION, SUCCESSION, PARAMETERS, READING, 4
+        ">BB16sQQ8sQ14s4sI", 2, 4, NONCE, 1000, SESSION, INCARNATION, SUCCESSION, PARAMETERS, READING, 4
     )
     message = pack(">Q", 2 * SEQ + 1)
     tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
@@ -99,10 +100,10 @@ def packets(key):
         return header + expand(secret, b"signed" + header, 16)
 
     def seal(info, number, header, body, cipher=Aegis128L):
-        material = expand(secret, info, 32)
+        material, header = expand(secret, info, 32), header + SALT
         if not key:
             return header + body + checksum(material[16:], header, body)
-        nonce = (int.from_bytes(material[16:], "big") ^ number).to_bytes(16, "big")
+        nonce = (int.from_bytes(material[16:], "big") ^ int.from_bytes(SALT, "big") << 64 ^ number).to_bytes(16, "big")
         return header + cipher(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
@@ -140,8 +141,8 @@ def packets(key):
 
 HINTS = {
     "succession_with_tenure": pack(">Q", 0b0110 << 60 | 9),
-    "reject": b"\x03\x03" + NONCE,
-    "misdirected": b"\x07\x03" + NONCE,
+    "reject": b"\x03\x04" + NONCE,
+    "misdirected": b"\x07\x04" + NONCE,
     "reset": pack(">BQ", 4, SESSION) + bytes(103),
 }
 for prefix, vectors in [

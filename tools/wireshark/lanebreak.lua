@@ -52,6 +52,7 @@ field("tag", 8, "uint64", "Message tag", base.HEX)
 field("grant", 4, "uint32", "Grant")
 field("chunk", 4, "uint32", "Chunk")
 field("held_us", 2, "uint16", "Grant held, or to be held (us)")
+field("salt", 8, "bytes", "Salt")
 field("body", 0, "bytes", "Sealed body")
 field("trailer", TRAILER, "bytes", "Trailer")
 
@@ -61,14 +62,14 @@ local ANY = 0
 local PARAMETERS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff max_packet_bytes"
 local SIGHTING = "seen_ip seen_port token"
 local TEST = "session test test_bytes way"
-local BULK = "priority tag grant chunk held_us"
+local BULK = "priority tag grant chunk held_us salt"
 local kinds = {
     [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms caller previous_check", ANY, "version key" },
     [0x02] = { "Welcome", "version nonce sent_at session incarnation succession " .. PARAMETERS .. " clock features " .. SIGHTING .. " terms", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },
-    [0x05] = { "From caller", "session number missed token terms", ANY, "session number" },
-    [0x06] = { "From server", "session number missed token terms", ANY, "session number" },
+    [0x05] = { "From caller", "session number missed token terms salt", ANY, "session number" },
+    [0x06] = { "From server", "session number missed token terms salt", ANY, "session number" },
     [0x07] = { "Misdirected", "version nonce", nil, "version" },
     [0x08] = { "Challenge", "session number " .. SIGHTING, 0, "session seen_port" },
     [0x09] = { "Test", TEST, 0, "session test_bytes", has_padding = true },

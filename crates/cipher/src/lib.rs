@@ -6,9 +6,12 @@
 
 #![allow(unsafe_code)]
 
+mod random;
+
 use std::ffi::c_int;
 
 pub use aegis::aegis128l::{Key, Nonce};
+pub use random::from_the_processor;
 
 /// Authenticates a body and its associated data.
 pub type Tag = [u8; TAG_BYTES];

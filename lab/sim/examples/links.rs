@@ -18,7 +18,7 @@ const ROUND_TRIPS_US: [u64; 4] = [5, 50, 500, 5_000];
 const LINKS: u64 = 8;
 const HOSTS_PER_RACK: u32 = 32;
 /// The payload of a full packet, over its length on the wire.
-const PAYLOAD_PART: f64 = 1436.0 / 1538.0;
+const PAYLOAD_PART: f64 = 1428.0 / 1538.0;
 
 /// Who sends to whom. Every sender is in the second rack, and every receiver in the first.
 #[derive(Clone, Copy)]

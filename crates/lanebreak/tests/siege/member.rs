@@ -124,6 +124,7 @@ impl Session {
                 &[0; 2],
                 &self.token,
                 &1_472_u16.to_be_bytes(),
+                &[0; 8],
             ]
             .concat(),
             body,
@@ -169,7 +170,7 @@ impl Request {
         let (time_left, start_by) = (1_900_000_u32.to_be_bytes(), 2_000_000_000_u32.to_be_bytes());
         let (is_long, flags) = (length > 8_192, 1 | u8::from(one_way) << 1);
         let (head_bytes, long) = match is_long {
-            true => (sent, [&length.to_be_bytes()[..], &1_436_u16.to_be_bytes()].concat()),
+            true => (sent, [&length.to_be_bytes()[..], &1_428_u16.to_be_bytes()].concat()),
             false => (length as u16, Vec::new()),
         };
         let prefix =

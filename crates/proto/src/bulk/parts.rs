@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use super::identity::Identity;
+use crate::crypto::Salt;
 use crate::units::{Chunk, Tag};
 use crate::wire::Dropped;
 use crate::wire::bulk::{Header, Packet, Part};
@@ -16,7 +17,7 @@ const MAX_UNFINISHED: usize = 256;
 /// Writes `chunk` as so many packets of one length, and returns their length in all.
 pub(super) fn seal_in_parts(
     message: &Identity,
-    header: Header,
+    (header, salt): (Header, Salt),
     mut chunk: Vec<u8>,
     parts: usize,
     out: &mut [u8],
@@ -27,6 +28,7 @@ pub(super) fn seal_in_parts(
         bytes
             + header.for_part(Part { index, count: parts as u32 }).seal(
                 &message.data,
+                salt,
                 body,
                 &mut out[bytes..],
             )

@@ -13,7 +13,7 @@ fn cipher() -> Cipher {
 #[test]
 fn sealing_gives_what_the_rfc_says() {
     let mut packet = [0; 16 + TRAILER_BYTES];
-    cipher().seal(0, &mut packet, 0);
+    cipher().seal((Salt::default(), 0), &mut packet, 0);
     let expected = [0xc1c0e58bd913006feba00f4b3cc3594e_u128, 0xabe0ece80c24868a226a35d16bdae37a];
     assert_eq!(packet, expected.map(u128::to_be_bytes).as_flattened());
 }
@@ -22,17 +22,19 @@ fn sealing_gives_what_the_rfc_says() {
 #[test]
 fn a_packet_with_any_bit_changed_does_not_open_and_leaves_nothing_decrypted() {
     for cipher in [Width::Narrow, Width::Wide].map(|width| Cipher { width, ..cipher() }) {
+        let (ours, other_number, other_salt) = ((Salt([1; 8]), 5), (Salt([1; 8]), 6), (Salt([2; 8]), 5));
         let mut packet = [0; 4 + 40 + TRAILER_BYTES];
-        cipher.seal_into(5, &[7; 4], &[7; 40], &mut packet);
+        cipher.seal_into(ours, &[7; 4], &[7; 40], &mut packet);
         let open = |number, packet: &[u8]| {
             let (mut body, trailer) = ([1; 40], packet.last_chunk().unwrap());
             (cipher.open(number, &packet[..4], &packet[4..44], trailer, &mut body), body)
         };
-        assert_eq!((open(5, &packet), open(6, &packet)), ((true, [7; 40]), (false, [0; 40])));
+        assert_eq!(open(ours, &packet), (true, [7; 40]));
+        assert_eq!([other_number, other_salt].map(|it| open(it, &packet)), [(false, [0; 40]); 2]);
         for bit in 0..packet.len() * 8 {
             let mut forged = packet;
             forged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(open(5, &forged), (false, [0; 40]));
+            assert_eq!(open(ours, &forged), (false, [0; 40]));
         }
     }
 }

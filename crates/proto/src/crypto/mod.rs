@@ -10,7 +10,7 @@ mod replay;
 mod tokens;
 mod unguessable;
 
-pub(crate) use cipher::{Cipher, Purpose, Secret, TRAILER_BYTES, Trailer};
+pub(crate) use cipher::{Cipher, Purpose, Salt, Secret, TRAILER_BYTES, Trailer};
 pub(crate) use credential::WAIT_FOR_TLS;
 pub use credential::{Credential, KeyId, PairKeys, SharedKeys};
 pub use keys::{Damage, Key, Keys, ParseKeyError, RoleId};

@@ -23,7 +23,7 @@ fn only_an_authentic_packet_of_a_later_epoch_replaces_the_cipher() {
     caller.next_number = (1 << EPOCH_BITS) - 1;
     let [last, next] = [(); 2].map(|()| {
         let mut packet = [0; 64];
-        caller.seal(&mut packet);
+        caller.seal(Salt::draw(), &mut packet);
         packet
     });
     let mut forged = next;
@@ -36,7 +36,7 @@ fn only_an_authentic_packet_of_a_later_epoch_replaces_the_cipher() {
 
 fn sealed(channel: &mut Channel) -> [u8; 64] {
     let mut packet = [0; 64];
-    channel.seal(&mut packet);
+    channel.seal(Salt::draw(), &mut packet);
     packet
 }
 

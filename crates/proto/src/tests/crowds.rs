@@ -180,7 +180,13 @@ fn echoes(network: &Network) -> Vec<Echo> {
     for bytes in of_kind(kind::FROM_SERVER) {
         let Sealed { header, body, trailer } = Sealed::<SessionHeader>::parse(bytes).unwrap();
         let (number, mut frames) = (Path::unpack(header.number.get()).1, body.to_vec());
-        assert!(cipher.open(number, &bytes[..size_of::<SessionHeader>()], body, trailer, &mut frames));
+        assert!(cipher.open(
+            (header.salt, number),
+            &bytes[..size_of::<SessionHeader>()],
+            body,
+            trailer,
+            &mut frames
+        ));
         let mut rest = &frames[..];
         while let Some((frame, _)) = Frame::read(&mut rest).unwrap() {
             echoes.extend(frame.says.echo());

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::network::*;
-use crate::crypto::{Purpose, Secret, TRAILER_BYTES};
+use crate::crypto::{Purpose, Salt, Secret, TRAILER_BYTES};
 use crate::units::{Leg, MessageId, Seq, SessionId};
 use crate::wire::handshake::{Hello, Welcome};
 use crate::wire::{Sealed, SessionHeader, bulk, kind};
@@ -60,7 +60,7 @@ impl Later {
             if header.kind == kind::FROM_CALLER { Purpose::FromCaller } else { Purpose::FromServer };
         let (cipher, number) = (secret.cipher(purpose(0)), Path::unpack(header.number.get()).1);
         let (mut frames, mut out) = (body.to_vec(), header.as_bytes().to_vec());
-        assert!(cipher.open(number, header.as_bytes(), body, trailer, &mut frames));
+        assert!(cipher.open((header.salt, number), header.as_bytes(), body, trailer, &mut frames));
         let mut rest = &frames[..];
         while let [frame_type @ 1..=u8::MAX, high, low, tail @ ..] = rest {
             let fields;
@@ -70,7 +70,7 @@ impl Later {
             out.extend([UNKNOWN_FRAME, &[*frame_type], &length, fields, further].concat());
         }
         out.extend([0; TRAILER_BYTES]);
-        cipher.seal(number, &mut out, size_of::<SessionHeader>());
+        cipher.seal((header.salt, number), &mut out, size_of::<SessionHeader>());
         out
     }
 
@@ -87,7 +87,7 @@ impl Later {
         let (cipher, mut body) = (secret.cipher(purpose(id)), packet.body.to_vec());
         packet.open(&cipher, &mut body).unwrap();
         let mut out = vec![0; bytes.len() + UNKNOWN_FRAME.len()];
-        packet.header.seal(&cipher, &[&body, UNKNOWN_FRAME].concat(), &mut out);
+        packet.header.seal(&cipher, Salt::draw(), &[&body, UNKNOWN_FRAME].concat(), &mut out);
         out
     }
 }

@@ -53,7 +53,7 @@ fn pages_of_equal_and_unequal_lengths_arrive_whole_through_loss_and_copies() {
     for seed in 0..20 {
         let (mut network, mut chance) = (warm_network(), fastrand::Rng::with_seed(seed));
         // The second ends with a full chunk, and the third with one byte.
-        let kinds = [PAGE, 64 + 6 * 1_436, 65 + 6 * 1_436, chance.usize(8_193..90_000)];
+        let kinds = [PAGE, 64 + 6 * 1_428, 65 + 6 * 1_428, chance.usize(8_193..90_000)];
         let lengths =
             Vec::from_iter((0..20).flat_map(|_| vec![kinds[chance.usize(..4)]; chance.usize(1..8)]));
         let calls = respond_with(&mut network, &lengths);
@@ -140,7 +140,7 @@ fn a_server_sends_only_one_of_many_lone_callers_its_page_without_grants() {
     }
     assert!(calls.into_iter().all(|call| network.finish(call) == Ok(page(0, PAGE))));
     let chunks = network.sent.iter().filter(|packet| packet.bytes[0] == kind::DATA).count();
-    assert_eq!(chunks, 4 * PAGE.div_ceil(1_436));
+    assert_eq!(chunks, 4 * PAGE.div_ceil(1_428));
 }
 
 #[test]

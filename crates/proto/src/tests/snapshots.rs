@@ -1,30 +1,36 @@
 //! Two copies of one running process, as when a snapshot of a virtual machine is restored twice.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use lanebreak_test_support::expect_failure;
 
 use super::network::*;
+use crate::wire::kind;
 
-const BODY_BYTES: usize = 16;
-
-/// The packet in which a caller that has a session sends a request filled with `byte`.
-/// The virtual network is deterministic, so up to that request every run is a copy of the same process.
-fn sealed_after_a_restore(byte: u8) -> Vec<u8> {
+/// The packets of an echo of so many bytes that are all `byte`, between hosts that have a session.
+/// The virtual network is deterministic, so up to that call every run is a copy of the same two processes.
+fn sent_after_a_restore(byte: u8, length: usize) -> Vec<Packet> {
     let mut network = Network::new(2);
     network.echo(0, 1, 10);
     network.sent.clear();
-    let call = network.call(0, 1, ECHO, Bytes::from(vec![byte; BODY_BYTES]));
+    let call = network.call(0, 1, ECHO, Bytes::from(vec![byte; length]));
     network.finish(call).unwrap();
-    network.sent.swap_remove(0).bytes
+    network.sent
 }
 
 /// Under one key and nonce, two ciphertexts differ in just the bits in which their plaintexts do (rule K4).
 #[test]
-fn two_copies_of_a_process_do_not_reveal_how_their_requests_differ() {
-    let [zeros, ones] = [0x00, 0xff].map(sealed_after_a_restore);
-    let difference = Vec::from_iter(zeros.iter().zip(&ones).map(|(a, b)| a ^ b));
-    expect_failure("bug-two-restored-snapshots-repeat-nonces", "a nonce was repeated", || {
-        let shows_the_bodies = difference.windows(BODY_BYTES / 2).any(|run| run.iter().all(|&it| it == 0xff));
-        assert!(!shows_the_bodies, "a nonce was repeated");
-    });
+fn two_copies_of_a_process_do_not_reveal_how_their_messages_differ() {
+    let mut kinds = BTreeSet::new();
+    for length in [16, 20_000] {
+        let [zeros, ones] = [0x00, 0xff].map(|byte| sent_after_a_restore(byte, length));
+        assert_eq!(zeros.len(), ones.len());
+        for (one, other) in zeros.iter().zip(&ones).map(|(one, other)| (&one.bytes, &other.bytes)) {
+            let difference = Vec::from_iter(one.iter().zip(other).map(|(a, b)| a ^ b));
+            let shows_the_bodies = difference.windows(8).any(|run| run == [0xff; 8]);
+            assert!(!shows_the_bodies && one != other, "a nonce was repeated in kind {}", one[0]);
+            kinds.insert(one[0]);
+        }
+    }
+    assert_eq!(kinds, [kind::FROM_CALLER, kind::FROM_SERVER, kind::GRANT, kind::DONE, kind::DATA].into());
 }

@@ -20,7 +20,7 @@ use self::challenge::Token;
 use self::terms::RawTerms;
 pub(crate) use crate::VERSION;
 use crate::counters::Counters;
-use crate::crypto::Trailer;
+use crate::crypto::{Salt, Trailer};
 use crate::path::Path;
 use crate::units::Priority;
 
@@ -188,6 +188,7 @@ pub(crate) struct SessionHeader {
     /// A caller's proof that it gets what is sent to this packet's source (rule V2). A server sends none.
     pub token: Token,
     pub terms: RawTerms,
+    pub salt: Salt,
 }
 
 /// Optional parts of the protocol, one bit each. A session has those that both of its ends offer (rule W11).

@@ -46,10 +46,10 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
         |name: &str| vectors.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap();
     let (session, tag) = ("session=0102030405060708", &hex("keyed.data")[4..20]);
     let packets = [
-        ("keyless.hello", "Hello version=3 key=00000000".into()),
+        ("keyless.hello", "Hello version=4 key=00000000".into()),
         ("keyed.welcome", format!("Welcome {session}")),
-        ("reject", "Reject version=3".into()),
-        ("misdirected", "Misdirected version=3".into()),
+        ("reject", "Reject version=4".into()),
+        ("misdirected", "Misdirected version=4".into()),
         ("reset", format!("Reset {session}")),
         ("keyed.from_caller", format!("From caller {session} number=3")),
         ("keyed.from_caller_by_path_5", format!("From caller {session} number=3 path=5")),
@@ -83,5 +83,5 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
     let servers = dissect(&site.path("pcap"), &["lanebreak.server_ip", "lanebreak.server_port"]);
     assert_says(&servers, "::ffff:10.0.0.1\t7400\n");
     assert_says(&details, "8192\t\t\n");
-    assert_says(&details, &format!("\t9\t{}\n", &hex("keyed.data")[40..48]));
+    assert_says(&details, &format!("\t9\t{}\n", &hex("keyed.data")[56..64]));
 }

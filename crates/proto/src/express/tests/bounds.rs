@@ -448,7 +448,7 @@ fn a_probe_gets_a_copy_of_a_small_block_and_only_a_fetch_gets_a_large_one() {
 fn a_long_request_that_is_arriving_runs_after_a_drain_and_not_after_a_close() {
     for closes in [false, true] {
         let mut rig = Rig::new();
-        let block = long_request(Method(1), false, (&[0; 64], Extent { length: 50_000, chunk_bytes: 1_436 }));
+        let block = long_request(Method(1), false, (&[0; 64], Extent { length: 50_000, chunk_bytes: 1_428 }));
         let says = Says::Requests(rig.try_for(SECOND), Piece { block_bytes: block.len(), offset: 0 });
         rig.say_with(Frame { first: Seq(0), mask: ONE, says }, &block);
         let (now, id) =

@@ -255,7 +255,7 @@ impl Member {
     fn extent(&mut self) -> Extent {
         Extent {
             length: self.pick([50_000, 50_000, 64, u32::MAX as usize]),
-            chunk_bytes: self.pick([1_436, 1_436, 0]),
+            chunk_bytes: self.pick([1_428, 1_428, 0]),
         }
     }
 
@@ -311,6 +311,6 @@ pub fn encode(mut frame: Frame, mut data: &[u8]) -> Vec<u8> {
 
 pub fn seal(channel: &mut Channel, body: &[u8]) -> Vec<u8> {
     let mut packet = [&[0; size_of::<SessionHeader>()], body, &[0; TRAILER_BYTES]].concat();
-    channel.seal(&mut packet);
+    channel.seal(Default::default(), &mut packet);
     packet
 }

@@ -3,7 +3,7 @@
 use zerocopy::IntoBytes;
 
 use crate::config::Config;
-use crate::crypto::{Keys, Purpose, Secret, TRAILER_BYTES};
+use crate::crypto::{Keys, Purpose, Salt, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
 use crate::tests::network::{MS, Network, Packet, US, address, key};
 use crate::units::{Seq, SessionId, Tag, Time};
@@ -152,9 +152,10 @@ impl Member {
             missed: self.missed.into(),
             token: self.token,
             terms: self.terms,
+            salt: Salt::default(),
         };
         let mut packet = [header.as_bytes(), body, &[0; TRAILER_BYTES]].concat();
-        self.secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
+        self.secret.cipher(purpose).seal((header.salt, number), &mut packet, size_of::<SessionHeader>());
         send(network, packet);
     }
 
@@ -170,8 +171,12 @@ impl Member {
 
     pub fn grant(&self, network: &mut Network, seq: Seq, grant: &Grant) {
         let (message, mut packet) = (self.message(seq, false), [0; bulk::GRANT_BYTES]);
-        let length =
-            grant.seal(self.tag(message), &self.secret.cipher(Purpose::Grants(message)), &mut packet);
+        let length = grant.seal(
+            self.tag(message),
+            &self.secret.cipher(Purpose::Grants(message)),
+            Salt::default(),
+            &mut packet,
+        );
         send(network, packet[..length].to_vec());
     }
 
@@ -180,7 +185,7 @@ impl Member {
         let from_receiver = matches!(header.kind, kind::GRANT | kind::DONE);
         let purpose = if from_receiver { Purpose::Grants(message) } else { Purpose::Data(message) };
         let mut packet = vec![0; BARE_BYTES + body.len()];
-        header.seal(&self.secret.cipher(purpose), body, &mut packet);
+        header.seal(&self.secret.cipher(purpose), Salt::default(), body, &mut packet);
         send(network, packet);
     }
 
