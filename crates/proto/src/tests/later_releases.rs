@@ -10,8 +10,10 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::network::*;
 use crate::crypto::{Purpose, Salt, Secret, TRAILER_BYTES};
+use crate::express::channel_of;
 use crate::units::{Leg, MessageId, Seq, SessionId};
-use crate::wire::handshake::{Hello, Welcome};
+use crate::wire::bundle::Welcome;
+use crate::wire::handshake::Hello;
 use crate::wire::{Sealed, SessionHeader, bulk, kind};
 use crate::*;
 
@@ -36,7 +38,7 @@ impl Later {
             let welcome = Sealed::<Welcome>::parse(&packet.bytes).unwrap().header;
             let (nonce, session) = (&welcome.preamble.nonce, welcome.session.get());
             let secret = keys.first().secret(packet.from.into(), nonce, &welcome.incarnation, session);
-            self.secrets.push((SessionId(session), secret));
+            self.secrets.push(channel_of(SessionId(session), &secret, 0));
         }
         if !self.hosts.contains(&host_at(packet.from)) {
             return;
@@ -65,7 +67,7 @@ impl Later {
         while let [frame_type @ 1..=u8::MAX, high, low, tail @ ..] = rest {
             let fields;
             (fields, rest) = tail.split_at(u16::from_be_bytes([*high, *low]).into());
-            let further: &[u8] = if matches!(frame_type, 2..=4 | 6..=12) { b"more" } else { b"" };
+            let further: &[u8] = if matches!(frame_type, 2..=5 | 17 | 19 | 20 | 22) { b"more" } else { b"" };
             let length = ((fields.len() + further.len()) as u16).to_be_bytes();
             out.extend([UNKNOWN_FRAME, &[*frame_type], &length, fields, further].concat());
         }
@@ -151,17 +153,23 @@ fn an_outsider_cannot_take_a_feature_out_of_a_hello() {
     assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
 }
 
-/// Rule K4. The networks are alike but for the offers, so their packets differ only if their ciphers do.
+/// Rule K4.
 #[test]
 fn the_wide_cipher_is_used_only_if_both_ends_offer_it() {
-    let [neither, caller, server, both] = [[0, 0], [1, 0], [0, 1], [1, 1]].map(|offers| {
-        let mut network = Network::new(2);
+    for (offers, is_wide) in [([0, 0], false), ([1, 0], false), ([0, 1], false), ([1, 1], true)] {
+        let (mut network, later) = with_later(&[]);
         for (host, bits) in offers.into_iter().enumerate() {
             network.config.features = Features::from_bits(bits);
             network.restart(host);
         }
         network.echo(0, 1, 100_000);
-        network.sent.into_iter().find(|packet| packet.bytes[0] == kind::DATA).unwrap().bytes
-    });
-    assert!(caller == neither && server == neither && both != neither);
+        let (session, secret) = later.borrow().secrets[0].clone();
+        let request = Purpose::Data(MessageId { session, seq: Seq(0), leg: Leg::Request });
+        let data = network.sent.iter().find(|packet| packet.bytes[0] == kind::DATA).unwrap();
+        let opens = [Features::default(), Features::WIDE_CIPHER].map(|features| {
+            let cipher = secret.clone().with(features.data_width()).cipher(request);
+            bulk::Packet::parse(&data.bytes).unwrap().open(&cipher, &mut []).is_ok()
+        });
+        assert_eq!(opens, [!is_wide, is_wide]);
+    }
 }
