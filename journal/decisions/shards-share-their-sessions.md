@@ -32,7 +32,7 @@ On the virtual network, with eight shards (`bundles/tests/sessions.rs`):
 | Hellos when all begin together, or resume after a quiet second | 8 | 1 |
 | Sessions in use after all have waited 300 ms for a paused server | up to 8 | 1 |
 
-The two copies of [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) now open different sessions on this lane. Those that were open in the snapshot still repeat their nonces.
+The two copies of [a restored snapshot](../bugs/fixed/bug-two-restored-snapshots-repeat-nonces.md) now open different sessions on this lane. Those that were open in the snapshot still repeat their nonces.
 
 ## What the old tests found
 

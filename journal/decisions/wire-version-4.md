@@ -3,7 +3,7 @@
 **The problem.** Five pieces of work each need something of the wire: cheaper calls, overload, pages, large fleets, and TCP with certificates. Each change of the wire costs users a move to other ports, so it should change once.
 This entry agrees all of it. [The new lane](the-new-lane.md) has the code's seams, and says which parts are built.
 
-Until the old lane is deleted, all of this is feature bit 16 of version 3, which only the new lane offers and which it requires. Then the version becomes 4, and the bit and version 3 go.
+While both lanes existed, all of this was feature bit 16 of version 3. The version is now 4, and [the protocol](../../docs/protocol.md) has what was built, which differs from this plan in its salts, its watermarks and its pages.
 
 ## What stays
 
@@ -138,7 +138,7 @@ TLS exports a key for a pair of processes, and the HELLO names that by its `key_
 A restarted server has lost those keys, so a REJECT of such a key starts TLS again at once. A connection's first byte says which of the three it is, and its TCP handshake stands in for address validation.
 Certificates are built, as [their entry](certificates.md) tells. Calls over TCP are not.
 
-A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
+A handshake should also draw its nonce and its session's name from the kernel, and not from the endpoint's seed. Then [a restored snapshot](../bugs/fixed/bug-two-restored-snapshots-repeat-nonces.md) repeats nonces only in the sessions that were open.
 Curing those too takes a change of the wire: a cipher that tolerates repeats, or a nonce from the processor in each packet. [Both have been measured](nonces-after-a-snapshot.md).
 
 ## What a review changed
@@ -150,3 +150,16 @@ An independent review of the first draft found these, each of which would have b
 - CLOSED would have used the watermark, and so told a declared call that had run that it had not.
 - LEASE was an increment with a relative time, so a loss put the two ends out of step.
 - A channel's bit was stored before its slot. A crash between the two gave *unknown* for a call that was never accepted.
+
+## Meeting version 3
+
+Each end answers the other's HELLO by a REJECT with its own version. These are single runs of `ping`, `cp` both ways and `doctor`, between bcfcbf23's command and this one, on a busy machine.
+
+| Caller | Server | Error | After |
+|---|---|---|---|
+| 4 | 3 | *not executed*, with both versions | 0.29 to 0.34 s |
+| 3 | 4 | the same | 1.85 to 1.92 s |
+
+A caller of version 3 believes only a REJECT of its key early. A server could end its calls in 250 ms by claiming version 3 and a wrong key, but that would send its operator after the wrong fault.
+
+No peer of version 3 reaches a transfer server any more. So the forms of its messages that were kept for such peers went too, with the claims of bcfcbf23. What it stored on disk is read as before.

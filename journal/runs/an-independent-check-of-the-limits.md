@@ -21,7 +21,7 @@ So a reviewer who wrote none of the thirteen, a model, looked for the assumption
 | [Outsider as a router](../bugs/open/bug-an-outsider-passes-for-a-router.md) | Callers behind a NAT work with no setting | Have the caller echo a challenge from the new address. This outsider sees that challenge and can pass it on, as a NAT does | Holds, by that choice |
 | [Panic hook](../bugs/open/bug-a-panic-hook-hears-of-a-runtime-without-io.md) | Tokio has no query, and its I/O driver is needed | Tokio 1.55.1 was searched for uses of the driver's handle. Those that do not panic need `tokio_unstable`, or show the caller nothing. Timers panic likewise. A task that stays runnable instead would spin on an idle runtime. Counting the `write` by which a spawn wakes the driver depends on Tokio's insides, and on its worker being asleep | Holds, by the choice of punctual calls on busy runtimes, until Tokio has a query |
 
-[Restored snapshots](../bugs/open/bug-two-restored-snapshots-repeat-nonces.md) were added to the list in this check, so their proof has had no second reader. It is only half a limit: another cipher would end the leak, though not the second run of a call.
+[Restored snapshots](../bugs/fixed/bug-two-restored-snapshots-repeat-nonces.md) were added to the list in this check, so their proof has had no second reader. It is only half a limit: another cipher would end the leak, though not the second run of a call.
 
 ## What other tools do
 

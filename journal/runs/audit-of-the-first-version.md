@@ -164,7 +164,7 @@ Five transfers met a store that hung, in opening or part of the way through. Eac
 
 ### Late cancellations
 
-A cancellation that comes too late for a response of over 2 KB [gets only a notice](../../docs/protocol.md#r-recovery-of-heads), and the caller must fetch the response. The layers seldom do that, so
+A cancellation that comes too late for a response of over 2 KB [gets only a notice](../../docs/protocol.md#r-recovery-and-overload), and the caller must fetch the response. The layers seldom do that, so
 [`late_cancels`](../../lab/audit/relayed/examples/late_cancels.rs) makes 3,000 such calls on each of five links. It cancels most of them, 10,277 in all, within one and a half round trips. Every outcome was true.
 
 | Loss and delay, each way | Cancelled, and got the response | *Not executed* | Interrupted | *Unknown* | Longest call |

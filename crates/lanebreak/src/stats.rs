@@ -14,7 +14,8 @@ pub struct Stats {
     pub kernel_drops: u64,
     /// Sends that the kernel refused. The protocol takes them for lost.
     pub failed_sends: u64,
-    /// Open sessions, as caller and as server.
+    /// Open channels, as caller and as server. A session counts once for each partition that calls in it, and at its server not
+    /// until its first call has arrived.
     pub sessions: usize,
     /// Calls that have begun and not ended, as caller and as server.
     pub unfinished_calls: usize,

@@ -4,7 +4,7 @@ Kind: Restarts, failover and the rest
 
 Users see: If its server goes back to bcfcbf23, a running push over an existing file can fail as `Superseded`, though there is no rival. The old file stays. Push again.
 
-Found as: an independent review, what is left of [trees-9](../fixed/bug-an-upgrade-supersedes-a-running-push.md)
+Found as: an independent review, what is left of [trees-9](bug-an-upgrade-supersedes-a-running-push.md)
 
 ## Cause
 

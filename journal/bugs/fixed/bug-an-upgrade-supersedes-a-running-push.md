@@ -9,7 +9,7 @@ So after an upgrade, a running push over an existing file failed as `Superseded`
 
 ## Fix
 
-Claims now count from 2^62, which tells those of 44806875. Only such a claim may name its file by the old form. [The way back](../open/bug-a-downgrade-supersedes-a-running-push.md) still fails.
+Claims now count from 2^62, which tells those of 44806875. Only such a claim may name its file by the old form. [The way back](bug-a-downgrade-supersedes-a-running-push.md) still fails.
 
 ## Test
 

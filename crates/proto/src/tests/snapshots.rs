@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use lanebreak_test_support::expect_failure;
 
 use super::network::*;
 use crate::wire::kind;
@@ -33,4 +34,19 @@ fn two_copies_of_a_process_do_not_reveal_how_their_messages_differ() {
         }
     }
     assert_eq!(kinds, [kind::FROM_CALLER, kind::FROM_SERVER, kind::GRANT, kind::DONE, kind::DATA].into());
+}
+
+#[test]
+fn two_copies_of_a_server_run_a_call_once_between_them() {
+    let request = sent_after_a_restore(0, 16).swap_remove(0);
+    let runs = [(); 2].map(|()| {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.inject(request.clone(), network.now);
+        network.run(MS);
+        network.executed.len() - 1
+    });
+    expect_failure("bug-each-copy-of-a-snapshot-can-run-a-call", "each copy ran it", || {
+        assert!(runs != [1, 1], "each copy ran it");
+    });
 }
