@@ -99,7 +99,7 @@ An independent review found that [jitter starved a pressed host](bug-jitter-star
 While other programs loaded the machine heavily, one run of six still failed 34,489 calls before that change, and every variant that was tried collapsed in the same minute. TCP was not run then.
 In three runs of `lab incast` on eight cores Fast was kept, with a flood P99 of 408 to 750 us, for 486 to 613 before B5.
 
-It added `a_bulk_thread_stops_giving_way_only_while_its_message_is_short_of_time`, which fails if the threads always give way, and `a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane`, which shows that the rare polls still notice a restart within 100 ms.
+It added `a_bulk_thread_stops_giving_way_only_while_its_message_is_short_of_time`, which fails if the threads always give way, and `a_restart_soon_moves_or_ends_thousands_of_calls_that_wait_in_the_bulk_lane`, which shows that the rare polls still notice a restart within 100 ms.
 The first is sure to reach only the sender's condition, and not a pressed receiver's.
 
 ## On few cores

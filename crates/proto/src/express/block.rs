@@ -175,7 +175,7 @@ impl Answer {
         size_of::<u8>() + size_of::<U16>() + self.body_bytes()
     }
 
-    pub(super) fn put(&self, block: &mut impl BufMut) {
+    pub(crate) fn put(&self, block: &mut impl BufMut) {
         block.put_u8(match self {
             Self::Response(_) => RESPONSE,
             Self::Error(_) => ERROR,

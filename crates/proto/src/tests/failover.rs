@@ -28,6 +28,14 @@ fn took(network: &mut Network, call: usize) -> (Result<bytes::Bytes, Failure>, D
     (network.finish(call), network.ended_at(call) - began)
 }
 
+/// A silence counts from the first timeout, which takes 3 ms at most.
+fn assert_is_refused_after((result, time): (Result<bytes::Bytes, Failure>, Duration), least: Duration) {
+    assert!(
+        result == Err(UNREACHABLE) && (least..=least + 3 * MS).contains(&time),
+        "{result:?} after {time:?}"
+    );
+}
+
 /// Three hosts that have met, of which the first has learned how long a hedged call takes.
 fn warm() -> Network {
     let mut network = Network::new(3);
@@ -73,7 +81,7 @@ fn a_peer_is_suspect_after_two_seconds_and_only_calls_that_ask_then_fail_fast() 
     keep_calling(&mut network, 1_950 * MS);
     assert_eq!(suspects(&network), [0; 0]);
     let waiting = fail_fast(&mut network, 1);
-    assert_eq!(took(&mut network, waiting), (Err(UNREACHABLE), 50 * MS));
+    assert_is_refused_after(took(&mut network, waiting), 50 * MS);
     assert_eq!(suspects(&network), [1]);
 
     let call = fail_fast(&mut network, 1);
@@ -223,28 +231,7 @@ fn a_suspect_that_returns_behind_two_dead_paths_is_served_within_a_second_beside
     assert!(slowest_return_beside_dozens(&[0, 4]) < 1_000 * MS, "CONTROL: these two are too many");
     let pairs = [&[0, 1], &[0, 2], &[0, 3], &[0, 5], &[0, 6], &[0, 7]];
     let slowest = pairs.into_iter().map(|dead| slowest_return_beside_dozens(dead)).max().unwrap();
-    lanebreak_test_support::expect_excess(
-        "bug-one-of-many-suspects-returns-late",
-        "ms",
-        slowest.as_millis(),
-        999..=1_300,
-    );
-}
-
-/// Rule F2.
-#[cfg(any())] // PORT
-#[test]
-fn a_suspect_is_adopted_unless_it_has_answered_lately_and_is_then_probed() {
-    let mut network = warm();
-    network.hosts[0].express.adopt_suspect(network.now, address(1));
-    assert_eq!(suspects(&network), [0; 0]);
-    network.run(1_000 * MS);
-    network.hosts[0].express.adopt_suspect(network.now, address(1));
-    let call = fail_fast(&mut network, 1);
-    assert_eq!(took(&mut network, call), (Err(UNREACHABLE), Duration::ZERO));
-    network.run(101 * MS);
-    assert_eq!(suspects(&network), [0; 0]);
-    network.assert_nothing_is_left();
+    assert!(slowest < 1_000 * MS, "{slowest:?}");
 }
 
 /// Rule F3.
@@ -442,7 +429,7 @@ fn a_movable_call_soon_ends_if_its_peer_is_silent_and_such_calls_alone_find_that
         took(network, call)
     };
     network.hosts[1].frozen = true;
-    assert_eq!(movable(&mut network), (Err(UNREACHABLE), 100 * MS));
+    assert_is_refused_after(movable(&mut network), 100 * MS);
     network.run(1_000 * MS);
     network.hosts[1].frozen = false;
     assert_eq!(movable(&mut network), (Err(UNREACHABLE), Duration::ZERO));

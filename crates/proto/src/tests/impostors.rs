@@ -6,10 +6,11 @@ use zerocopy::IntoBytes;
 
 use super::hostile::member::{MEMBER, Member, latest, send, usual_parameters};
 use super::network::*;
+use super::script::{echo_at, first_response};
 use crate::handoff::{Leg, MessageId, Report};
 use crate::units::{Seq, SessionId};
-use crate::wire::frame::{Echo, Frame, Piece, Says};
-use crate::wire::handshake::{Reset, Welcome};
+use crate::wire::bundle::Welcome;
+use crate::wire::handshake::Reset;
 use crate::wire::{Sealed, kind};
 use crate::*;
 
@@ -20,9 +21,8 @@ fn welcomes(network: &Network) -> Vec<Welcome> {
 }
 
 fn respond(member: &mut Member, network: &mut Network) {
-    let piece = Piece { length: 6, offset: 0, chunk_bytes: 0, again: false };
-    let says = Says::Response { echo: Echo::default(), failed: false, piece };
-    member.say(network, Frame { seq: Seq(0), says }, b"forged");
+    let (response, block) = first_response(echo_at(network.now), "forged");
+    member.say(network, response, &block);
 }
 
 /// Rules S1 and K2. The member is even told all but the nonce.
@@ -77,11 +77,12 @@ fn every_bit_of_nonces_and_names_varies_but_for_the_route() {
         varying(all.iter().map(|it| u128::from_be_bytes(it.preamble.nonce)).collect()),
         u128::MAX >> 8
     );
-    assert_eq!(varying(all.iter().map(|it| it.session.get().into()).collect()), 0x7f00_ffff_ffff_ffff);
+    let names = all.iter().map(|it| SessionId(it.session.get()).without_route().0.into());
+    assert_eq!(varying(names.collect()), 0x7f00_ffff_ffff_ffff);
 }
 
-/// Host 0 has a session with the member under `name`, forgets it, and goes on naming it as `previous`. Then it calls host 1.
-fn call_another_after_forgetting(name: SessionId) -> Network {
+/// Host 0 has a session with the member under `name`, and goes on calling it in vain. Then it calls host 1.
+fn call_another_beside(name: SessionId) -> Network {
     let mut network = Network::new(2);
     network.call(0, MEMBER, ECHO, payload(10));
     Member::welcome(&mut network, name, usual_parameters()).unwrap();
@@ -96,9 +97,11 @@ fn call_another_after_forgetting(name: SessionId) -> Network {
 /// Rule S2. A rehearsal tells the member which name host 1 will give.
 #[test]
 fn a_server_that_had_the_name_of_anothers_session_does_not_get_its_calls() {
-    let name = SessionId(welcomes(&call_another_after_forgetting(SessionId(1)))[0].session.get());
-    let mut network = call_another_after_forgetting(name);
+    let name = SessionId(welcomes(&call_another_beside(SessionId(1)))[0].session.get());
+    let mut network = call_another_beside(name);
     assert_eq!(welcomes(&network)[0].session.get(), name.0);
+    // Host 0 has refused that name, and has asked for another.
+    let name = SessionId(welcomes(&network).last().unwrap().session.get());
     Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
     network.run(US);
     send(&mut network, Reset::new(1.into()).as_bytes().to_vec());

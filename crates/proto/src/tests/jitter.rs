@@ -4,8 +4,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lanebreak_test_support::expect_excess;
-
 use super::network::*;
 
 const LARGE: fn(&Packet) -> bool = |packet| packet.bytes.len() > 1_400;
@@ -38,6 +36,6 @@ fn jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets() {
     for (is_dropped, jitter_us) in [(LARGE, 3_000), (MARKED, 10_000)] {
         assert!(longest_call(is_dropped, 0, 0) < 500 * MS, "with no jitter");
         let longest = (0..3).map(|seed| longest_call(is_dropped, jitter_us, seed)).max().unwrap();
-        expect_excess("bug-jitter-puts-off-the-test-of-a-path", "for a call", longest, 500 * MS..=1_200 * MS);
+        assert!(longest < 500 * MS, "{longest:?}");
     }
 }

@@ -429,7 +429,7 @@ fn a_burst_of_long_requests_with_a_short_timeout_is_served() {
 
 /// Rule R3. Most of these calls are polled only rarely.
 #[test]
-fn a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane() {
+fn a_restart_soon_moves_or_ends_thousands_of_calls_that_wait_in_the_bulk_lane() {
     for after in [150, 230, 310].map(|ms| ms * MS) {
         let mut network = Network::new(2);
         network.port_rate = Rate::from_gbps(0.5);
@@ -439,7 +439,11 @@ fn a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane() {
         assert!(calls.iter().filter(|&&call| !network.has_ended(call)).count() > 1_000);
         network.restart(0);
         network.run(100 * MS);
-        assert!(calls.iter().all(|&call| network.has_ended(call)), "after {after:?}");
+        let open = calls.iter().filter(|&&call| !network.has_ended(call)).count() as u64;
+        assert!(open <= network.hosts[1].express.counters().calls_moved, "after {after:?}");
+        for &call in &calls {
+            assert_ne!(network.finish(call), Err(Failure::Unknown(Doubt::TimedOut)), "after {after:?}");
+        }
     }
 }
 

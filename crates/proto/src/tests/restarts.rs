@@ -56,9 +56,12 @@ fn a_goodbye_that_is_lost_once_still_spares_the_next_call() {
     let mut network = Network::new(2);
     network.echo(0, 1, 10);
     let mut is_first = true;
-    network.script = Box::new(move |packet| {
-        if packet.bytes[0] == kind::RESET && std::mem::take(&mut is_first) { vec![] } else { on_time() }
-    });
+    network.script =
+        Box::new(
+            move |packet| {
+                if !packet.is_callers && std::mem::take(&mut is_first) { vec![] } else { on_time() }
+            },
+        );
     network.hosts[1].express.close(network.now);
     network.run(100 * MS);
     network.restart(1);
@@ -101,14 +104,14 @@ fn a_call_that_crosses_a_goodbye_is_not_executed_whichever_one_packet_of_it_is_l
 
 /// Rule S3.
 #[test]
-fn each_of_hundreds_of_callers_gets_two_closeds_in_packets_of_their_own() {
+fn each_of_hundreds_of_callers_gets_three_closeds_in_packets_of_their_own() {
     let mut network = Network::new(201);
     (2..201).for_each(|caller| network.echo(caller, 1, 10));
     network.sent.clear();
     close(&mut network);
     for caller in 2..201 {
         let kinds = network.sent.iter().filter(|it| it.to == address(caller)).map(|it| it.bytes[0]);
-        assert_eq!(Vec::from_iter(kinds), [kind::FROM_SERVER, kind::FROM_SERVER, kind::RESET, kind::RESET]);
+        assert_eq!(Vec::from_iter(kinds), [kind::FROM_SERVER; 3]);
     }
 }
 

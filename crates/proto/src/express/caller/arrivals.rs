@@ -105,7 +105,7 @@ impl<T> Caller<T> {
         };
         let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
-        link.session.clock.on_reading(now, echo.clock);
+        link.session.clock.on_reading((now, arrived_at), echo.clock);
         // The server still had the session when it let go of this frame.
         link.session.trust.prove((asked_at + echo.held).min(arrived_at));
         if (mask & bundle.open).is_empty() {

@@ -1,5 +1,7 @@
 //! When a bundle leaves: at once, after a welcome, or again after its server has restarted (rules S5, S6 and S8).
 
+use std::time::Duration;
+
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::flight::Flight;
 use super::link::Link;
@@ -34,10 +36,15 @@ impl<T> Caller<T> {
         let (is_known, opened_at) =
             (is_known && silence.length < TICK, link.map_or(now, |link| link.session.opened_at));
         let (mut needs_welcome, mut needs_room, mut has_new) = (false, false, false);
+        let (mut needs_probe, mut gives_up_at) = (false, Time::NEVER);
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
             let has_session = is_trusted || is_known && bundle.class.is_idempotent;
             has_new |= bundle.due == Time::NEVER;
+            let left = silence.left_for(bundle.class.errand.patience).filter(|_| !silence.length.is_zero());
+            needs_probe |= silence.wants_probe && left == Some(Duration::ZERO);
+            gives_up_at =
+                gives_up_at.min(left.filter(|left| !left.is_zero()).map_or(Time::NEVER, |left| now + left));
             if (!has_session || !silence.length.is_zero())
                 && self.refuse_early(now, key, (has_session, silence))
             {
@@ -74,10 +81,13 @@ impl<T> Caller<T> {
         if peer.due == Time::NEVER {
             self.timers.set(Timer::Peer(key), &mut peer.due, expire_at(now + FORGET_AFTER));
         }
-        if needs_welcome {
+        if needs_welcome || needs_probe {
             self.greet(now, key, has_new);
         } else {
             peer.defers_since = Time::NEVER;
+        }
+        if needs_welcome {
+            self.timers.advance(Timer::Peer(key), &mut self.peers.all[key].due, gives_up_at);
         }
     }
 

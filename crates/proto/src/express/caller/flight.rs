@@ -49,6 +49,8 @@ pub struct Flight {
     only_receives: bool,
     /// When a loss was last repaired. Only the answer to a later probe can show that the repair was lost too.
     repaired_at: Option<Time>,
+    /// When it last asked how it stands. No true echo is of a later question.
+    asked_at: Time,
     /// The blocks of answers that have partly arrived. Their masks do not overlap.
     arriving: SmallVec<[(Mask, Assembly); 1]>,
 }
@@ -103,6 +105,7 @@ impl Flight {
             receiving: Mask::NONE,
             only_receives: false,
             repaired_at: None,
+            asked_at: now,
             arriving,
         };
         flight.send_requests(Gap::ALL, false, sender);
@@ -226,7 +229,7 @@ impl Flight {
         }
         self.say(sender.cancelled, Says::Cancel(stamp), sender);
         (self.active_at, self.unanswered) = (sender.now, self.unanswered + 1);
-        self.is_overdue = false;
+        (self.asked_at, self.is_overdue) = (sender.now, false);
         if self.progress == Progress::FirstTry {
             self.progress = Progress::Retried;
         }
@@ -236,6 +239,7 @@ impl Flight {
     pub fn cancel(&mut self, calls: Mask, sender: &mut Sender<'_>) {
         self.say(calls, Says::Cancel(Stamp::of(sender.now)), sender);
         (self.active_at, self.unanswered) = (sender.now, self.unanswered.max(1));
+        self.asked_at = sender.now;
     }
 
     /// Takes a status that answers the frame which left at `asked_at`, and repairs what it shows to be lost. Returns whether
@@ -251,7 +255,7 @@ impl Flight {
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Working);
             return false;
         }
-        if self.repaired_at.is_none_or(|at| asked_at >= at) {
+        if self.repaired_at.is_none_or(|at| asked_at.min(self.asked_at) >= at) {
             self.raise_if_starved(sender);
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Retried);
             self.repaired_at = Some(sender.now + Duration::from_nanos(1));
@@ -320,7 +324,8 @@ impl Flight {
             is_idempotent,
         };
         let mask = sender.open - sender.cancelled;
-        if !mask.is_empty() {
+        // The outbox has the only other reference to the block. However often that is missed, one copy of it waits (rule W7).
+        if !mask.is_empty() && (!is_copy || self.block.is_unique()) {
             let frame = |piece| Frame { first: self.first, mask, says: Says::Requests(this_try, piece) };
             sender.outbox.copies +=
                 u64::from(is_copy && gap != Gap::NONE && self.progress != Progress::Working);

@@ -149,7 +149,12 @@ impl<T> Caller<T> {
         Some(Time::NEVER)
     }
 
-    pub(super) fn handle_welcome(&mut self, now: Time, to: SocketAddr, packet: &[u8]) -> Result<(), Dropped> {
+    pub(super) fn handle_welcome(
+        &mut self,
+        (now, arrived_at): (Time, Time),
+        to: SocketAddr,
+        packet: &[u8],
+    ) -> Result<(), Dropped> {
         let (welcome, key) = (Sealed::<Welcome>::parse(packet)?.header, self.peers.of_welcome(packet)?);
         self.peers.monitor().on_packet(self.peers.all[key].address);
         if let Some(until) = self.doubts_welcome(now, key, (welcome, to)) {
@@ -161,6 +166,9 @@ impl<T> Caller<T> {
         }
         let Welcomed { peer, sent_at, began, session } =
             self.peers.on_welcome(now, (key, welcome), &mut self.outbox)?;
+        if let Some(link) = &self.peers.all[peer].link {
+            link.session.clock.on_reading((now, arrived_at), welcome.clock.into());
+        }
         self.end_silence(peer);
         self.learn_from_welcome((now, sent_at), peer, (welcome, to));
         self.rto.sample(now, now - sent_at);

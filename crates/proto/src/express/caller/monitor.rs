@@ -7,8 +7,9 @@
 //! What must stay true:
 //!
 //! - Silence counts only while tries are being made and this process runs. So our own pause is not held against a peer.
-//! - No call is refused on old evidence. Unless two recent tries to its very port have timed out, it first waits for two. So
-//!   the probes can be rationed, however many peers are dead, and a peer that has been back for a second is still served.
+//! - A port is suspect only by its own silence. Its host's only has the host's other ports tried.
+//! - No call is refused on old evidence, so a peer that has been back for a second is served. The probes keep the evidence
+//!   recent. Where they could not, as after our own pause, a call first waits for two tries to time out.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
@@ -29,8 +30,15 @@ use crate::units::Time;
 
 /// The probes' period. It is also the least silence that counts for anything, since a late thread explains a shorter one.
 pub const TICK: Duration = Duration::from_millis(100);
-/// The endpoint's whole ration. It keeps the evidence against 40 ports recent.
+/// The endpoint's ration, which is enough for 40 hosts.
 const PROBES_PER_TICK: usize = 10;
+/// A port that has not been tried for so long is probed beyond the ration, so that one lost probe does not hide its return.
+const LONGEST_GAP: Duration = Duration::from_millis(350);
+/// The same for one of a host's several watched ports, whose probes speak for each other. Its evidence stays [`RECENT`].
+const LONGEST_SHARED_GAP: Duration = Duration::from_millis(750);
+/// So many of a silent host's other ports are probed in a tick, and so many of all hosts'.
+const SIBLINGS_PER_HOST: usize = 8;
+const SIBLINGS_PER_TICK: usize = 40 * SIBLINGS_PER_HOST;
 /// A port that is not yet suspect may only be behind, and must read all of its callers' probes. This keeps its silence counting.
 const EARLY_PROBE_GAP: Duration = Duration::from_millis(300);
 /// A try is recent for this long. That is under the second in which a peer that returns is served (P40).
@@ -65,21 +73,27 @@ impl Patience {
 /// What is known against a port.
 #[derive(Clone, Copy, Default)]
 pub struct Silence {
-    /// For how long it has been tried in vain. From a tick on, that is its host's silence if that is longer.
+    /// For how long it has been tried in vain.
     pub length: Duration,
-    /// Two recent tries to this port have timed out.
+    /// A recent try to this port has timed out, and so has one shortly before that.
     is_confirmed: bool,
+    /// A call that is refused is to be followed by a probe, since the last was a while ago.
+    pub wants_probe: bool,
 }
 
 impl Silence {
     /// Whether a call that has not left ends now.
     pub fn ends(self, patience: Patience) -> bool {
-        self.is_confirmed
-            && match patience {
-                Patience::Waits => false,
-                Patience::FailsFast => self.length >= CALL_LIFETIME,
-                Patience::Movable => self.length >= TICK,
-            }
+        self.is_confirmed && self.left_for(patience) == Some(Duration::ZERO)
+    }
+
+    /// For how much longer a call bears it, if there is a limit.
+    pub fn left_for(self, patience: Patience) -> Option<Duration> {
+        match patience {
+            Patience::Waits => None,
+            Patience::FailsFast => Some(CALL_LIFETIME.saturating_sub(self.length)),
+            Patience::Movable => Some(TICK.saturating_sub(self.length)),
+        }
     }
 
     /// Whether calls may be waiting only for recent evidence.
@@ -121,9 +135,24 @@ struct Port {
 }
 
 struct Host {
-    silence: Stopwatch,
+    /// No packet has come from any of its ports since.
+    since: Time,
     /// Its known ports up to this one have been probed, to tell a dead host from a dead process.
     asked: u16,
+}
+
+impl Host {
+    /// The next of its known ports to probe. `address` is that of any of its ports.
+    fn ask(
+        &mut self,
+        mut address: SocketAddr,
+        next_known: impl Fn(SocketAddr) -> Option<Callee>,
+    ) -> Option<Callee> {
+        address.set_port(self.asked);
+        let sibling = (self.asked < u16::MAX).then(|| next_known(address)).flatten();
+        self.asked = sibling.map_or(u16::MAX, |it| it.address.port());
+        sibling
+    }
 }
 
 /// Counts the time in which a peer is tried in vain.
@@ -140,7 +169,7 @@ impl Stopwatch {
 
     /// It is read at every tick. So a longer gap is a pause of ours, and counts as one tick.
     fn read(&mut self, now: Time) -> Duration {
-        if now < self.tried_at + RECENT / 2 {
+        if now < self.tried_at + RECENT {
             self.length += TICK.min(now - self.read_at);
         }
         self.read_at = self.read_at.max(now);
@@ -203,15 +232,17 @@ impl Monitor {
         if ports.len() == MAX_WATCHED && !ports.contains_key(&name) {
             return false;
         }
-        // The count begins now, since another shard may have been answered after the try left.
+
         let port = ports.entry(name).or_insert_with(|| {
             self.watched.fetch_add(1, Relaxed);
             self.slot(name).fetch_add(1, Relaxed);
-            hosts.entry(name.0).or_insert_with(|| {
+            let host = hosts.entry(name.0).or_insert_with(|| {
                 self.slot(name.0).fetch_add(1, Relaxed);
-                Host { silence: Stopwatch::new(now), asked: 0 }
+                Host { since: now, asked: 0 }
             });
-            let (silence, (missed, timed_out_at, is_suspect)) = (Stopwatch::new(now), Default::default());
+            // Unless its host was watched, another shard may have been answered after the try left.
+            let since = sent_at.max(host.since);
+            let (silence, (missed, timed_out_at, is_suspect)) = (Stopwatch::new(since), Default::default());
             Port { callee, silence, missed, timed_out_at, called_at: now, is_suspect }
         });
         // Tries that were out together count once.
@@ -219,7 +250,7 @@ impl Monitor {
             (port.missed, port.timed_out_at) = ([port.missed[1], Some(sent_at)], now);
         }
         port.silence.on_try(sent_at);
-        hosts.get_mut(&name.0).into_iter().for_each(|host| host.silence.on_try(sent_at));
+
         !std::mem::replace(is_ticking, true)
     }
 
@@ -238,29 +269,31 @@ impl Monitor {
                 self.slot(name.0).fetch_sub(1, Relaxed);
             }
         }
-        let (mut due, mut probes) = (Vec::new(), Vec::new());
+        let (mut due, mut probes, mut latest_host) = (Vec::new(), Vec::new(), None);
         for (name, port) in ports.iter_mut() {
-            let mut host = hosts.get_mut(&name.0);
-            self.judge(now, port, host.as_deref_mut());
+            self.judge(now, port);
             if now >= port.silence.tried_at + if port.is_suspect { TICK } else { EARLY_PROBE_GAP } {
                 due.push((port.silence.tried_at, port.callee));
             }
-            if let Some(host) = host.filter(|host| (TICK..CALL_LIFETIME).contains(&host.silence.length))
-                && probes.len() < PROBES_PER_TICK
-                && host.asked < u16::MAX
+            if let Some(host) = hosts.get_mut(&name.0).filter(|_| port.silence.length >= TICK)
+                && probes.len() < SIBLINGS_PER_TICK
+                && std::mem::replace(&mut latest_host, Some(name.0)) != Some(name.0)
             {
-                let mut above = port.callee.address;
-                above.set_port(host.asked);
-                let sibling = next_known(above);
-                host.asked = sibling.map_or(u16::MAX, |it| it.address.port());
-                probes.extend(sibling);
+                probes.extend(
+                    std::iter::from_fn(|| host.ask(port.callee.address, &next_known)).take(SIBLINGS_PER_HOST),
+                );
             }
         }
         probes.retain(|sibling| !ports.contains_key(&name_of(sibling.address)));
-        if due.len() > PROBES_PER_TICK {
-            due.select_nth_unstable(PROBES_PER_TICK);
+        for (at, callee) in &mut due {
+            let is_shared = ports.range(all_of(name_of(callee.address).0)).nth(1).is_some();
+            *at = *at + if is_shared { LONGEST_SHARED_GAP } else { LONGEST_GAP };
         }
-        for &(_, callee) in due.iter().take(PROBES_PER_TICK) {
+        let ration = PROBES_PER_TICK.max(due.iter().filter(|&&(at, _)| now >= at).count());
+        if due.len() > ration {
+            due.select_nth_unstable(ration);
+        }
+        for &(_, callee) in due.iter().take(ration) {
             ports.entry(name_of(callee.address)).and_modify(|port| port.silence.on_try(now));
             probes.push(callee);
         }
@@ -274,22 +307,23 @@ impl Monitor {
         if !self.may_watch(name) {
             return Silence::default();
         }
-        let Table { ports, hosts, .. } = &mut *self.table();
-        ports.get_mut(&name).map_or_else(Silence::default, |port| {
+        self.table().ports.get_mut(&name).map_or_else(Silence::default, |port| {
             note(port);
-            self.judge(now, port, hosts.get_mut(&name.0))
+            self.judge(now, port)
         })
     }
 
     /// Brings a port's record up to date.
-    fn judge(&self, now: Time, port: &mut Port, host: Option<&mut Host>) -> Silence {
-        let (own, hosts) = (port.silence.read(now), host.map_or(Duration::ZERO, |it| it.silence.read(now)));
-        let length = if own >= TICK { own.max(hosts) } else { own };
+    fn judge(&self, now: Time, port: &mut Port) -> Silence {
+        let length = port.silence.read(now);
         let is_suspect = length >= CALL_LIFETIME;
         if std::mem::replace(&mut port.is_suspect, is_suspect) != is_suspect {
             self.suspect_changes.fetch_add(1, Relaxed);
         }
-        Silence { length, is_confirmed: port.missed[0].is_some_and(|at| now < at + RECENT) }
+        let is_confirmed =
+            matches!(port.missed, [Some(before), Some(at)] if at < before + RECENT && now < at + RECENT);
+        let wants_probe = now >= port.silence.tried_at + if is_suspect { RECENT / 2 } else { TICK };
+        Silence { length, is_confirmed, wants_probe }
     }
 
     #[inline(never)]
@@ -303,11 +337,10 @@ impl Monitor {
         }
         let Some(host) = hosts.remove(&name.0) else { return };
         self.slot(name.0).fetch_sub(1, Relaxed);
-        if host.silence.length >= CALL_LIFETIME {
-            // The host's absence explains all that its ports have missed. They are probed first, and judged afresh.
-            for (_, port) in ports.range_mut(all_of(name.0)) {
+        // The host's absence explains all that its ports have missed meanwhile. They are probed first, and judged afresh.
+        for (_, port) in ports.range_mut(all_of(name.0)) {
+            if port.silence.read_at >= host.since + CALL_LIFETIME {
                 (port.missed, port.silence.tried_at) = Default::default();
-                self.judge(port.silence.read_at, port, None);
             }
         }
     }

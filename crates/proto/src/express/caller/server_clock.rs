@@ -28,12 +28,13 @@ impl ServerClock {
         Self { lead: lead(now, reading).into(), read_at: now.0.into() }
     }
 
+    /// Takes a reading that reached this host at `arrived_at`. The kernel's word on that is believed only as far as the reading
+    /// before bears it out, since its clock may have been set meanwhile.
     #[inline]
-    pub fn on_reading(&self, now: Time, reading: Time) {
-        let lead = lead(now, reading);
-        if lead > self.lead.load(Relaxed).saturating_add(WORTHWHILE_NS)
-            || now >= Time(self.read_at.load(Relaxed)) + KEPT_FOR
-        {
+    pub fn on_reading(&self, (now, arrived_at): (Time, Time), reading: Time) {
+        let kept = self.lead.load(Relaxed);
+        let lead = lead(now, reading).max(kept.min(lead(arrived_at, reading)));
+        if lead > kept.saturating_add(WORTHWHILE_NS) || now >= Time(self.read_at.load(Relaxed)) + KEPT_FOR {
             self.lead.store(lead, Relaxed);
             self.read_at.store(now.0, Relaxed);
         }

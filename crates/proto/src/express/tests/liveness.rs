@@ -84,11 +84,11 @@ fn one_call_to_a_dead_host_finds_out_about_all_of_its_known_ports() {
     assert_eq!(fleet.suspects(), host);
     host.iter().for_each(|&port| assert_eq!(outcome(&mut fleet, 1, port), AT_ONCE));
 
-    let (result, took) = outcome(&mut fleet, 1, at(1, 9));
-    assert!(
-        result == UNREACHABLE && (100 * MS..150 * MS).contains(&took),
-        "a new port: {result:?} after {took:?}"
-    );
+    // A port that has not been tried gets its own two seconds.
+    let call = fleet.call(1, at(1, 9));
+    fleet.run(1_800 * MS);
+    fleet.start(at(1, 9));
+    assert_eq!(fleet.finish(call).0, Ok(()));
     fleet.check();
 }
 
@@ -191,7 +191,7 @@ fn one_shard_probes_for_all() {
 
 /// A caller in a fleet of 2,400 hosts makes 94 calls a second to a rack of 40.
 #[test]
-fn a_dead_rack_draws_few_hellos_and_holds_no_call_for_long() {
+fn a_dead_rack_draws_few_hellos_and_holds_no_call() {
     let rack = ports(1..41, 8);
     let mut fleet = acquainted(1, &rack);
     rack.iter().for_each(|&port| fleet.kill(port));
@@ -199,11 +199,9 @@ fn a_dead_rack_draws_few_hellos_and_holds_no_call_for_long() {
     fleet.sent.clear();
     let calls = keep_calling(&mut fleet, &rack, (94, 10));
     let hellos = fleet.hellos() / 10;
-    let mut times = Vec::from_iter(calls.into_iter().map(|call| fleet.finish(call).1));
-    times.sort();
-    let (median, most) = (times[times.len() / 2], times[times.len() - 1]);
-    println!("{hellos} hellos a second; calls end in {median:?} at the median, and {most:?} at most");
-    assert!(hellos < 250 && median < 10 * MS && most < 150 * MS);
+    assert!(calls.into_iter().all(|call| fleet.finish(call) == AT_ONCE));
+    // Each of the 320 ports needs a try in every second, if calls are to end at once and yet find it when it returns.
+    assert!(hellos < 450, "{hellos} hellos a second");
     fleet.check();
 }
 

@@ -4,15 +4,17 @@ use zerocopy::IntoBytes;
 
 use crate::config::Config;
 use crate::crypto::{Keys, Purpose, Salt, Secret, TRAILER_BYTES};
+use crate::express::channel_of;
 use crate::handoff::{Leg, MessageId};
 use crate::tests::network::{MS, Network, Packet, US, address, key};
 use crate::units::{Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
+use crate::wire::bundle::{BUNDLES, Frame, MAX_FRAME_BYTES, Welcome};
 use crate::wire::challenge::{Sighting, Token};
-use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
-use crate::wire::handshake::{Hello, Preamble, Succession, Welcome};
+use crate::wire::frame::{self as old, Reading};
+use crate::wire::handshake::{Hello, Preamble};
 use crate::wire::terms::{RawTerms, Terms};
-use crate::wire::{Features, Parameters, Sealed, SessionHeader, VERSION, kind};
+use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
 
 /// Where the member is. No host of the network is.
@@ -59,7 +61,7 @@ impl Member {
             caller: 0.into(),
             previous_check: 0.into(),
             server: address(0).into(),
-            features: Features::default(),
+            features: BUNDLES,
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);
@@ -76,12 +78,12 @@ impl Member {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: [7; 8],
-            succession: Succession::new(true, Some(crate::units::Seq(1)), Default::default()),
+            tenure_ms: 0.into(),
             parameters,
-            clock: Reading::ZERO,
+            clock: Time(0).into(),
             terms: RawTerms::default(),
             sighting: Sighting { address: address(0).into(), token: Token(1.into()) },
-            features: Features::default(),
+            features: BUNDLES,
         };
         send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
         Some(Self::new(&welcome, parameters, false))
@@ -96,6 +98,7 @@ impl Member {
         let (id, server) = (SessionId(welcome.session.get()), address(server).into());
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
+        let (id, secret) = channel_of(id, &secret, 0);
         Self {
             id,
             parameters,
@@ -116,24 +119,28 @@ impl Member {
     pub fn say(&mut self, network: &mut Network, mut frame: Frame, mut data: &[u8]) {
         let mut body = [0; 1_400];
         loop {
-            let (written, taken) = frame.write(data, &mut body);
+            let written = frame.write(&mut data, &mut body);
             self.say_raw(network, &body[..written]);
-            frame.skip(taken);
-            data = &data[taken..];
             if data.is_empty() {
                 return;
             }
         }
     }
 
+    pub fn say_old(&mut self, network: &mut Network, frame: old::Frame, data: &[u8]) {
+        let mut body = [0; 1_400];
+        let (written, _) = frame.write(data, &mut body);
+        self.say_raw(network, &body[..written]);
+    }
+
     /// Sends frames that have no data, a full packet at a time.
     pub fn say_all(&mut self, network: &mut Network, frames: impl IntoIterator<Item = Frame>) {
         let (mut body, mut length) = ([0; 1_400], 0);
-        for frame in frames {
+        for mut frame in frames {
             if length + MAX_FRAME_BYTES > body.len() {
                 self.say_raw(network, &body[..std::mem::take(&mut length)]);
             }
-            length += frame.write(&[], &mut body[length..]).0;
+            length += frame.write(&mut &[][..], &mut body[length..]);
         }
         self.say_raw(network, &body[..length]);
     }
