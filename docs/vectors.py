@@ -116,7 +116,7 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body, cipher)
 
     return {
-        "hello": sign(hello + pack(">HHHQ", 7400, 7401, UNMARKED, 10) + expand(secret, b"check", 8)),
+        "hello": sign(hello + pack(">HHHQ", 7400, 7401, UNMARKED, 10) + expand(secret, b"check", 8) + bytes(8)),
         "welcome": sign(welcome + SIGHTING + pack(">H", UNMARKED)),
         "challenge": signed(pack(">BQQ", 8, SESSION, 5 << 61 | 3) + SIGHTING),
         "bulk_challenge": signed(pack(">BB8s", 0x14, 5, tag) + SIGHTING),
@@ -143,7 +143,7 @@ HINTS = {
     "succession_with_tenure": pack(">Q", 0b0110 << 60 | 9),
     "reject": b"\x03\x04" + NONCE,
     "misdirected": b"\x07\x04" + NONCE,
-    "reset": pack(">BQ", 4, SESSION) + bytes(103),
+    "reset": pack(">BQ", 4, SESSION) + bytes(111),
 }
 for prefix, vectors in [
     ("", HINTS),

@@ -39,6 +39,7 @@ field("test_bytes", 2, "uint16", "Size under test")
 field("way", 1, "uint8", "Way", base.HEX)
 field("caller", 8, "uint64", "Caller's ID", base.HEX)
 field("previous_check", 8, "uint64", "Previous session's check", base.HEX)
+field("previous_channel", 8, "uint64", "Previous channel", base.HEX)
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
 field("clock", 4, "uint32", "Server's clock (us)")
@@ -64,7 +65,7 @@ local SIGHTING = "seen_ip seen_port token"
 local TEST = "session test test_bytes way"
 local BULK = "priority tag grant chunk held_us salt"
 local kinds = {
-    [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms caller previous_check", ANY, "version key" },
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms caller previous_check previous_channel", ANY, "version key" },
     [0x02] = { "Welcome", "version nonce sent_at session incarnation succession " .. PARAMETERS .. " clock features " .. SIGHTING .. " terms", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },

@@ -3,8 +3,7 @@ use std::net::UdpSocket;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::{self, sleep};
-use std::time::Instant;
+use std::thread;
 
 use super::*;
 

@@ -85,14 +85,17 @@ fn a_packet_costs_about_the_same_however_many_calls_lie_around_its_own() {
     assert!(many < 20 * few + MS / 2, "{many:?}, and {few:?} with few calls");
 }
 
-/// Host 0 has ten calls open with the member, which says that it `lacks` this of each, and has `answered` it, again and again. Returns how many bytes it gets back.
-fn pester((lacks, answered): (Gap, Mask), can_send: bool) -> usize {
+/// Host 0 has ten calls open with the member, which says that it `lacks` this of each, and has `answered` it, again and again. Returns how many bytes it gets back, and
+/// how many probes each call sends meanwhile.
+fn pester((lacks, answered): (Gap, Mask), can_send: bool) -> (usize, usize) {
     let mut network = Network::new(1);
     (0..10).for_each(|_| _ = network.call(0, MEMBER, ECHO, payload(HEAD_BYTES)));
     let mut member = Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
     network.run(50 * MS);
     network.sent.clear();
     network.hosts[0].cannot_send = !can_send;
+    let probes = |network: &Network| network.hosts[0].express.counters().probes_sent as usize;
+    let before = probes(&network);
     for _ in 0..300 {
         let says = Says::Status { echo: echo_at(network.now), lacks, working: Mask::NONE, answered };
         member.say_all(&mut network, (0..10).map(|seq| Frame { first: Seq(seq), mask: ONE, says }));
@@ -100,20 +103,25 @@ fn pester((lacks, answered): (Gap, Mask), can_send: bool) -> usize {
         network.run(if can_send { 20 * US } else { 5 * MS });
     }
     let sent: usize = network.sent.iter().map(|packet| packet.bytes.len()).sum();
-    sent + backlog(&mut network)
+    (sent + backlog(&mut network), (probes(&network) - before).div_ceil(10))
 }
 
 /// Rule R2.
 #[test]
 fn a_server_gets_one_copy_for_each_probe_however_often_it_says_that_something_is_lost() {
-    assert_eq!(pester((Gap::ALL, Mask::NONE), true) / (10 * HEAD_BYTES), 1);
-    assert!(pester((Gap::NONE, ONE), true) < 1_000);
+    let (bytes, probes) = pester((Gap::ALL, Mask::NONE), true);
+    assert!(
+        (1..=1 + probes).contains(&(bytes / (10 * HEAD_BYTES))) && probes <= 3,
+        "{bytes} bytes for {probes} probes"
+    );
+    let (bytes, probes) = pester((Gap::NONE, ONE), true);
+    assert!(bytes < 1_000 * (1 + probes) && probes <= 3, "{bytes} bytes for {probes} probes");
 }
 
 /// Rule W7.
 #[test]
 fn however_often_a_request_is_missed_one_copy_of_it_waits() {
-    assert_eq!(pester((Gap::ALL, Mask::NONE), false) / (10 * HEAD_BYTES), 1);
+    assert_eq!(pester((Gap::ALL, Mask::NONE), false).0 / (10 * HEAD_BYTES), 1);
 }
 
 /// Rule O7. This is what a host of five cores or more gives each partition.

@@ -14,7 +14,7 @@ use super::handshake::{Hello, Preamble};
 use super::terms::RawTerms;
 use super::{Dropped, Features, Parameters, from_micros, put, to_micros};
 use crate::MAX_TIMEOUT;
-use crate::units::{Seq, SessionId, Time};
+use crate::units::{Seq, Time};
 
 /// The feature that a session of the new lane has.
 pub(crate) const BUNDLES: Features = Features(U32::new(16));
@@ -30,10 +30,10 @@ const PROBE: u8 = 2;
 const CANCEL: u8 = 3;
 const ACK: u8 = 4;
 const FETCH: u8 = 5;
-const INHERIT: u8 = 6;
+
 const ANSWERS: u8 = 16;
 const STATUS: u8 = 17;
-const WATERMARK: u8 = 18;
+
 const CLOSED: u8 = 19;
 const DRAINING: u8 = 20;
 const RELAY: u8 = 21;
@@ -41,7 +41,6 @@ const PUSH_WINDOW: u8 = 22;
 
 const IS_COPY: u8 = 1;
 const IS_IDEMPOTENT: u8 = 2;
-const NO_WATERMARK: u64 = u64::MAX;
 
 /// The longest frame, not counting its data.
 pub(crate) const MAX_FRAME_BYTES: usize =
@@ -156,15 +155,13 @@ pub(crate) enum Says {
     Ack { end: Seq },
     /// Caller: send these calls' answers again. Of a block with exactly these, only the gap is lacking.
     Fetch(Stamp, Gap),
-    /// Caller: what is the watermark of this channel of your predecessor's, in the session with this check?
-    Inherit { channel: SessionId, check: u64 },
+
     /// Server: here is a piece of the block that answers these calls.
     Answers(Echo, Piece),
     /// Server: I lack this gap of the requests, and have yet to answer these calls, and have answered those. If nothing is lacking,
     /// I have forgotten what became of the rest.
     Status { echo: Echo, lacks: Gap, working: Mask, answered: Mask },
-    /// Server: no call of that channel from this number on has run, or ever will. `None` if I do not know.
-    Watermark { channel: SessionId, watermark: Option<Seq> },
+
     /// Server: I have closed. No call of this channel from `first` on has run, or ever will.
     Closed,
     /// Server: I am draining. Acknowledge the calls that have ended.
@@ -230,6 +227,32 @@ pub(crate) struct Welcome {
     pub features: Features,
     pub sighting: Sighting,
     pub terms: RawTerms,
+    pub watermark: Watermark,
+}
+
+/// Of the hello's previous channel, if a predecessor has left it: no call from this number on has run there, or ever will (rule S8).
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Watermark(U64);
+
+impl Watermark {
+    const IS_KEPT: u64 = 1 << 63;
+    /// It is above any call's number.
+    const NONE: u64 = Self::IS_KEPT - 1;
+
+    pub fn new(watermark: Option<Seq>, is_kept: bool) -> Self {
+        let number = watermark.map_or(Self::NONE, |seq| seq.0.min(Self::NONE));
+        Self((if is_kept { Self::IS_KEPT | number } else { number }).into())
+    }
+
+    pub fn get(self) -> Option<Seq> {
+        checked_seq(self.0 & Self::NONE).ok()
+    }
+
+    /// Whether the server keeps the watermarks of the welcomed session for its own successor.
+    pub fn is_kept(self) -> bool {
+        self.0.get() & Self::IS_KEPT != 0
+    }
 }
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
@@ -319,7 +342,7 @@ impl Frame {
             Says::Cancel(stamp) => (CANCEL, put(fields, &stamp)),
             Says::Ack { end } => (ACK, put(fields, &U64::new(end.0))),
             Says::Fetch(stamp, gap) => (FETCH, put_both(fields, &stamp, &gap)),
-            Says::Inherit { channel, check } => (INHERIT, put(fields, &[channel.0, check].map(U64::new))),
+
             Says::PushWindow(pushes) => (PUSH_WINDOW, put(fields, &U32::new(pushes as u32))),
             Says::Closed => (CLOSED, 0),
             Says::Draining => (DRAINING, 0),
@@ -328,10 +351,6 @@ impl Frame {
             Says::Status { echo, lacks, working, answered } => {
                 let status = RawStatus { lacks, working: working.0.into(), answered: answered.0.into() };
                 (STATUS, put_both(fields, &RawEcho::from(echo), &status))
-            }
-            Says::Watermark { channel, watermark } => {
-                let watermark = watermark.map_or(NO_WATERMARK, |seq| seq.0);
-                (WATERMARK, put(fields, &[channel.0, watermark].map(U64::new)))
             }
         };
         let mut end = size_of::<RawStart>() + field_bytes;
@@ -352,7 +371,7 @@ impl Frame {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let size: U16 = take(body)?;
             let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
-            if matches!(kind, REQUESTS..=INHERIT | ANSWERS..=PUSH_WINDOW) {
+            if matches!(kind, REQUESTS..=FETCH | ANSWERS | STATUS | CLOSED..=PUSH_WINDOW) {
                 return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
             }
         }
@@ -382,23 +401,16 @@ impl Frame {
             CANCEL => Says::Cancel(take(fields)?),
             ACK => Says::Ack { end: checked_seq(take(fields)?)?.max(first) },
             FETCH => Says::Fetch(take(fields)?, take(fields)?),
-            INHERIT => {
-                let [channel, check] = take::<[U64; 2]>(fields)?.map(U64::get);
-                Says::Inherit { channel: SessionId(channel), check }
-            }
+
             ANSWERS => Says::Answers(take::<RawEcho>(fields)?.into(), take_piece(fields)?),
             PUSH_WINDOW => Says::PushWindow(take::<U32>(fields)?.get() as usize),
             CLOSED => Says::Closed,
             DRAINING => Says::Draining,
             RELAY => Says::Relay,
-            STATUS => {
+            _ => {
                 let (echo, RawStatus { lacks, working, answered }) =
                     (take::<RawEcho>(fields)?.into(), take(fields)?);
                 Says::Status { echo, lacks, working: Mask(working.get()), answered: Mask(answered.get()) }
-            }
-            _ => {
-                let [channel, watermark]: [U64; 2] = take(fields)?;
-                Says::Watermark { channel: SessionId(channel.get()), watermark: checked_seq(watermark).ok() }
             }
         };
         Ok(Self { first, mask, says })

@@ -90,10 +90,7 @@ impl<T> Caller<T> {
                 self.orders.push(Order::Relayed { packet: self.pool.copy(data), arrived_at });
                 return Ok(());
             }
-            Says::Watermark { channel, watermark } => {
-                self.on_watermark(peer, channel, watermark);
-                return Ok(());
-            }
+
             _ => return Err(Dropped::Malformed),
         };
         let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };

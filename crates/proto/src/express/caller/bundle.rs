@@ -17,7 +17,7 @@ use crate::counters::Counters;
 use crate::express::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
-use crate::units::{Method, Priority, Seq, SessionId, Time};
+use crate::units::{Method, Priority, Time};
 use crate::wire::bundle::Mask;
 
 /// Deadlines in one bundle differ by at most one part in so many of a call's time. That is 15 ms at the most.
@@ -75,13 +75,6 @@ pub enum Stage {
     /// It waits to leave, and takes no more calls: it has been taken back from a lost channel, or its request is long.
     Returned(Bytes),
     Sent(Flight),
-    /// It waits to hear the watermark of the channel in which it left, from that server's successor.
-    Lost {
-        block: Bytes,
-        first: Seq,
-        channel: SessionId,
-        check: u64,
-    },
 }
 
 impl Bundle {
@@ -155,7 +148,7 @@ impl Bundle {
     pub fn take_block(&mut self) -> Bytes {
         match std::mem::replace(&mut self.stage, Stage::Returned(Bytes::new())) {
             Stage::Forming(block, _) => block.freeze(),
-            Stage::Returned(block) | Stage::Lost { block, .. } | Stage::Sent(Flight { block, .. }) => block,
+            Stage::Returned(block) | Stage::Sent(Flight { block, .. }) => block,
         }
     }
 

@@ -8,7 +8,7 @@ use super::link::Link;
 use super::monitor::TICK;
 use crate::express::idle::expire_at;
 use crate::failure::{Failure, Refusal};
-use crate::units::{Seq, SessionId, Time};
+use crate::units::{Seq, Time};
 
 use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Recipient, Timer, sender};
 
@@ -107,39 +107,19 @@ impl<T> Caller<T> {
         self.free_if_ended(key, false);
     }
 
-    /// Takes a bundle whose `link` a welcome has replaced.
-    pub(super) fn lose(&mut self, now: Time, key: BundleKey, link: &Link) {
+    /// Takes a bundle whose channel a welcome has replaced. It leaves again, without its cancelled calls, if it is idempotent or
+    /// that channel's `watermark` shows that it has not run (rule S8).
+    pub(super) fn lose(&mut self, key: BundleKey, watermark: Option<Seq>) {
         let bundle = &mut self.bundles[key];
         let Stage::Sent(Flight { first, .. }) = bundle.stage else { return };
-        let (block, channel, check) = (bundle.take_block(), link.channel.id, link.session.secret.check());
-        bundle.stage = Stage::Lost { block, first, channel, check };
-        if bundle.class.is_idempotent {
-            bundle.may_have_run = true;
-            return self.take_back(key);
-        }
-        self.lost.insert((bundle.peer, channel, first), key);
-        self.review_bundle(now, key);
-    }
-
-    /// Has a lost bundle leave again, without its cancelled calls.
-    fn take_back(&mut self, key: BundleKey) {
-        let bundle = &mut self.bundles[key];
         bundle.stage = Stage::Returned(bundle.take_block());
-        self.peers.all[bundle.peer].unsent.push(key);
-        self.ready.push(bundle.peer);
-        self.counters.calls_moved += (bundle.open - bundle.cancelled).len() as u64;
-        let cancelled = bundle.cancelled;
-        self.fail(key, cancelled, &CANCELLED);
-    }
-
-    /// Moves the peer's bundles that never ran in the lost `channel`, and ends its others (rule S8).
-    pub(super) fn on_watermark(&mut self, peer: PeerKey, lost: SessionId, watermark: Option<Seq>) {
-        let of_channel = (peer, lost, Seq(0))..=(peer, lost, Seq(u64::MAX));
-        for ((.., first), key) in Vec::from_iter(self.lost.extract_if(of_channel, |_, _| true)) {
-            match watermark {
-                Some(watermark) if first >= watermark => self.take_back(key),
-                _ => self.fail(key, self.bundles[key].open, &LOST),
-            }
+        bundle.may_have_run |= bundle.class.is_idempotent;
+        let (open, cancelled) = (bundle.open, bundle.cancelled);
+        if !bundle.class.is_idempotent && watermark.is_none_or(|watermark| first < watermark) {
+            return self.fail(key, open, &LOST);
         }
+        self.peers.all[bundle.peer].unsent.push(key);
+        self.counters.calls_moved += (open - cancelled).len() as u64;
+        self.fail(key, cancelled, &CANCELLED);
     }
 }

@@ -66,6 +66,8 @@ pub struct Session {
     pub prompt_rtt: Option<Duration>,
     pub secret: Secret,
     pub theirs: Parameters,
+    /// Its server keeps its watermarks for a successor (rule S8).
+    pub has_watermark: bool,
     pub findings: Findings,
     pub clock: ServerClock,
     pub trust: Trust,

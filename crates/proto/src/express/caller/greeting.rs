@@ -175,14 +175,14 @@ impl<T> Caller<T> {
         self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
         match session {
             Named::Same => self.counters.sessions_confirmed += 1,
-            Named::New(replaced) => {
+            Named::New(replaced, watermark) => {
                 self.counters.sessions_opened += 1;
                 if let Some(link) = replaced {
                     self.counters.sessions_lost += 1;
                     if link.bundles().len() > 0 {
                         self.retries.budget.earn(Earning::Successor);
                     }
-                    link.bundles().for_each(|bundle| self.lose(now, bundle, &link));
+                    link.bundles().for_each(|bundle| self.lose(bundle, watermark));
                 }
             }
         }

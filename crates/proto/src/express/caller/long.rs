@@ -311,7 +311,7 @@ impl<T> Caller<T> {
             return;
         };
         // A poll's answer, the longest wait until the next poll, and that one's answer.
-        let round_trip = link.channel.least_round_trip();
+        let round_trip = link.channel.path_round_trip();
         let proof_lasts: Duration = 2 * round_trip + Rto::longest(round_trip);
         let is_answering = link.heard_at > flight.left_at.max(now - proof_lasts);
         let (calls, failure) = match &long.push {

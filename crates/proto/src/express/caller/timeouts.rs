@@ -1,14 +1,13 @@
 //! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
 use super::bundle::{Bundle, BundleKey, Stage};
-use super::retries::backed_off;
+
 use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
-use crate::units::{Priority, Seq, Time};
-use crate::wire::bundle::{Frame, Says};
+use crate::units::Time;
 
-use super::{Caller, LOST, Timer, due_of};
+use super::{Caller, Timer, due_of};
 
 impl<T> Caller<T> {
     /// Fires what was due `at` the last read.
@@ -47,21 +46,7 @@ impl<T> Caller<T> {
                 self.on_expiry(now, key);
                 return self.withdraw(now, key, Refusal::Expired);
             }
-            (Stage::Lost { .. }, _) if now >= bundle.last_deadline => return self.fail(key, open, &LOST),
-            // The first of a channel's lost bundles asks for all.
-            (&Stage::Lost { channel, check, first, .. }, Some(link))
-                if self
-                    .lost
-                    .range((bundle.peer, channel, Seq(0))..(bundle.peer, channel, first))
-                    .next()
-                    .is_none() =>
-            {
-                self.outbox.say(
-                    link.channel.id,
-                    Priority::TOP,
-                    Frame::apart(Says::Inherit { channel, check }),
-                );
-            }
+
             (Stage::Sent(flight), Some(link)) if now >= flight.probe_at(&self.rto, link, bundle.class) => {
                 if flight.polls() {
                     self.counters.probes_sent += 1;
@@ -116,11 +101,7 @@ impl<T> Caller<T> {
                 // A longer timeout may fall long before it has passed.
                 if flight.is_working() || flight.is_overdue { at } else { at.min(now + MAX_RTO) }
             }
-            // A successor is most likely behind, with all its predecessor's callers.
-            (Stage::Lost { .. }, Some(link)) => {
-                backed_off((link.session.opened_at, now), 1, bundle.class.deadline)
-                    .max(now + self.rto.timeout().max(MAX_BACKOFF))
-            }
+
             _ => now + self.rto.timeout().max(MAX_BACKOFF),
         };
         self.timers.advance(Timer::Bundle(key), &mut bundle.due, at.min(bundle.last_deadline));

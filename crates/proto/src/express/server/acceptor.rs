@@ -24,7 +24,7 @@ use crate::express::server::handshake::{hello_for_us, reply_to};
 use crate::express::watermarks::{Slot, Watermarks};
 use crate::timers::TIMERS_PER_PASS;
 use crate::units::{Seq, SessionId, Time};
-use crate::wire::bundle::{BUNDLES, Mask, Welcome, offered};
+use crate::wire::bundle::{BUNDLES, Mask, Watermark, Welcome, offered};
 use crate::wire::challenge::Sighting;
 use crate::wire::handshake::{Hello, Preamble};
 use crate::wire::{Dropped, kind};
@@ -51,6 +51,19 @@ struct State {
     /// The first has the sessions, and each of the next the channels of a shard. Any further ones are a predecessor's.
     watermarks: Vec<Option<Arc<Watermarks>>>,
     closed_at: Option<Time>,
+}
+
+impl State {
+    /// The final watermark of the channel that a hello names, if that was a predecessor's (rule S8).
+    fn inherited(&self, hello: &Hello) -> Option<Seq> {
+        let (channel, check) = (SessionId(hello.previous_channel.get()), hello.previous_check.get());
+        let find =
+            |name, check| self.watermarks.iter().flatten().find_map(|file| file.inherited(name, check));
+        find(channel, check).or_else(|| {
+            let Seq(opened) = find(channel.without_route(), !check)?;
+            (opened & u64::from(bit_of(channel)) == 0).then_some(Seq(0))
+        })
+    }
 }
 
 /// How a channel begins.
@@ -132,6 +145,10 @@ impl Acceptor {
         };
         let review_at = sessions.review_unconfirmed(now, 0);
         counters.sessions_forgotten += std::mem::take(&mut sessions.forgotten);
+        let is_kept = state.sessions.has_slot(name)
+            && state.watermarks.iter().take(1 + self.config.partitions).all(Option::is_some);
+        let has_lost = ![0, name.0].contains(&hello.previous.get());
+        let watermark = Watermark::new(has_lost.then(|| state.inherited(hello)).flatten(), is_kept);
         drop(state);
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
@@ -147,6 +164,7 @@ impl Acceptor {
                 token: self.tokens.token(name.without_route().0, from),
             },
             terms: hello.terms,
+            watermark,
         };
         // A full queue loses the welcome as the network might.
         _ = outbox.send_handshake(reply, &[welcome.as_bytes(), &credential.sign(welcome.as_bytes())]);
@@ -212,16 +230,6 @@ impl Acceptor {
         // The bit comes second. With it and no slot, a successor could not say that nothing has run.
         state.sessions.note_opened(name);
         Ok(opening)
-    }
-
-    /// The final watermark of a predecessor's channel, in the session with this `check` (rule S8).
-    pub(super) fn inherited(&self, channel: SessionId, check: u64) -> Option<Seq> {
-        let files = &self.state().watermarks;
-        let find = |name, check| files.iter().flatten().find_map(|file| file.inherited(name, check));
-        find(channel, check).or_else(|| {
-            let Seq(opened) = find(channel.without_route(), !check)?;
-            (opened & u64::from(bit_of(channel)) == 0).then_some(Seq(0))
-        })
     }
 
     /// Forgets `session` if it has expired.

@@ -197,6 +197,11 @@ impl Sessions {
         Some(self.all.get(&channel.without_route())?.opened)
     }
 
+    /// Whether a successor will find which of this session's channels were opened.
+    pub fn has_slot(&self, name: SessionId) -> bool {
+        self.all.get(&name.without_route()).is_some_and(|entry| entry.slot.is_some())
+    }
+
     pub fn note_opened(&mut self, channel: SessionId) {
         let Some(entry) = self.all.get_mut(&channel.without_route()) else { return };
         self.unconfirmed -= usize::from(entry.opened == 0);

@@ -18,7 +18,7 @@ use crate::path::Path;
 use crate::route::Route;
 use crate::units::{Seq, SessionId};
 use crate::wire::bundle::Mask;
-use crate::wire::bundle::{BUNDLES, Echo, Frame, Piece, Says, Try, Welcome};
+use crate::wire::bundle::{BUNDLES, Echo, Frame, Piece, Says, Try, Watermark, Welcome};
 use crate::wire::challenge::Sighting;
 use crate::wire::frame::{Gap, Stamp};
 use crate::wire::handshake::{Hello, Preamble};
@@ -52,14 +52,15 @@ impl Member {
             },
             key: self.keys.first().id.0.into(),
             sent_at: self.rng.u64(..).into(),
-            previous: 0.into(),
+            previous: self.pick([0, 1]).into(),
             parameters,
             server: SERVER.into(),
             features: BUNDLES,
             ports: [0.into(); 2],
             terms: RawTerms::new(Terms { packet_bytes: 0, is_marked: true }, false),
             caller: self.rng.u64(..).into(),
-            previous_check: 0.into(),
+            previous_check: self.rng.u64(..).into(),
+            previous_channel: self.rng.u64(..).into(),
         };
         [hello.as_bytes(), &self.keys.first().sign(hello.as_bytes())].concat()
     }
@@ -116,6 +117,7 @@ impl Member {
             features: BUNDLES,
             sighting: Sighting { address: CALLER.into(), token: tokens.token(session.0, CALLER) },
             terms: hello.terms,
+            watermark: Watermark::new(self.rng.bool().then(|| self.seq()), self.rng.bool()),
         };
         let key = self.keys.first();
         let (name, secret) =
@@ -182,7 +184,7 @@ impl Member {
                 mask = self.pick([Mask(1), Mask(1), mask]);
                 Says::Requests(self.this_try(now, first), self.piece(&block, &mut data))
             }
-            4 => Says::Inherit { channel: SessionId(self.rng.u64(..)), check: self.rng.u64(..) },
+
             _ => {
                 let (calls, mut block) = (self.pick([1, 2, 3, 32, 33]), BytesMut::new());
                 for _ in 0..calls {
@@ -222,11 +224,7 @@ impl Member {
                 let block = long_response(&[7; 64], self.extent());
                 Says::Answers(echo, self.piece(&block, &mut data))
             }
-            0 => {
-                let channel = self.serving.as_ref().map_or(SessionId(1), |channel| channel.id);
-                Says::Watermark { channel, watermark: self.rng.bool().then(|| self.seq()) }
-            }
-            1..4 => Says::Status { echo, lacks: self.gap(), working: self.mask(), answered: self.mask() },
+            0..4 => Says::Status { echo, lacks: self.gap(), working: self.mask(), answered: self.mask() },
             _ => {
                 let mut block = Vec::new();
                 for _ in 0..self.rng.usize(1..=mask.len() + 1) {

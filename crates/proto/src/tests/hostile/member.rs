@@ -9,7 +9,7 @@ use crate::handoff::{Leg, MessageId};
 use crate::tests::network::{MS, Network, Packet, US, address, key};
 use crate::units::{Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
-use crate::wire::bundle::{BUNDLES, Frame, MAX_FRAME_BYTES, Welcome};
+use crate::wire::bundle::{BUNDLES, Frame, MAX_FRAME_BYTES, Watermark, Welcome};
 use crate::wire::challenge::{Sighting, Token};
 use crate::wire::frame::{self as old, Reading};
 use crate::wire::handshake::{Hello, Preamble};
@@ -60,6 +60,7 @@ impl Member {
             terms: RawTerms::default(),
             caller: 0.into(),
             previous_check: 0.into(),
+            previous_channel: 0.into(),
             server: address(0).into(),
             features: BUNDLES,
         };
@@ -79,6 +80,7 @@ impl Member {
             session: id.0.into(),
             incarnation: [7; 8],
             tenure_ms: 0.into(),
+            watermark: Watermark::new(Some(Seq(1)), true),
             parameters,
             clock: Time(0).into(),
             terms: RawTerms::default(),
