@@ -10,14 +10,16 @@ from pyaegis import Aegis128L, Aegis128X4
 
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 8, 0x0102030405060708, 7
+# Channel 3 of a session that was dealt 0.
+ROUTE = (0 + 3) % 16 << 4 | 3
+CHANNEL = SESSION & ~(0xFF << 48) | ROUTE << 48
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0]) + pack(">H", 7400)
 SALT = b"12345678"
 TOKEN = bytes([10, 11, 12, 13])
 UNMARKED, HAS_CHUNKS = 1 << 15, 1 << 14
-SUCCESSION = 1 << 62 | 12
 SIGHTING = CALLER + TOKEN
-PARAMETERS = pack(">7H", 1472, 8192, 1379, 2048, 8192, 65535, 9188)
+PARAMETERS = pack(">7H", 1472, 8192, 1351, 2048, 8192, 65535, 9188)
 
 
 def expand(key, info, length):
@@ -45,48 +47,59 @@ def checksum(iv, header, body):
 
 
 def frame(kind, fields=b""):
-    return pack(">BHQ", kind, 8 + len(fields), SEQ) + fields
+    return pack(">BHQI", kind, 12 + len(fields), SEQ, 0b101) + fields
 
 
-def piece(flags, length, offset, data):
-    return pack(">BIHH", flags, length, offset, 1436) + data
+def piece(length, offset, data):
+    return pack(">HH", length, offset) + data
 
 
-STAMP = pack(">I", 3)
-READING = pack(">I", 8)
-ECHO = STAMP + pack(">HI", 5, 6)
+def entry(flags_or_kind, head, method=None, long=b""):
+    named = pack(">Q", fnv1a(method)) if method else b""
+    return pack(">BH", flags_or_kind, len(head)) + named + long + head
+
+
+LONG = pack(">IH", 9000, 1428)
+REQUESTS = entry(1, b"hello", b"echo") + entry(2, b"") + entry(1 | 16, b"now", b"stop")
+BLOCKS = {
+    "requests": REQUESTS,
+    "long_request": entry(1 | 2 | 4, b"head", b"echo", LONG),
+    "long_response": entry(128, b"head", long=LONG),
+    "answers": entry(0, b"yes") + entry(1, pack(">H", 404) + b"no"),
+    "verdicts": b"".join(entry(2, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 14)),
+}
+
+STAMP, CLOCK, GAP = pack(">I", 3), pack(">Q", 8), pack(">HH", 10, 20)
+ECHO = STAMP + pack(">4I", 4, 5, 6, 7) + CLOCK
 FRAMES = {
-    "request": frame(
-        1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + READING + piece(2, 5, 0, b"hello")
-    ),
-    "probe": frame(2, pack(">HH", 0, 65535) + STAMP),
+    "requests": frame(1, STAMP + pack(">II8sIB", 2, 1_000_000, CLOCK, 20, 2) + piece(len(REQUESTS), 0, REQUESTS)),
+    "probe": frame(2, STAMP),
     "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
-    "response": frame(5, ECHO + piece(3, 9000, 2, b"no")),
-    "missing": frame(6, pack(">HH", 10, 20) + ECHO),
-    "working": frame(7, ECHO),
-    "answered": frame(8, ECHO),
-    "fetch": frame(10, pack(">HH", 10, 20) + STAMP),
-    "clock": frame(11, READING),
-    "closed": frame(12),
-    "relay": frame(13, b"packet"),
-    "draining": frame(14),
-    "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 13)),
+    "fetch": frame(5, STAMP + GAP),
+    "answers": frame(16, ECHO + piece(9000, 2, b"no")),
+    "status": frame(17, ECHO + GAP + pack(">II", 1, 4)),
+    "closed": frame(19),
+    "draining": frame(20),
+    "relay": frame(21, b"packet"),
+    "push_window": frame(22, pack(">I", 2048)),
 }
 
 
 def packets(key):
     """Each kind of protected packet, under `key` or under none."""
-    secret = expand(
+    of_session = expand(
         key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32
     )
+    secret = expand(of_session, b"channel" + pack(">Q", ROUTE), 32)
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
     hello = pack(">BB16sIQQ14s18sI", 1, 4, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
     welcome = pack(
-        ">BB16sQQ8sQ14s4sI", 2, 4, NONCE, 1000, SESSION, INCARNATION, SUCCESSION, PARAMETERS, READING, 4
+        ">BB16sQQ8s8s14sII", 2, 4, NONCE, 1000, SESSION, INCARNATION, CLOCK, PARAMETERS, 9, 4
     )
+    previous = expand(of_session, b"check", 8) + pack(">Q", CHANNEL)
     message = pack(">Q", 2 * SEQ + 1)
-    tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
+    tag = bytes([(CHANNEL + SEQ) % 256]) + expand(secret, b"tag" + message, 8)[1:]
 
     def of_stripe(stripe):
         return bytes([(tag[0] + stripe) % 256]) + tag[1:]
@@ -108,7 +121,7 @@ def packets(key):
 
     def express(kind, label, number, body, path=0):
         token, terms = (TOKEN, 1472) if kind == 5 else (bytes(4), HAS_CHUNKS | 1472)
-        header = pack(">BQQH4sH", kind, SESSION, path << 61 | number, 2, token, terms)
+        header = pack(">BQQH4sH", kind, CHANNEL, path << 61 | number, 2, token, terms)
         return seal(label + pack(">Q", number >> 24), number, header, body)
 
     def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0, cipher=Aegis128L):
@@ -116,17 +129,17 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body, cipher)
 
     return {
-        "hello": sign(hello + pack(">HHHQ", 7400, 7401, UNMARKED, 10) + expand(secret, b"check", 8) + bytes(8)),
-        "welcome": sign(welcome + SIGHTING + pack(">H", UNMARKED)),
-        "challenge": signed(pack(">BQQ", 8, SESSION, 5 << 61 | 3) + SIGHTING),
+        "hello": sign(hello + pack(">HHHQ", 7400, 7401, UNMARKED, 10) + previous),
+        "welcome": sign(welcome + SIGHTING + pack(">HQ", UNMARKED, 1 << 63 | 12)),
+        "challenge": signed(pack(">BQQ", 8, CHANNEL, 5 << 61 | 3) + SIGHTING),
         "bulk_challenge": signed(pack(">BB8s", 0x14, 5, tag) + SIGHTING),
         "bulk_echo": signed(pack(">BB8s", 0x15, 5, tag) + SIGHTING),
         "challenge_of_stripe_6": signed(pack(">BB8s", 0x14, 6 << 3 | 5, of_stripe(6)) + SIGHTING),
-        "test": signed(pack(">BQHHB", 9, SESSION, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
-        "tested": signed(pack(">BQHHB", 10, SESSION, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
-        "from_caller": express(5, b"caller", 3, FRAMES["request"]),
-        "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
-        "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
+        "test": signed(pack(">BQHHB", 9, CHANNEL, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
+        "tested": signed(pack(">BQHHB", 10, CHANNEL, 9, 40, 64 | 5 << 3 | 6)) + bytes(10),
+        "from_caller": express(5, b"caller", 3, FRAMES["requests"]),
+        "from_server": express(6, b"server", 2**24 + 3, FRAMES["status"]),
+        "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["requests"], path=5),
         "grant": bulk(0x10, b"grants", 7, 2, 40, body=pack(">QHI", 1, 0, 0)),
         "grant_of_a_run": bulk(0x10, b"grants", 0, 2, 40, held_us=30, body=pack(">QHI", 1, 700, 25_000_000)),
         "grant_by_path_5": bulk(0x10, b"grants", 7, 2, 40, body=pack(">QHI", 1, 0, 0), path=5),
@@ -140,14 +153,14 @@ def packets(key):
 
 
 HINTS = {
-    "succession_with_tenure": pack(">Q", 0b0110 << 60 | 9),
     "reject": b"\x03\x04" + NONCE,
     "misdirected": b"\x07\x04" + NONCE,
-    "reset": pack(">BQ", 4, SESSION) + bytes(111),
+    "reset": pack(">BQ", 4, CHANNEL) + bytes(111),
 }
 for prefix, vectors in [
     ("", HINTS),
     ("frame.", FRAMES),
+    ("block.", BLOCKS),
     ("keyed.", packets(KEY)),
     ("keyless.", packets(None)),
 ]:

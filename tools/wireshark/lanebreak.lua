@@ -20,7 +20,9 @@ field("sent_at", 8, "uint64", "Caller's clock")
 field("previous", 8, "uint64", "Previous session", base.HEX)
 field("session", 8, "uint64", "Session", base.HEX)
 field("incarnation", 8, "bytes", "Server's incarnation")
-field("succession", 8, "uint64", "Whether the clock has wrapped (bit 63) and a watermark is kept (bit 62), and the previous session's, or with bit 61 a tenure", base.HEX)
+field("channel", 8, "uint64", "Channel", base.HEX)
+field("tenure_ms", 4, "uint32", "Server's time at this address (ms)")
+field("watermark", 8, "uint64", "Previous channel's watermark, and in bit 63 whether this session's are kept", base.HEX)
 field("packet_bytes", 2, "uint16", "Largest packet at first")
 field("short_bytes", 2, "uint16", "Longest message without a grant")
 field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
@@ -42,10 +44,10 @@ field("previous_check", 8, "uint64", "Previous session's check", base.HEX)
 field("previous_channel", 8, "uint64", "Previous channel", base.HEX)
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
-field("clock", 4, "uint32", "Server's clock (us)")
+field("clock", 8, "uint64", "Server's clock (us)")
 field("features", 4, "uint32", "Features", base.HEX)
 field("missed", 2, "uint16", "Packets missed")
-field("filler", 103, "bytes", "Padding")
+field("filler", 111, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
 field("path", 1, "uint8", "Path")
@@ -62,19 +64,19 @@ field("trailer", TRAILER, "bytes", "Trailer")
 local ANY = 0
 local PARAMETERS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff max_packet_bytes"
 local SIGHTING = "seen_ip seen_port token"
-local TEST = "session test test_bytes way"
+local TEST = "channel test test_bytes way"
 local BULK = "priority tag grant chunk held_us salt"
 local kinds = {
     [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms caller previous_check previous_channel", ANY, "version key" },
-    [0x02] = { "Welcome", "version nonce sent_at session incarnation succession " .. PARAMETERS .. " clock features " .. SIGHTING .. " terms", ANY, "session" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation clock " .. PARAMETERS .. " tenure_ms features " .. SIGHTING .. " terms watermark", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
-    [0x04] = { "Reset", "session filler", nil, "session" },
-    [0x05] = { "From caller", "session number missed token terms salt", ANY, "session number" },
-    [0x06] = { "From server", "session number missed token terms salt", ANY, "session number" },
+    [0x04] = { "Reset", "channel filler", nil, "channel" },
+    [0x05] = { "From caller", "channel number missed token terms salt", ANY, "channel number" },
+    [0x06] = { "From server", "channel number missed token terms salt", ANY, "channel number" },
     [0x07] = { "Misdirected", "version nonce", nil, "version" },
-    [0x08] = { "Challenge", "session number " .. SIGHTING, 0, "session seen_port" },
-    [0x09] = { "Test", TEST, 0, "session test_bytes", has_padding = true },
-    [0x0a] = { "Tested", TEST, 0, "session test_bytes", has_padding = true },
+    [0x08] = { "Challenge", "channel number " .. SIGHTING, 0, "channel seen_port" },
+    [0x09] = { "Test", TEST, 0, "channel test_bytes", has_padding = true },
+    [0x0a] = { "Tested", TEST, 0, "channel test_bytes", has_padding = true },
     [0x10] = { "Grant", BULK, 14, "tag grant chunk priority" },
     [0x11] = { "Done", BULK, 0, "tag" },
     [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },
@@ -114,7 +116,7 @@ local function without_path(range)
 end
 
 local function summarize(name, range)
-    if name == "session" or name == "tag" or name == "key" then
+    if name == "session" or name == "channel" or name == "tag" or name == "key" then
         return range:bytes():tohex(true)
     end
     if name == "number" then

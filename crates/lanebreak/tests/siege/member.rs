@@ -1,7 +1,7 @@
 //! A member that sends any valid frames, takes no response and sends no chunk. The server's memory stays within
 //! what `docs/security.md` states, and another caller's calls succeed.
 //!
-//! The member is written from `docs/protocol.md` and `journal/decisions/wire-version-4.md`, since no real caller can be made to behave so. It runs without a
+//! The member is written from `docs/protocol.md`, since no real caller can be made to behave so. It runs without a
 //! key, which changes only the trailer.
 
 use std::net::UdpSocket;
@@ -84,7 +84,7 @@ impl Session {
         let SocketAddr::V4(server) = server else { unreachable!() };
         let server = [&server.ip().to_ipv6_mapped().octets()[..], &server.port().to_be_bytes()].concat();
         let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX, 1_472].map(u16::to_be_bytes);
-        let features = [0, 0, 0, 16];
+        let features = [0; 4];
         let hello = [
             &[1, lanebreak_proto::VERSION][..],
             &nonce,

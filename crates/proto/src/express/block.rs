@@ -12,13 +12,11 @@ use crate::payload::Payload;
 use crate::ranges::Ranges;
 use crate::units::Method;
 use crate::wire::bundle::{Mask, Piece};
-use crate::wire::frame::{Gap, RawVerdict, take};
+use crate::wire::fields::{Gap, MAX_PREFIX_BYTES, RawVerdict, take};
 use crate::wire::{Dropped, MAX_HEAD_BYTES};
 
 /// A block takes no further message that would make it longer, so that one send does not hold up the next for long.
 pub const FULL_BYTES: usize = 16_000;
-/// The most that a message has before its body.
-pub const MAX_PREFIX_BYTES: usize = 17;
 /// Pieces of the smallest packets leave far fewer holes than this.
 const MAX_HOLES: usize = 128;
 

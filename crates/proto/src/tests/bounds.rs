@@ -8,7 +8,7 @@ use super::network::*;
 use super::script::{ONE, echo_at, start_of_block, whole_request};
 use crate::units::{Seq, SessionId};
 use crate::wire::bundle::{Frame, Says};
-use crate::wire::frame::{Gap, Stamp};
+use crate::wire::fields::{Gap, Stamp};
 use crate::*;
 
 const HEAD_BYTES: usize = 8_000;

@@ -5,10 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::network::*;
-use crate::crypto::Purpose;
-use crate::wire::frame::{Echo, Frame};
-use crate::wire::handshake::Welcome;
-use crate::wire::{Sealed, SessionHeader, kind};
 use crate::*;
 
 const SINK: Method = Method(3);
@@ -168,42 +164,4 @@ fn a_late_sender_seldom_wakes_for_a_push_that_waits_and_still_ends_it_in_time() 
     }
     assert!(wakings < 50, "it woke {wakings} times");
     assert!((deadline..deadline + 20 * MS).contains(&network.now));
-}
-
-/// All the echoes that host 0 has sent in its first session.
-fn echoes(network: &Network) -> Vec<Echo> {
-    let of_kind = |kind| network.sent.iter().map(|packet| &packet.bytes).filter(move |it| it[0] == kind);
-    let welcome = Sealed::<Welcome>::parse(of_kind(kind::WELCOME).next().unwrap()).unwrap().header;
-    let (keys, nonce, session) = (Keys::from(key(1)), &welcome.preamble.nonce, welcome.session.get());
-    let secret = keys.first().secret(address(0).into(), nonce, &welcome.incarnation, session);
-    let (cipher, mut echoes) = (secret.cipher(Purpose::FromServer(0)), Vec::new());
-    for bytes in of_kind(kind::FROM_SERVER) {
-        let Sealed { header, body, trailer } = Sealed::<SessionHeader>::parse(bytes).unwrap();
-        let (number, mut frames) = (Path::unpack(header.number.get()).1, body.to_vec());
-        assert!(cipher.open(
-            (header.salt, number),
-            &bytes[..size_of::<SessionHeader>()],
-            body,
-            trailer,
-            &mut frames
-        ));
-        let mut rest = &frames[..];
-        while let Some((frame, _)) = Frame::read(&mut rest).unwrap() {
-            echoes.extend(frame.says.echo());
-        }
-    }
-    echoes
-}
-
-/// Rules W3 and W11. Any other caller would read the bit as part of a time.
-#[test]
-fn only_a_caller_that_offers_the_feature_is_told_of_a_crowd() {
-    for (bits, is_told) in [(8, true), (0, false)] {
-        let (mut network, page) = (late_server(false), payload(20_000));
-        network.config.features = Features::from_bits(bits);
-        network.restart(1);
-        let calls = Vec::from_iter((0..3_000).map(|_| push(&mut network, 1, &page, MAX_TIMEOUT)));
-        assert_eq!(failed(&mut network, calls), 0);
-        assert_eq!(echoes(&network).iter().any(|echo| echo.is_crowded), is_told, "features {bits}");
-    }
 }

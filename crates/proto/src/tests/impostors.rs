@@ -9,8 +9,7 @@ use super::network::*;
 use super::script::{echo_at, first_response};
 use crate::handoff::{Leg, MessageId, Report};
 use crate::units::{Seq, SessionId};
-use crate::wire::bundle::Welcome;
-use crate::wire::handshake::Reset;
+use crate::wire::handshake::{Reset, Welcome};
 use crate::wire::{Sealed, kind};
 use crate::*;
 

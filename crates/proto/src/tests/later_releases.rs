@@ -12,8 +12,7 @@ use super::network::*;
 use crate::crypto::{Purpose, Salt, Secret, TRAILER_BYTES};
 use crate::express::channel_of;
 use crate::units::{Leg, MessageId, Seq, SessionId};
-use crate::wire::bundle::Welcome;
-use crate::wire::handshake::Hello;
+use crate::wire::handshake::{Hello, Welcome};
 use crate::wire::{Sealed, SessionHeader, bulk, kind};
 use crate::*;
 

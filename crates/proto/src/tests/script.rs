@@ -8,7 +8,7 @@ use super::network::ECHO;
 use crate::express::block::{Answer, put_request};
 use crate::units::Seq;
 use crate::wire::bundle::{Echo, Frame, Piece, Says, Try};
-use crate::wire::frame::Stamp;
+use crate::wire::fields::Stamp;
 use crate::{MAX_TIMEOUT, Mask, Time};
 
 /// The only call of a bundle.

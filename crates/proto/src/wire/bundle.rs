@@ -1,4 +1,4 @@
-//! The frames of the new express lane, each of which speaks of some calls of one bundle (`journal/decisions/wire-version-4.md`).
+//! Frames: what a channel's packets carry, as many to a packet as fit. Each speaks of some calls of one bundle (rule W3).
 //!
 //! Every frame states its length. So a reader skips a frame of an unknown type, and any fields after those that it knows.
 
@@ -8,21 +8,11 @@ use std::time::Duration;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::challenge::Sighting;
-use super::frame::{Gap, Stamp, checked_seq, take};
-use super::handshake::{Hello, Preamble};
-use super::terms::RawTerms;
-use super::{Dropped, Features, Parameters, from_micros, put, to_micros};
+use super::fields::{Gap, MAX_PREFIX_BYTES, Stamp, checked_seq, take};
+use super::{Dropped, SessionHeader, from_micros, put, to_micros};
 use crate::MAX_TIMEOUT;
+use crate::crypto::TRAILER_BYTES;
 use crate::units::{Seq, Time};
-
-/// The feature that a session of the new lane has.
-pub(crate) const BUNDLES: Features = Features(U32::new(16));
-
-/// What an endpoint of the new lane offers, if it is configured with these `features`.
-pub(crate) fn offered(features: Features) -> Features {
-    Features(features.common(Features::WIDE_CIPHER).0 | BUNDLES.0)
-}
 
 const PADDING: u8 = 0;
 const REQUESTS: u8 = 1;
@@ -45,6 +35,11 @@ const IS_IDEMPOTENT: u8 = 2;
 /// The longest frame, not counting its data.
 pub(crate) const MAX_FRAME_BYTES: usize =
     size_of::<RawStart>() + size_of::<RawEcho>() + size_of::<RawStatus>();
+
+/// How much of a message is sure to fit in one packet.
+pub(crate) fn head_bytes_in(packet_bytes: usize) -> usize {
+    packet_bytes - size_of::<SessionHeader>() - MAX_FRAME_BYTES - MAX_PREFIX_BYTES - TRAILER_BYTES
+}
 
 /// Some calls of a bundle. Bit `i` stands for its `i`th call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -211,51 +206,6 @@ pub(crate) struct Echo {
     /// The server's clock.
     pub clock: Time,
 }
-
-/// Names the session to use: the hello's previous one if that is live, else a new one. Signed.
-#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
-#[repr(C)]
-pub(crate) struct Welcome {
-    pub preamble: Preamble,
-    pub sent_at: U64,
-    pub session: U64,
-    pub incarnation: [u8; 8],
-    pub clock: Clock,
-    pub parameters: Parameters,
-    pub tenure_ms: U32,
-    /// It lies where the old lane's welcome has it, so that either can tell the other's.
-    pub features: Features,
-    pub sighting: Sighting,
-    pub terms: RawTerms,
-    pub watermark: Watermark,
-}
-
-/// Of the hello's previous channel, if a predecessor has left it: no call from this number on has run there, or ever will (rule S8).
-#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
-#[repr(C)]
-pub(crate) struct Watermark(U64);
-
-impl Watermark {
-    const IS_KEPT: u64 = 1 << 63;
-    /// It is above any call's number.
-    const NONE: u64 = Self::IS_KEPT - 1;
-
-    pub fn new(watermark: Option<Seq>, is_kept: bool) -> Self {
-        let number = watermark.map_or(Self::NONE, |seq| seq.0.min(Self::NONE));
-        Self((if is_kept { Self::IS_KEPT | number } else { number }).into())
-    }
-
-    pub fn get(self) -> Option<Seq> {
-        checked_seq(self.0 & Self::NONE).ok()
-    }
-
-    /// Whether the server keeps the watermarks of the welcomed session for its own successor.
-    pub fn is_kept(self) -> bool {
-        self.0.get() & Self::IS_KEPT != 0
-    }
-}
-
-const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 
 /// A time on a server's clock, in microseconds from its start.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]

@@ -5,7 +5,7 @@
 pub(crate) mod bulk;
 pub(crate) mod bundle;
 pub(crate) mod challenge;
-pub(crate) mod frame;
+pub(crate) mod fields;
 pub(crate) mod handshake;
 pub(crate) mod terms;
 
@@ -199,16 +199,10 @@ pub struct Features(U32);
 impl Features {
     /// Long messages' data is sealed with AEGIS-128X4 (rule K4).
     pub const WIDE_CIPHER: Self = Self(U32::new(1));
-    /// An echo may say that its server is crowded (rule R8).
-    pub const CROWDING: Self = Self(U32::new(8));
 
     /// The features that are a gain on this processor.
     pub fn of_this_host() -> Self {
-        if Width::best() == Width::Wide {
-            Self(Self::CROWDING.0 | Self::WIDE_CIPHER.0)
-        } else {
-            Self::CROWDING
-        }
+        if Width::best() == Width::Wide { Self::WIDE_CIPHER } else { Self::default() }
     }
 
     /// The set with these bits.

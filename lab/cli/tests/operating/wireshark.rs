@@ -44,21 +44,21 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
     let (site, vectors) = (Site::new(), fs::read_to_string(repository().join("docs/vectors.txt")).unwrap());
     let hex =
         |name: &str| vectors.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap();
-    let (session, tag) = ("session=0102030405060708", &hex("keyed.data")[4..20]);
+    let (channel, tag) = ("channel=0133030405060708", &hex("keyed.data")[4..20]);
     let packets = [
         ("keyless.hello", "Hello version=4 key=00000000".into()),
-        ("keyed.welcome", format!("Welcome {session}")),
+        ("keyed.welcome", "Welcome session=0102030405060708".into()),
         ("reject", "Reject version=4".into()),
         ("misdirected", "Misdirected version=4".into()),
-        ("reset", format!("Reset {session}")),
-        ("keyed.from_caller", format!("From caller {session} number=3")),
-        ("keyed.from_caller_by_path_5", format!("From caller {session} number=3 path=5")),
-        ("keyed.from_server", format!("From server {session} number=16777219")),
+        ("reset", format!("Reset {channel}")),
+        ("keyed.from_caller", format!("From caller {channel} number=3")),
+        ("keyed.from_caller_by_path_5", format!("From caller {channel} number=3 path=5")),
+        ("keyed.from_server", format!("From server {channel} number=16777219")),
         ("keyed.grant", format!("Grant tag={tag} grant=2 chunk=40 priority=7")),
         ("keyed.grant_by_path_5", format!("Grant tag={tag} grant=2 chunk=40 priority=7 path=5")),
-        ("keyed.challenge", format!("Challenge {session} seen_port=7400 path=5")),
-        ("keyed.test", format!("Test {session} test_bytes=40 path=5")),
-        ("keyed.tested", format!("Tested {session} test_bytes=40 path=5")),
+        ("keyed.challenge", format!("Challenge {channel} seen_port=7400 path=5")),
+        ("keyed.test", format!("Test {channel} test_bytes=40 path=5")),
+        ("keyed.tested", format!("Tested {channel} test_bytes=40 path=5")),
         ("keyed.bulk_challenge", format!("Bulk challenge tag={tag} seen_port=7400 path=5")),
         ("keyed.bulk_echo", format!("Bulk echo tag={tag} seen_port=7400 path=5")),
         ("keyed.part", format!("Data tag={tag} grant=2 chunk=40[1/3] priority=7")),
@@ -82,6 +82,11 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
         dissect(&site.path("pcap"), &["lanebreak.short_bytes", "lanebreak.held_us", "lanebreak.body"]);
     let servers = dissect(&site.path("pcap"), &["lanebreak.server_ip", "lanebreak.server_port"]);
     assert_says(&servers, "::ffff:10.0.0.1\t7400\n");
+    assert_says(
+        &dissect(&site.path("pcap"), &["lanebreak.tenure_ms", "lanebreak.watermark"]),
+        "9\t0x800000000000000c\n",
+    );
+    assert_says(&dissect(&site.path("pcap"), &["lanebreak.salt"]), "3132333435363738\n");
     assert_says(&details, "8192\t\t\n");
     assert_says(&details, &format!("\t9\t{}\n", &hex("keyed.data")[56..64]));
 }

@@ -17,7 +17,7 @@ use crate::handoff::Order;
 use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::bundle::{Frame, Mask, Says};
-use crate::wire::frame::Gap;
+use crate::wire::fields::Gap;
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 use super::Caller;

@@ -14,11 +14,12 @@ use super::monitor::Patience;
 use super::samples::Share;
 use super::spare_blocks::SpareBlocks;
 use crate::counters::Counters;
-use crate::express::block::{FULL_BYTES, MAX_PREFIX_BYTES, put_request};
+use crate::express::block::{FULL_BYTES, put_request};
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
 use crate::units::{Method, Priority, Time};
 use crate::wire::bundle::Mask;
+use crate::wire::fields::MAX_PREFIX_BYTES;
 
 /// Deadlines in one bundle differ by at most one part in so many of a call's time. That is 15 ms at the most.
 const SPREAD_PARTS: u32 = 128;

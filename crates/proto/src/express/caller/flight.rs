@@ -20,7 +20,7 @@ use crate::express::outbox::Outbox;
 use crate::units::{Grid, Priority, Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::bundle::{Frame, Mask, Piece, Says, Try};
-use crate::wire::frame::{Gap, Stamp};
+use crate::wire::fields::{Gap, Stamp};
 
 /// A bundle whose calls are all in the bulk lane is polled in case its server has crashed. It waits between half of this and all of it.
 const POLL_WITHIN: Duration = Duration::from_millis(80);

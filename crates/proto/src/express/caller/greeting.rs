@@ -19,8 +19,7 @@ use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::express::idle::expire_at;
 use crate::failure::Refusal;
 use crate::units::{SessionId, Time};
-use crate::wire::bundle::Welcome;
-use crate::wire::handshake::{Reject, Reset};
+use crate::wire::handshake::{Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, kind};
 use crate::{MAX_TIMEOUT, VERSION};
 

@@ -20,8 +20,8 @@ use crate::express::channel::{Addressing, Channel};
 use crate::own_addresses::{Evidence, is_out_of_patience, patient_until};
 use crate::path::{Path, Paths};
 use crate::units::{SessionId, Time, Token};
-use crate::wire::bundle::Welcome;
 use crate::wire::challenge::{Challenge, Sighting};
+use crate::wire::handshake::Welcome;
 use crate::wire::terms::Terms;
 use crate::wire::{Dropped, Sealed};
 

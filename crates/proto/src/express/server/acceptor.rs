@@ -24,9 +24,9 @@ use crate::express::server::handshake::{hello_for_us, reply_to};
 use crate::express::watermarks::{Slot, Watermarks};
 use crate::timers::TIMERS_PER_PASS;
 use crate::units::{Seq, SessionId, Time};
-use crate::wire::bundle::{BUNDLES, Mask, Watermark, Welcome, offered};
+use crate::wire::bundle::Mask;
 use crate::wire::challenge::Sighting;
-use crate::wire::handshake::{Hello, Preamble};
+use crate::wire::handshake::{Hello, Preamble, Watermark, Welcome};
 use crate::wire::{Dropped, kind};
 
 /// A closed server reads on for so long at most, for callers that it has welcomed. That covers a far caller's round trip, or a
@@ -120,12 +120,9 @@ impl Acceptor {
         let hint = |hint: &[u8]| outbox.send_handshake(reply, &[hint]);
         let hello = hello_for_us(to, packet, (&keys, &self.config.aliases), hint)?;
         let credential = keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
-        let (features, mut state) = (hello.features.common(offered(self.config.features)), self.state());
+        let (features, mut state) = (hello.features.common(self.config.features), self.state());
         // The key may have been revoked meanwhile. And a closed server leaves its callers to its successor.
-        if features.common(BUNDLES) != BUNDLES
-            || state.keys.find(credential.id).is_none()
-            || state.closed_at.is_some()
-        {
+        if state.keys.find(credential.id).is_none() || state.closed_at.is_some() {
             return Err(Dropped::Stray);
         }
         let sessions = &mut state.sessions;

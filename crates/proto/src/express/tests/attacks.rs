@@ -1,57 +1,22 @@
-//! Attacks, each directed by a string of bytes: the targets of `lab/fuzz/` for this lane, which the tests run too.
+//! Attacks, each directed by a string of bytes: the targets of `lab/fuzz/` for the express lane alone, which the tests run too.
 //!
 //! Each panics if the attack did harm. Two bytes seed the details of each act, so a mutation changes one act alone.
 
-use bytes::Bytes;
 use fastrand::Rng;
 
 use super::arena::{ATTACKER, Arena, forge};
-use super::member::{encode, seal};
+use super::member::seal;
 use super::world::{CALLER, MS, ONE_WAY, SERVER};
+use crate::Config;
 use crate::crypto::TRAILER_BYTES;
-use crate::express::Pool;
-use crate::express::block::{
-    Assembly, has_requests, parse_long_request, parse_long_response, requests, take_answer, urgent_requests,
-};
 use crate::tests::hostile::input::Input;
 use crate::wire::SessionHeader;
-use crate::wire::bundle::{Frame, Mask, Says};
-use crate::{Config, MAX_TIMEOUT};
 
 /// The most things that one input may do, so that every run is short.
 const MAX_ACTS: usize = 200;
 
-/// Nothing panics, each frame that is accepted is within its limits and survives being written and read again, and a block that has
-/// been put together is as long as its pieces say.
-pub fn attack_bundle_parser(bytes: &[u8]) {
-    let (mut body, mut assembly, mut pool) = (bytes, Assembly::default(), Pool::default());
-    parse_block(&Bytes::copy_from_slice(bytes));
-    while let Ok(Some((frame, data))) = Frame::read(&mut body) {
-        if let Says::Requests(this_try, _) = frame.says {
-            assert!(this_try.floor <= frame.first && this_try.time_left <= MAX_TIMEOUT);
-        }
-        if let Says::Requests(_, piece) | Says::Answers(_, piece) = frame.says
-            && let Ok(Some(block)) = assembly.add(piece, data, &mut pool)
-        {
-            assert_eq!((block.len(), &block[piece.offset..][..data.len()]), (piece.block_bytes, data));
-            parse_block(&block);
-        }
-        let has_data = matches!(frame.says, Says::Requests(..) | Says::Answers(..) | Says::Relay);
-        let (written, data) = (encode(frame, data), if has_data { data } else { &[] });
-        assert_eq!(Frame::read(&mut &written[..]), Ok(Some((frame, data))));
-    }
-}
-
-fn parse_block(block: &Bytes) {
-    let (_, _, mut rest) = (parse_long_request(block), parse_long_response(block), &block[..]);
-    while take_answer(&mut rest).is_ok() {}
-    if has_requests(block, Mask::NONE) {
-        assert!(urgent_requests(block).end() <= requests(block).count());
-    }
-}
-
 /// A member calls the honest server and serves the honest caller. Their calls to each other all succeed, and nothing runs twice.
-pub fn attack_bundles_with_key(bytes: &[u8]) {
+pub fn attack_express_with_key(bytes: &[u8]) {
     let (mut input, mut arena, mut latest) = (Input(bytes), Arena::new(0), Vec::new());
     let hello = arena.member.hello(Config::default().parameters_for(SERVER));
     arena.inject(SERVER, Some(hello));
@@ -92,7 +57,7 @@ pub fn attack_bundles_with_key(bytes: &[u8]) {
 }
 
 /// An outsider repeats, damages and outruns the packets of the honest two. Their calls all succeed, and run once.
-pub fn attack_bundles_without_key(bytes: &[u8]) {
+pub fn attack_express_without_key(bytes: &[u8]) {
     let (mut input, mut arena) = (Input(bytes), Arena::new(0));
     for _ in 0..MAX_ACTS {
         if input.is_spent() {

@@ -16,7 +16,7 @@ use crate::handoff::{Leg, MessageId, Report, ToExpress};
 use crate::units::Seq;
 use crate::wire::bundle::Mask;
 use crate::wire::bundle::{Echo, Frame, Piece, Says, Try};
-use crate::wire::frame::{Gap, Stamp};
+use crate::wire::fields::{Gap, Stamp};
 use crate::wire::handshake::Hello;
 use crate::wire::{Sealed, SessionHeader, kind};
 use crate::{Config, Key, Keys, MAX_TIMEOUT, Method, Read, Sends, Time, Verdict};

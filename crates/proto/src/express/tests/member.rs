@@ -18,10 +18,10 @@ use crate::path::Path;
 use crate::route::Route;
 use crate::units::{Seq, SessionId};
 use crate::wire::bundle::Mask;
-use crate::wire::bundle::{BUNDLES, Echo, Frame, Piece, Says, Try, Watermark, Welcome};
+use crate::wire::bundle::{Echo, Frame, Piece, Says, Try};
 use crate::wire::challenge::Sighting;
-use crate::wire::frame::{Gap, Stamp};
-use crate::wire::handshake::{Hello, Preamble};
+use crate::wire::fields::{Gap, Stamp};
+use crate::wire::handshake::{Hello, Preamble, Watermark, Welcome};
 use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Parameters, Sealed, SessionHeader, kind};
 use crate::{Config, Keys, Method, Time, VERSION, Verdict};
@@ -55,7 +55,7 @@ impl Member {
             previous: self.pick([0, 1]).into(),
             parameters,
             server: SERVER.into(),
-            features: BUNDLES,
+            features: Default::default(),
             ports: [0.into(); 2],
             terms: RawTerms::new(Terms { packet_bytes: 0, is_marked: true }, false),
             caller: self.rng.u64(..).into(),
@@ -114,7 +114,7 @@ impl Member {
             clock,
             parameters,
             tenure_ms: 0.into(),
-            features: BUNDLES,
+            features: Default::default(),
             sighting: Sighting { address: CALLER.into(), token: tokens.token(session.0, CALLER) },
             terms: hello.terms,
             watermark: Watermark::new(self.rng.bool().then(|| self.seq()), self.rng.bool()),

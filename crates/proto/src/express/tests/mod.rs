@@ -1,4 +1,4 @@
-//! The new lane on a virtual network. Every test ends by checking Once, Whole and Ends, and that no state is left.
+//! The express lane on a virtual network. Every test ends by checking Once, Whole and Ends, and that no state is left.
 //!
 //! The fuzzers build `attacks` and its harness too.
 
@@ -32,3 +32,5 @@ mod sessions;
 #[cfg(test)]
 mod weather;
 mod world;
+
+pub(crate) use self::member::encode;

@@ -6,13 +6,12 @@ use crate::config::Config;
 use crate::crypto::{Keys, Purpose, Salt, Secret, TRAILER_BYTES};
 use crate::express::channel_of;
 use crate::handoff::{Leg, MessageId};
-use crate::tests::network::{MS, Network, Packet, US, address, key};
+use crate::tests::network::{Network, Packet, US, address, key};
 use crate::units::{Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
-use crate::wire::bundle::{BUNDLES, Frame, MAX_FRAME_BYTES, Watermark, Welcome};
+use crate::wire::bundle::{Frame, MAX_FRAME_BYTES};
 use crate::wire::challenge::{Sighting, Token};
-use crate::wire::frame::{self as old, Reading};
-use crate::wire::handshake::{Hello, Preamble};
+use crate::wire::handshake::{Hello, Preamble, Watermark, Welcome};
 use crate::wire::terms::{RawTerms, Terms};
 use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
@@ -26,11 +25,6 @@ pub const USUAL_TERMS: Terms = Terms { packet_bytes: 1_472, is_marked: true };
 
 pub fn usual_parameters() -> Parameters {
     Config::default().parameters_for(address(0))
-}
-
-/// A time on a host's clock that no test reaches.
-pub fn far_ahead() -> Reading {
-    Reading::of(Time(0) + 2_000_000 * MS)
 }
 
 /// The member's end of one session.
@@ -62,7 +56,7 @@ impl Member {
             previous_check: 0.into(),
             previous_channel: 0.into(),
             server: address(0).into(),
-            features: BUNDLES,
+            features: Default::default(),
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);
@@ -85,7 +79,7 @@ impl Member {
             clock: Time(0).into(),
             terms: RawTerms::default(),
             sighting: Sighting { address: address(0).into(), token: Token(1.into()) },
-            features: BUNDLES,
+            features: Default::default(),
         };
         send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
         Some(Self::new(&welcome, parameters, false))
@@ -127,12 +121,6 @@ impl Member {
                 return;
             }
         }
-    }
-
-    pub fn say_old(&mut self, network: &mut Network, frame: old::Frame, data: &[u8]) {
-        let mut body = [0; 1_400];
-        let (written, _) = frame.write(data, &mut body);
-        self.say_raw(network, &body[..written]);
     }
 
     /// Sends frames that have no data, a full packet at a time.

@@ -36,16 +36,11 @@ fn an_endpoint_withstands_a_member_that_follows_no_rules() {
 }
 
 #[test]
-fn the_parser_of_bundles_withstands_any_bytes() {
-    withstands("bundle-parser", attacks::attack_bundle_parser);
+fn the_express_lane_withstands_an_outsider() {
+    withstands("express-outsider", attacks::attack_express_without_key);
 }
 
 #[test]
-fn the_lane_of_bundles_withstands_an_outsider() {
-    withstands("bundle-outsider", attacks::attack_bundles_without_key);
-}
-
-#[test]
-fn the_lane_of_bundles_withstands_a_member_that_follows_no_rules() {
-    withstands("bundle-insider", attacks::attack_bundles_with_key);
+fn the_express_lane_withstands_a_member_that_follows_no_rules() {
+    withstands("express-insider", attacks::attack_express_with_key);
 }

@@ -1,3 +1,0 @@
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| lanebreak_proto::attack_bundles_without_key(bytes));
