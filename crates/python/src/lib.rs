@@ -5,6 +5,7 @@
 
 #![cfg(feature = "extension")]
 
+mod answers;
 mod cache;
 mod command;
 mod endpoint;
@@ -37,6 +38,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 mod native {
     #[pymodule_export]
     use crate::{
+        answers::Answers,
         cache::CacheClient,
         command::run_command,
         endpoint::Endpoint,

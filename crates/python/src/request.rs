@@ -9,6 +9,7 @@ use std::time::Instant;
 use lanebreak::{Access, Bytes, Status};
 use pyo3::prelude::*;
 
+use crate::answers::Answers;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
@@ -125,26 +126,29 @@ impl Responder {
     pub fn new(responder: lanebreak::Responder) -> Self {
         Self(ThisProcess::new(Arc::new(Some(responder).into())))
     }
-
-    fn answer(&self, answer: impl FnOnce(lanebreak::Responder)) -> PyResult<()> {
-        if let Some(responder) = lock(self.0.get()?).take() {
-            answer(responder);
-        }
-        Ok(())
-    }
 }
 
 #[pymethods]
 impl Responder {
-    fn respond(&self, response: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+    /// With `answers`, the response leaves with those. Returns whether it is the first of them.
+    fn respond(&self, response: Option<&Bound<'_, PyAny>>, answers: Option<&Answers>) -> PyResult<bool> {
         let response = response.map(snapshot).transpose()?;
         let response =
             response.map_or(Ok("".into()), |response| Loans::of([&response]).payload(&response))?;
-        self.answer(|responder| responder.respond_gathered(response))
+        let responder = lock(self.0.get()?).take();
+        match (responder, answers) {
+            (Some(responder), Some(answers)) => return answers.add(responder, response),
+            (Some(responder), None) => responder.respond_gathered(response),
+            (None, _) => {}
+        }
+        Ok(false)
     }
 
     fn fail(&self, code: u16, reason: &str) -> PyResult<()> {
-        self.answer(|responder| responder.respond(Err(Status::new(code, reason).into())))
+        if let Some(responder) = lock(self.0.get()?).take() {
+            responder.respond(Err(Status::new(code, reason).into()));
+        }
+        Ok(())
     }
 
     #[getter]
