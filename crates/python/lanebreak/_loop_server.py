@@ -1,7 +1,7 @@
 """Takes requests from an inbox to their handlers, on an event loop.
 
-Requests are taken in batches, and each gets a task. Most handlers never wait, and end in their task's first step. So one
-callback follows each batch. It sends those answers together, and only the tasks that are left are watched for cancellation.
+Requests are taken in batches, and each gets a task. Most handlers never wait, and end in their task's first step.
+So one callback follows each batch. It sends their answers together, and watches the other tasks for cancellation.
 """
 
 import asyncio
@@ -27,6 +27,10 @@ class _Job:
         self.taken = taken
         self.responder: _native.Responder | None = None
         self.is_followed = False
+
+    def give_up(self, _: "asyncio.Task[None]") -> None:
+        """A task that was cancelled before it began would hold its request for as long as anybody holds the task."""
+        self.taken.give_up()
 
 
 class LoopServer:
@@ -59,12 +63,11 @@ class LoopServer:
         for job in jobs:
             job.is_followed = True
             if job.task.done():
-                # One that was cancelled before it began would hold its request for as long as anybody holds it.
-                job.taken.give_up()
+                job.give_up(job.task)
             elif job.responder:
                 self._watch(job.task, job.responder)
             else:
-                job.task.add_done_callback(lambda _, taken=job.taken: taken.give_up())
+                job.task.add_done_callback(job.give_up)
 
     async def _run(self, method: Method, handler: Handler, job: _Job) -> None:
         """A task may begin long after it was made, or never. So it starts its request itself."""

@@ -11,6 +11,7 @@ from ._typing import Self
 from .errors import CallError
 
 __all__ = [
+    "Answers",
     "Bell",
     "CacheClient",
     "Choice",
