@@ -134,9 +134,9 @@ impl<T> Caller<T> {
         }
         let (peer, doubts) = (&self.peers.all[key], &mut self.network.doubts);
         let is_marked = peer.link.as_ref().is_none_or(|link| link.channel.terms().is_marked);
-        let (hellos, silent_for) =
-            peer.handshake.as_ref().map_or_else(Default::default, |it| (it.hellos, now - it.began));
-        let tries_other = hellos % 2 == 1
+        let (is_odd, silent_for) =
+            peer.handshake.as_ref().map_or_else(Default::default, |it| (it.is_odd, now - it.began));
+        let tries_other = is_odd
             && (doubts.has_lost_marks
                 || !is_marked
                 || silent_for >= UNMARK_AFTER

@@ -53,7 +53,7 @@ struct Pair<T> {
     token: T,
     handle: CallHandle,
     began: Time,
-    /// When the first leg has taken long enough for a second.
+    /// When the first leg has taken long enough for a second, or one that was withheld is to ask again.
     late_at: Time,
     /// When its timer fires.
     due: Time,
@@ -188,6 +188,8 @@ impl<T> Hedges<T> {
         pair.legs[leg].call = None;
         let may_leave_later = pair.legs[leg].withheld_until.is_some_and(|at| at != Time::NEVER);
         if leg == SECOND && may_leave_later && pair.legs[FIRST].call.is_some() {
+            // A better reading of the backup's clock may show that it is older.
+            pair.late_at = now + SILENCE_RECHECK.max(now - pair.began);
             self.timers.advance(key, &mut pair.due, now + SILENCE_RECHECK);
             return None;
         } else if leg == SECOND {
@@ -252,8 +254,8 @@ impl<T> Hedges<T> {
             *lived_at = proven_at.max(*lived_at);
         }
         let lived_at = pair.legs[FIRST].left_for.map_or(Time::NEVER, |(_, lived_at)| lived_at);
-        let at = match is_away || now >= late_at {
-            _ if pair.legs[SECOND].withheld_until.is_some_and(|at| at > lived_at) => now + SILENCE_RECHECK,
+        let is_due = pair.legs[SECOND].withheld_until.map_or(is_away, |at| at <= lived_at);
+let at = match is_due || now >= late_at {
             true if self.start_second(now, key, is_away, core) => return,
             true => now + (now - began).clamp(MIN_RECHECK, MAX_BACKOFF),
             false => late_at.min(now + SILENCE_RECHECK),
