@@ -62,7 +62,7 @@ impl<T> Caller<T> {
             }
             if !waits {
                 let server =
-                    self.peers.all[bundle.peer].link.as_ref().expect("it is known").session.recipient(now);
+                    self.peers.all[bundle.peer].link.as_ref().expect("it is known").session.recipient();
                 let withdrawn = bundle.calls_at(|call| !may_leave(&self.calls.open[call].token, server));
                 self.fail(key, withdrawn, &Failure::NotExecuted(Refusal::Expired));
                 if !self.bundles.contains_key(key) {

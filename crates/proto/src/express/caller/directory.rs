@@ -104,10 +104,9 @@ impl Trust {
 }
 
 impl Session {
-    /// A server's clock begins with the server.
     #[inline]
-    pub fn recipient(&self, now: Time) -> Recipient {
-        Recipient { incarnation: self.incarnation, began_by: now - (self.clock.at(now) - Time(0)) }
+    pub fn recipient(&self) -> Recipient {
+        Recipient { incarnation: self.incarnation, began_by: self.clock.began_by() }
     }
 
     /// Returns whether the channel was unused.

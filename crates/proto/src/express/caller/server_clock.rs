@@ -21,11 +21,12 @@ pub struct ServerClock {
     /// How far that was ahead of our own [slowed] time, in nanoseconds.
     lead: AtomicI64,
     read_at: AtomicU64,
+    began_by: AtomicU64,
 }
 
 impl ServerClock {
     pub fn new(now: Time, reading: Time) -> Self {
-        Self { lead: lead(now, reading).into(), read_at: now.0.into() }
+        Self { lead: lead(now, reading).into(), read_at: now.0.into(), began_by: start(now, reading).into() }
     }
 
     /// Takes a reading that reached this host at `arrived_at`. The kernel's word on that is believed only as far as the reading
@@ -37,7 +38,14 @@ impl ServerClock {
         if lead > kept.saturating_add(WORTHWHILE_NS) || now >= Time(self.read_at.load(Relaxed)) + KEPT_FOR {
             self.lead.store(lead, Relaxed);
             self.read_at.store(now.0, Relaxed);
+            self.began_by.fetch_min(start(now, reading), Relaxed);
         }
+    }
+
+    /// The latest time of ours at which the server can have begun.
+    #[inline]
+    pub fn began_by(&self) -> Time {
+        Time(self.began_by.load(Relaxed))
     }
 
     /// The least that the server's clock shows at this time of ours, which is not before the reading.
@@ -45,6 +53,11 @@ impl ServerClock {
     pub fn at(&self, time: Time) -> Time {
         Time(slowed(time).saturating_add_signed(self.lead.load(Relaxed)))
     }
+}
+
+/// A server's clock begins with the server.
+fn start(now: Time, reading: Time) -> u64 {
+    now.0.saturating_sub(reading.0)
 }
 
 fn slowed(time: Time) -> u64 {

@@ -115,11 +115,13 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Takes the timeout of a bundle of this `age` that has long had no answer. What is small and unmarked may still get through.
-    pub(super) fn knock(&mut self, now: Time, key: PeerKey, age: Duration) {
+    /// Takes the timeout of a bundle of this `age` that has long had no answer, and whose own probes may be `ignored`.
+    /// What is small and unmarked may still get through.
+    pub(super) fn knock(&mut self, now: Time, key: PeerKey, (age, is_ignored): (Duration, bool)) {
         if let Some(link) = &mut self.peers.all[key].link
             && age >= TRUST_FOR
-            && now >= link.heard_at + TRUST_FOR
+// Frames about other bundles, and relayed grants, do not show that this one's get through.
+&& (is_ignored || now >= link.heard_at + TRUST_FOR)
             && link.checks.prober.as_ref().is_none_or(|prober| prober.may_knock(now))
             && self.network.doubts.try_take(now, age)
         {

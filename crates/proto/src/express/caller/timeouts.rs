@@ -77,14 +77,14 @@ impl<T> Caller<T> {
             self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due);
             return false;
         }
-        let (peer, is_silent, tried_at, age) =
-            (*peer, peer_is_silent || flight.is_silent(), flight.active_at, now - flight.left_at);
+        let (peer, is_ignored, tried_at, age) =
+            (*peer, flight.is_silent(), flight.active_at, now - flight.left_at);
         self.steer(now, peer, tried_at);
         self.with_flight(now, key, |flight, sender| flight.probe(sender));
         self.counters.probes_sent += 1;
         self.counters.retries_sent += 1;
-        if is_silent {
-            self.knock(now, peer, age);
+        if peer_is_silent || is_ignored {
+            self.knock(now, peer, (age, is_ignored));
         }
         self.set_timer(now, key);
         true

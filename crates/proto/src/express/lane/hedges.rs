@@ -255,7 +255,7 @@ impl<T> Hedges<T> {
         }
         let lived_at = pair.legs[FIRST].left_for.map_or(Time::NEVER, |(_, lived_at)| lived_at);
         let is_due = pair.legs[SECOND].withheld_until.map_or(is_away, |at| at <= lived_at);
-let at = match is_due || now >= late_at {
+        let at = match is_due || now >= late_at {
             true if self.start_second(now, key, is_away, core) => return,
             true => now + (now - began).clamp(MIN_RECHECK, MAX_BACKOFF),
             false => late_at.min(now + SILENCE_RECHECK),
