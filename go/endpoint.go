@@ -45,6 +45,11 @@ type Config struct {
 	// SharedKeys keeps keys in use beside a certificate, while a fleet moves from them: "call", and then "accept".
 	SharedKeys string
 
+	// TCP also listens on TCP at the endpoint's port, where callers whose UDP is blocked then send their packets.
+	TCP bool
+	// NoTCPFallback keeps this endpoint's calls from ever going by TCP. They fail where UDP is blocked.
+	NoTCPFallback bool
+
 	// Allow lists the methods that each role or identity may call. Unless it is nil, all else is denied.
 	Allow map[string][]string
 
@@ -84,7 +89,7 @@ func (c *Config) settings() (settings [][2]string) {
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
 		"handler_queue": c.HandlerQueue, "max_streams": c.MaxStreams, "grpc": c.GRPC != nil,
 		"certificate": c.Certificate, "private_key": c.PrivateKey, "ca": c.CA, "crl": c.CRL,
-		"server_identity": c.ServerIdentity, "shared_keys": c.SharedKeys,
+		"server_identity": c.ServerIdentity, "shared_keys": c.SharedKeys, "tcp": c.TCP,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))
@@ -93,6 +98,9 @@ func (c *Config) settings() (settings [][2]string) {
 	add("jobs", "true")
 	if c.WaitForReady {
 		add("fail_fast", "false")
+	}
+	if c.NoTCPFallback {
+		add("tcp_fallback", "false")
 	}
 	if c.BusyPolling {
 		add("polling", "busy")

@@ -38,6 +38,8 @@ field("seen_ip", 16, "ipv6", "Caller's address, as seen")
 field("seen_port", 2, "uint16", "Caller's port, as seen")
 field("test", 2, "uint16", "Test")
 field("test_bytes", 2, "uint16", "Size under test")
+field("is_reply", 1, "uint8", "Is a reply")
+field("echo", 8, "bytes", "Nonce of the echo")
 field("way", 1, "uint8", "Way", base.HEX)
 field("caller", 8, "uint64", "Caller's ID", base.HEX)
 field("previous_check", 8, "uint64", "Previous session's check", base.HEX)
@@ -83,6 +85,7 @@ local kinds = {
     [0x13] = { "Marker", BULK, 0, "tag grant priority" },
     [0x14] = { "Bulk challenge", "path tag " .. SIGHTING, 0, "tag seen_port" },
     [0x15] = { "Bulk echo", "path tag " .. SIGHTING, 0, "tag seen_port" },
+    [0x20] = { "UDP echo", "is_reply echo", nil, "is_reply" },
 }
 
 local names = {}

@@ -72,6 +72,8 @@ impl Given<'_> {
             ("crl", path) => builder.crl(path),
             ("server_identity", identity) => builder.server_identity(identity),
             ("shared_keys", _) => builder.shared_keys(self.parse("call, accept or refuse")?),
+            ("tcp", _) => builder.tcp(self.flag()?),
+            ("tcp_fallback", _) => builder.tcp_fallback(self.flag()?),
             ("without_keys", _) if self.flag()? => builder.without_keys(),
             ("without_keys", _) | ("polling", "briefly") => builder,
             ("polling", "busy") => builder.polling(Lane::Express, Polling::Busy),

@@ -27,6 +27,12 @@ pub struct NetworkArguments {
     /// Do without the kernel's segmentation and receive offloads
     #[arg(long)]
     no_offloads: bool,
+    /// Also listen on TCP, for callers whose UDP is blocked [env: LANEBREAK_TCP]
+    #[arg(long)]
+    tcp: bool,
+    /// Let calls fail where UDP is blocked, and never send them by TCP [env: LANEBREAK_TCP_FALLBACK=false]
+    #[arg(long)]
+    no_tcp_fallback: bool,
     /// Use no key: anyone who can reach the port can call, and anyone on the path can read
     #[arg(long, visible_alias = "without-keys")]
     no_key: bool,
@@ -65,6 +71,8 @@ impl NetworkArguments {
         let builder = self.mtu.into_iter().fold(builder, Builder::mtu);
         let builder = self.link_gbps.into_iter().fold(builder, Builder::link_gbps);
         let builder = self.dscp.into_iter().fold(builder, Builder::dscp);
+        let builder = if self.tcp { builder.tcp(true) } else { builder };
+        let builder = if self.no_tcp_fallback { builder.tcp_fallback(false) } else { builder };
         Ok(if self.no_offloads { builder.without_offloads() } else { builder })
     }
 

@@ -58,6 +58,8 @@ impl Builder {
             tokio_has_io: false,
             on_thread_start: Arc::new(|_| ()),
             watch: Arc::default(),
+            tcp: Default::default(),
+            carrier: Arc::default(),
             policy: Policy::default(),
             idempotent: BTreeSet::new(),
             admin: None,
@@ -265,6 +267,7 @@ impl Builder {
         let certificate = self.certificates.prepare(self.keys.is_some())?;
         #[cfg(feature = "tls")]
         if let Some(certificate) = &certificate {
+            self.settings.tcp.has_certificate = true;
             self.settings.policy.shared_keys = Some(certificate.shared_keys);
             self.keys = self.keys.or(certificate.keys().map(KeySource::Given));
         }
@@ -291,7 +294,7 @@ impl Builder {
             let start = |keys: &Keys| Endpoint::start(address, self.settings.clone(), keys, &self.routes);
             #[cfg(feature = "tls")]
             if let Some(certificate) = &certificate {
-                return certificate.start(address, keys, start);
+                return certificate.start(keys, start);
             }
             start(keys)
         };

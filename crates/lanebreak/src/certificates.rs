@@ -7,16 +7,13 @@ use std::time::{Instant, SystemTime};
 use std::{env, io};
 
 use lanebreak_proto::{Key, Keys, SharedKeys};
-use lanebreak_tls::{Host, Listener, Paths, Summary, Threads, Tls, check_identity};
+use lanebreak_tls::{Host, Paths, Summary, Threads, Tls, check_identity};
 
 use crate::express::{Command, Lanes};
 use crate::found::KeptRole;
 use crate::health::Unready;
 use crate::threads::Hook;
 use crate::{BindError, Builder, Endpoint, Role, key_paths, paths};
-
-/// How many free pairs of UDP ports to try for one whose TCP port is free too.
-const BIND_TRIES: usize = 64;
 
 /// The settings as they were given.
 #[derive(Clone, Default, PartialEq)]
@@ -173,31 +170,20 @@ impl Prepared {
         (self.shared_keys == SharedKeys::Refuse).then(|| Key::generate().into())
     }
 
-    /// Has `start` make the endpoint on `address`, and listens on TCP beside it.
+    /// Has `start` make the endpoint, and serves its TCP port.
     pub fn start(
         &self,
-        address: SocketAddr,
         keys: &Keys,
         start: impl Fn(&Keys) -> Result<Endpoint, BindError>,
     ) -> Result<Endpoint, BindError> {
         let keys = keys.clone().with_pairs(Some((self.tls.clone(), self.shared_keys)));
-        let listen = |address| Listener::bind(address).map_err(|reason| BindError::Tcp { address, reason });
-        let anywhere = || {
-            let endpoint = start(&keys)?;
-            Ok((listen(endpoint.lanes().address)?, endpoint))
-        };
-        let (listener, endpoint) = match address.port() {
-            0 => (1..BIND_TRIES)
-                .map(|_| anywhere())
-                .find(|it| !matches!(it, Err(BindError::Tcp { .. })))
-                .unwrap_or_else(anywhere)?,
-            // TCP comes first, since a caller connects as soon as UDP answers.
-            _ => (listen(address)?, start(&keys)?),
-        };
+        let endpoint = start(&keys)?;
         let lanes = endpoint.lanes();
+        let listener = lanes.tcp.take_listener().expect("an endpoint with a certificate has bound one");
+        let carrier = lanes.tcp.carries.then(|| lanes.settings.carrier.clone());
         let host =
             Arc::new(Ties { lanes: Arc::downgrade(lanes), hook: lanes.settings.on_thread_start.clone() });
-        let threads = self.tls.start(listener, lanes.address.ip(), lanes.settings.cores, host);
+        let threads = self.tls.start((listener, carrier), lanes.address.ip(), lanes.settings.cores, host);
         let threads = threads.map_err(BindError::Threads)?;
         lanes.keyring.certified.get_or_init(|| Certified {
             tls: self.tls.clone(),

@@ -101,7 +101,9 @@ pub enum BindError {
     KeyFile { path: PathBuf, reason: String },
     #[error("cannot use the {what} file {}: {reason}", path.display())]
     CertificateFile { what: &'static str, path: PathBuf, reason: String },
-    #[error("cannot bind TCP {address}: {reason}; an endpoint with a certificate needs its port on TCP too")]
+    #[error(
+        "cannot bind TCP {address}: {reason}; an endpoint with a certificate or `tcp` needs its port on TCP too"
+    )]
     Tcp { address: SocketAddr, reason: io::Error },
     #[error("cannot resolve the address to bind ({0}); give HOST:PORT, such as 0.0.0.0:7400")]
     Address(io::Error),

@@ -17,6 +17,7 @@ use crate::roles::Keyring;
 use crate::serve::{Accounting, HandlerPool, Routes};
 use crate::settings::Settings;
 use crate::slow_steps::SlowSteps;
+use crate::tcp::Tcp;
 use crate::workers::Workers;
 use crate::{BindError, Fallback, Handler, Stats};
 
@@ -31,9 +32,10 @@ impl Lanes {
         keys: &Keys,
         routes: &Routes,
     ) -> Result<Arc<Self>, BindError> {
-        let (ports, bulk_port) =
+        let (ports, bulk_port, tcp) =
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].address, Clock::start());
+        settings.carrier = Arc::default();
         settings.config.ports = [address, bulk_address(address)].map(|lane| lane.port());
         let inert =
             Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
@@ -61,6 +63,7 @@ impl Lanes {
             crew,
             express,
             bulk,
+            tcp,
             inert,
             workers,
             handler_pool,
@@ -74,7 +77,12 @@ impl Lanes {
             process: Process::current(),
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));
-        express::start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;
+        lanes
+            .tcp
+            .start(&lanes)
+            .and_then(|()| express::start(&lanes))
+            .inspect_err(|_| lanes.close())
+            .map_err(BindError::Threads)?;
         routes.handlers().for_each(|handler| lanes.read_for(handler));
         lanes.fallbacks().into_iter().for_each(Fallback::warn);
         Ok(lanes)
@@ -124,6 +132,7 @@ impl Lanes {
         self.express.threads.ask_to_stop();
         let join = || {
             self.express.threads.join();
+            self.settings.carrier.close();
             self.bulk.close(&self.inert);
         };
         let has_joined = self.crew.try_join(join);
@@ -138,19 +147,23 @@ impl Lanes {
     }
 }
 
-fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
+fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort, Tcp), BindError> {
     (1..BIND_TRIES).find_map(|_| bind(address, settings).ok()).map_or_else(|| bind(address, settings), Ok)
 }
 
-fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
+fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort, Tcp), BindError> {
     let failed = |reason| BindError::Socket { address, reason };
-    let ports =
+    let mut ports =
         Port::bind_all(address, ExpressLane::partitions_for(settings), settings.offloads).map_err(failed)?;
     let address = ports[0].address;
     if address.port() == u16::MAX {
         return Err(failed(std::io::ErrorKind::AddrNotAvailable.into()));
     }
-    Ok((ports, BulkPort::bind(address, settings)?))
+    let (bulk_port, tcp) = (BulkPort::bind(address, settings)?, Tcp::bind(address, settings.tcp)?);
+    if tcp.carries {
+        Port::serving(&mut ports).iter_mut().try_for_each(Port::expect_connections).map_err(failed)?;
+    }
+    Ok((ports, bulk_port, tcp))
 }
 
 /// The bulk lane's way to the express lane. If the bulk lane fails it drops this, and the endpoint closes.

@@ -160,6 +160,17 @@ fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lan
     Ok(())
 }
 
+const SIDES: [&str; 2] = ["caller", "server"];
+
+fn encode_connections(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Result {
+    let help = "The connections that carry packets because UDP is blocked. A peer has one for each lane.";
+    let mut metric = encoder.encode_descriptor("lanebreak_tcp_connections", help, None, MetricType::Gauge)?;
+    for (side, count) in SIDES.into_iter().zip(lanes.settings.carrier.connections()) {
+        metric.encode_family(&[("side", side)])?.encode_gauge(&(count as i64))?;
+    }
+    Ok(())
+}
+
 fn encode_keys(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Result {
     let help = "The keys that this endpoint holds. Calls use the first, unless they are given a role.";
     let mut metric = encoder.encode_descriptor("lanebreak_key_info", help, None, MetricType::Gauge)?;
@@ -174,7 +185,6 @@ fn encode_keys(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Resul
 
 #[cfg(feature = "tls")]
 fn encode_certificate(encoder: &mut DescriptorEncoder<'_>, summary: &lanebreak_tls::Summary) -> fmt::Result {
-    const SIDES: [&str; 2] = ["caller", "server"];
     let (name, help) =
         ("lanebreak_certificate_expiry_timestamp_seconds", "When the certificate in use expires.");
     let seconds = summary.expires_at.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -227,6 +237,7 @@ impl Collector for Metrics {
             .get()
             .map(|it| encode_certificate(&mut encoder, &it.tls.summary()))
             .transpose()?;
+        encode_connections(&mut encoder, &self.0)?;
         encode_gauges(&mut encoder, &stats, &self.0)
     }
 }

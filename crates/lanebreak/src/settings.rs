@@ -28,6 +28,8 @@ pub(crate) struct Settings {
     pub tokio_has_io: bool,
     pub on_thread_start: Hook<Role>,
     pub watch: Arc<Watch>,
+    pub tcp: crate::tcp::Given,
+    pub carrier: Arc<crate::tcp::Carrier>,
     pub policy: Policy,
     /// The methods whose calls may run twice.
     pub idempotent: BTreeSet<Method>,

@@ -156,9 +156,14 @@ impl SourcePorts {
     /// A port that has something for `reader`. Such ports come in turn. Until a port has been opened, this asks the kernel nothing.
     pub fn next_readable(&self, reader: usize) -> Option<Arc<SourcePort>> {
         let readiness = self.has_opened.load(Acquire).then(|| self.readiness(reader))??;
-        let mut event = [MaybeUninit::uninit()];
-        let (events, _) = epoll::wait(readiness, &mut event, Some(&Timespec::default())).ok()?;
-        let port = self.current(Path::all().nth(events.first()?.data.u64() as usize)?)?;
+        let next = || {
+            let mut event = [MaybeUninit::uninit()];
+            Some(epoll::wait(&readiness, &mut event, Some(&Timespec::default())).ok()?.0.first()?.data.u64())
+        };
+        // The reader's TCP connections take their turn in the same epoll.
+        let index =
+            next().and_then(|event| if event == crate::tcp::Inlet::EVENT { next() } else { Some(event) })?;
+        let port = self.current(Path::all().nth(index as usize)?)?;
         port.is_unanswered.store(false, Relaxed);
         port.renew_at.store(u64::MAX, Relaxed);
         Some(port)

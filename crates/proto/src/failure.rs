@@ -49,7 +49,9 @@ impl Failure {
 pub enum Refusal {
     #[error("the peer's address is unusable ({0})")]
     Unresolved(String),
-    #[error("the peer does not answer; check that it runs, and that UDP reaches its port and the next")]
+    #[error(
+        "the peer does not answer; check that it runs, and that UDP reaches its port and the next, or else give it `tcp=True`"
+    )]
     Unreachable,
     #[error(
         "the peer does not hold our key; give both ends the same LANEBREAK_KEY_FILE, or both certificates"
@@ -76,7 +78,8 @@ pub enum Refusal {
     #[error("it could not have finished in time under the present load; retry in {retry_after:?}")]
     Overloaded { retry_after: Duration },
     #[error(
-        "the peer answers, but nothing of a long request reaches it; check that UDP passes to its port {port}, and back"
+        "the peer answers, but nothing of a long request reaches it; check that UDP passes to its port {port}, and back, \
+         or else give it `tcp=True`"
     )]
     Blocked { port: u16 },
     #[error("the peer is shutting down; try another")]
@@ -125,7 +128,8 @@ pub enum Fault {
     #[error("the response could not have arrived in time under the present load")]
     ResponseRefused,
     #[error(
-        "nothing of the long response arrives; check that UDP passes to the peer's port {port}, and back"
+        "nothing of the long response arrives; check that UDP passes to the peer's port {port}, and back, or else give it \
+         `tcp=True`"
     )]
     ResponseBlocked { port: u16 },
     #[error(

@@ -274,6 +274,8 @@ class Settings:
         crl: _Path | None = None,
         server_identity: str | None = None,
         shared_keys: str | None = None,
+        tcp: bool | None = None,
+        tcp_fallback: bool | None = None,
         idempotent: Sequence[str | int] = ...,
     ) -> Self: ...
 

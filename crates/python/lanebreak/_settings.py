@@ -23,6 +23,8 @@ class Settings(TypedDict, total=False):
     aliases        Each IP:PORT at which callers reach this endpoint through a relay or a forwarded port.
     allow          The methods that each role or identity may call, as in {"router": ["get"]}. All else is denied.
     admin          The IP:PORT at which to serve /metrics, /healthz and /readyz over HTTP.
+    tcp            Also listens on TCP at its port, where callers whose UDP is blocked then send their packets.
+    tcp_fallback   With False, its calls never go by TCP. They fail where UDP is blocked.
 
     With a certificate it takes no keys, and also listens on TCP at its port. These PEM files are followed as they are
     renewed. Each setting that is not given comes from LANEBREAK_CERTIFICATE and so on, unless only keys are given.
@@ -48,6 +50,8 @@ class Settings(TypedDict, total=False):
     aliases: Sequence[str]
     allow: dict[str, list[str]]
     admin: str
+    tcp: bool
+    tcp_fallback: bool
     certificate: str | os.PathLike[str]
     private_key: str | os.PathLike[str]
     ca: str | os.PathLike[str]

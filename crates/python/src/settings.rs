@@ -20,7 +20,7 @@ impl Settings {
     #[pyo3(signature = (
         *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
         memory_bytes=None, handler_queue=None, aliases=Vec::new(), allow=None, admin=None, certificate=None,
-        private_key=None, ca=None, crl=None, server_identity=None, shared_keys=None, idempotent=Vec::new(),
+        private_key=None, ca=None, crl=None, server_identity=None, shared_keys=None, tcp=None, tcp_fallback=None, idempotent=Vec::new(),
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -42,6 +42,8 @@ impl Settings {
         crl: Option<Path>,
         server_identity: Option<String>,
         shared_keys: Option<&str>,
+        tcp: Option<bool>,
+        tcp_fallback: Option<bool>,
         #[pyo3(from_py_with = crate::sequence::listed)] idempotent: Vec<Method>,
     ) -> PyResult<Self> {
         let keys = match (key, &key_file, without_keys) {
@@ -77,6 +79,8 @@ impl Settings {
             builder = given(builder, crl.clone(), Builder::crl);
             builder = given(builder, server_identity.clone(), Builder::server_identity);
             builder = given(builder, shared_keys, Builder::shared_keys);
+            builder = given(builder, tcp, Builder::tcp);
+            builder = given(builder, tcp_fallback, Builder::tcp_fallback);
             builder = given(builder, mtu, Builder::mtu);
             builder = given(builder, link_gbps, Builder::link_gbps);
             builder = given(builder, dscp, Builder::dscp);

@@ -18,9 +18,8 @@ use rustls::client::Resumption;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::{AlertDescription, ClientConfig, ConnectionCommon, ServerConfig, version};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::files::InUse;
@@ -33,11 +32,6 @@ const ALPN: &[u8] = b"lanebreak-pair/1";
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL lanebreak pair key";
 /// The most that is read from a caller. A chain of three RSA-4096 certificates takes 5 KB.
 const MAX_CALLERS_BYTES: u64 = 24 << 10;
-/// A host that is replaced in mid-handshake resets the connection only when it is sent something.
-const KEEPALIVE: Duration = Duration::from_secs(1);
-
-/// TCP backs off through an outage, and would stay silent for seconds after it. A new connection does not.
-const UNACKNOWLEDGED_FOR: Duration = Duration::from_millis(900);
 /// TCP takes a second to repeat a lost SYN, which is half of a call's time. So a second connection is begun after this.
 const SECOND_SYN_AFTER: Duration = Duration::from_millis(200);
 
@@ -158,31 +152,16 @@ pub async fn serve(
 }
 
 async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+    let connect_once = || lanebreak_tcp::connect(local, peer, Some(SEGMENT_BYTES));
     let second = async {
         tokio::time::sleep(SECOND_SYN_AFTER).await;
-        connect_once(local, peer).await
+        connect_once().await
     };
     tokio::select! {
         biased;
-        stream = connect_once(local, peer) => stream,
+        stream = connect_once() => stream,
         stream = second => stream,
     }
-}
-
-async fn connect_once(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // Otherwise our port would be closed for a minute to a server of this host that is given it.
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket)
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
-    SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
-    // The SYN states it, so it holds for the server too.
-    SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
-    if !local.is_unspecified() {
-        socket.bind((local, 0).into())?;
-    }
-    socket.connect(peer).await
 }
 
 /// The key and the peer of a handshake that has finished.

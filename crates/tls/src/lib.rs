@@ -4,7 +4,7 @@
 //! ends, and the usual hello goes on under that key. The express lane knows only [`PairKeys`], and never waits for this crate.
 //!
 //! A caller with no pair key sends its hello under a key that nobody holds. A live server rejects that, as a restarted one rejects
-//! its predecessor's key. **A reject is what starts TLS**, so a dead host draws no connections.
+//! its predecessor's key. **A reject is what starts TLS**, so a dead host draws no TLS.
 //!
 //! | Module | Owns |
 //! |---|---|
@@ -13,7 +13,7 @@
 //! | `demands` | What a call asks of its server's certificate |
 //! | `exchange`, `verifier` | One connection, at either end |
 //! | `servers`, `callers` | The pair keys with which we call, and those that we accept |
-//! | `listener`, `strangers` | The TCP port, and what failed handshakes may cost |
+//! | `listener` | Which of the TCP port's connections are for TLS |
 //! | `tasks` | The threads |
 
 mod callers;
@@ -24,7 +24,6 @@ mod listener;
 mod pem;
 mod revocations;
 mod servers;
-mod strangers;
 mod tasks;
 mod trust;
 mod verifier;
@@ -42,7 +41,6 @@ pub use self::demands::{BadIdentity, check_identity};
 use self::demands::{Demand, Demands};
 pub use self::files::{FileError, Paths, Read};
 use self::files::{Files, InUse};
-pub use self::listener::Listener;
 use self::servers::Servers;
 pub use self::tasks::{Host, Threads};
 

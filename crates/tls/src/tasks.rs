@@ -7,13 +7,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use lanebreak_tcp::{Carrier, Listener};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep_until, timeout};
 
 use crate::Tls;
 use crate::exchange::{self, Failure};
 use crate::files::READ_EVERY;
-use crate::listener::{Listener, listen};
+use crate::listener::listen;
 use crate::servers::Wish;
 use crate::trust::{End, PROVIDER};
 
@@ -66,10 +67,11 @@ impl Threads {
 }
 
 impl Tls {
-    /// Serves `listener`, connects from the address `local`, and follows the files.
+    /// Serves `listener`, connects from the address `local`, and follows the files. The `carrier` gets the connections that are not
+    /// for TLS.
     pub fn start(
         self: &Arc<Self>,
-        listener: Listener,
+        (listener, carrier): (Listener, Option<Arc<Carrier>>),
         local: IpAddr,
         cores: usize,
         host: Arc<dyn Host>,
@@ -84,7 +86,7 @@ impl Tls {
             .build()?;
         let runtime = Detached(Some(runtime));
         let listener = (runtime.get().enter(), listener.register()).1?;
-        runtime.get().spawn(listen(listener, self.clone(), host.clone()));
+        runtime.get().spawn(listen(listener, self.clone(), carrier, host.clone()));
         runtime.get().spawn(grant_wishes(self.clone(), local, host.clone()));
 
         let tls = self.clone();

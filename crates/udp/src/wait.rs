@@ -115,7 +115,7 @@ fn timespec(time: Duration) -> libc::timespec {
     libc::timespec { tv_sec: time.as_secs().min(i32::MAX as u64) as _, tv_nsec: time.subsec_nanos() as _ }
 }
 
-/// Has the current Tokio runtime watch `descriptor` for something to read. It stays open until the result is dropped.
+/// Has the current Tokio runtime watch `descriptor`. It stays open until the result is dropped.
 ///
 /// # Panics
 ///
@@ -123,10 +123,11 @@ fn timespec(time: Duration) -> libc::timespec {
 #[cfg(feature = "tokio")]
 pub fn watch_with_tokio(
     descriptor: BorrowedFd<'_>,
+    interest: tokio::io::Interest,
 ) -> io::Result<tokio::io::unix::AsyncFd<crate::Unshared<std::os::fd::OwnedFd>>> {
     let copy = crate::Unshared::new(descriptor.try_clone_to_owned()?);
     // SAFETY: it owns `copy`, which so stays open and stands for the same file.
-    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
+    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, interest) }?)
 }
 
 fn poll(watched: &mut [libc::pollfd], timeout: Option<Duration>) {

@@ -27,6 +27,9 @@ pub struct Arguments {
     /// [default: one for each 12.5 Gbit/s of the link, up to 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
     lane_threads: Option<u8>,
+    /// Have the kernel rack drop all UDP, and Lanebreak's hosts listen on TCP
+    #[arg(long)]
+    no_udp: bool,
     /// Write the start of every delivered packet to DIR/rack-R-start-N.pcap. It slows the switches
     #[arg(long)]
     pcap: bool,
@@ -44,6 +47,7 @@ enum RackName {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         ensure!(!self.pcap || self.rack == RackName::Process, "--pcap needs --rack process");
+        ensure!(!self.no_udp || self.rack == RackName::Kernel, "--no-udp needs --rack kernel");
         self.transport.check_fail_fast(self.scenario.fail_fast)?;
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
@@ -53,6 +57,11 @@ impl Arguments {
             rack: match self.rack {
                 RackName::Process => RackKind::Process,
                 RackName::Kernel => RackKind::Kernel,
+            },
+            no_udp: self.no_udp,
+            host_environment: match usual.host_environment {
+                [] if self.no_udp => &[("LANEBREAK_TCP", "true")],
+                usual => usual,
             },
             tun: usual.tun || self.tun,
             lane_threads: self.lane_threads.map_or(usual.lane_threads, usize::from),
@@ -85,6 +94,7 @@ impl ScenarioArguments {
                 TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
             ),
             lane_threads: lane_threads_for(topology.link_gbps),
+            no_udp: false,
             pcap_folder: None,
         }
     }

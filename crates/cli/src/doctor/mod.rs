@@ -73,8 +73,10 @@ impl Patient<'_> {
             return Ok(());
         }
         let finding = path::ports(self)?;
+        // All further checks are of UDP.
+        let has_udp = matches!(finding, Finding::Good(_));
         self.say("ports", finding);
-        if self.broken {
+        if !has_udp {
             return Ok(());
         }
         let Ok(settings) = settings else {

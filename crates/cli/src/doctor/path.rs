@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lanebreak::diagnosis::{Inspection, inspect, paths};
-use lanebreak::{CallError, Failure, Refusal};
+use lanebreak::{CallError, Failure, Lane, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor, Unclear};
 use super::Patient;
@@ -34,7 +34,9 @@ pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Fin
                 .into(),
         ),
         Err(CallError { failure: Failure::NotExecuted(Refusal::Unreachable), .. }) => Broken(
-            "Nothing answers. Check that the peer runs, and that UDP reaches its port and comes back.".into(),
+            "Nothing answers. Check that the peer runs, and that UDP reaches its port and comes back. Where UDP \
+             must stay blocked, run the peer with --tcp, and let TCP reach its port."
+                .into(),
         ),
         Err(error) => Broken(format!("The first {error}.")),
     }
@@ -47,11 +49,21 @@ pub fn ports(patient: &mut Patient<'_>) -> anyhow::Result<Finding> {
     let began = Instant::now();
     Ok(if endpoint.ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok() {
         patient.ping_time = began.elapsed();
-        Good(format!("UDP passes both ways on {express} and {bulk}."))
+        let blocked =
+            match [Lane::Express, Lane::Bulk].map(|lane| endpoint.has_fallen_back(patient.peer, lane)) {
+                [false, false] => return Ok(Good(format!("UDP passes both ways on {express} and {bulk}."))),
+                [true, false] => format!("{express}, so short calls"),
+                [false, true] => format!("{bulk}, so long messages"),
+                [true, true] => format!("{express} or {bulk}, so all calls"),
+            };
+        Poor(format!(
+            "UDP does not pass both ways on {blocked} go by TCP, which is slower under load. Open UDP ports {express} and \
+             {bulk} from any source port, and admit the replies."
+        ))
     } else {
         Broken(format!(
             "Short calls work and long ones do not. Open UDP port {bulk} as well as {express}, from any source port, and \
-             admit the replies."
+             admit the replies. Or else run the peer with --tcp."
         ))
     })
 }

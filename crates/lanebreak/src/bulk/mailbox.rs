@@ -14,6 +14,8 @@ use crate::closable::Closable;
 
 /// More commands than this are a flood, and further packets are dropped as by a full socket.
 const MAX_FORWARDED: usize = 4_096;
+/// Nor may more wait than would come to this, if all were as long.
+const MAX_FORWARDED_BYTES: usize = 32 << 20;
 /// A sleep of at most this long is a *nap*. A thread that has lately had a message only naps, since it has plans to make.
 const NAP: Duration = Duration::from_millis(10);
 
@@ -21,9 +23,10 @@ pub(super) enum Command {
     Order(ToBulk),
     /// Packets are about to come, so the thread should [spin](super::spin).
     Alert,
-    /// The kernel joined it to a packet of another partition's.
-    Packet {
+    /// They came by TCP, or the kernel joined them to a packet of another partition's.
+    Packets {
         bytes: Box<[u8]>,
+        segment_bytes: usize,
         addresses: Addresses,
         arrived: Time,
         marked: bool,
@@ -52,7 +55,8 @@ impl Mailbox {
 
     /// If the mailbox is closed, the command is dropped.
     pub fn post(&self, command: Command) {
-        if matches!(command, Command::Packet { .. }) && self.queue.len() >= MAX_FORWARDED {
+        if matches!(&command, Command::Packets { bytes, .. } if self.queue.len() >= MAX_FORWARDED.min(MAX_FORWARDED_BYTES / bytes.len()))
+        {
             return;
         }
         let can_wait = matches!(&command, Command::Order(order) if order.can_wait());

@@ -43,6 +43,7 @@ use crate::latest::Latest;
 use crate::memory::BulkMemory;
 use crate::settings::Settings;
 use crate::source_ports::{MAX_OUTLETS, SourcePorts};
+use crate::tcp::Inlet;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
@@ -105,6 +106,8 @@ struct Timer {
 struct Shard {
     mailbox: Mailbox,
     parking: Parking,
+    /// The TCP connections that it reads.
+    inlet: Arc<Inlet>,
     /// The port is free once the thread has ended.
     sockets: Weak<[Socket]>,
     data_sockets: Weak<DataSockets>,
@@ -167,10 +170,11 @@ impl BulkLane {
         let data_sockets = Vec::from_iter(
             sockets.iter().map(|sockets| Arc::new(DataSockets::new(sockets.clone(), settings.offloads))),
         );
-        let shard = |(sockets, data_sockets)| {
+        let shard = |(index, (sockets, data_sockets))| {
             Ok(Shard {
                 mailbox: Mailbox::new()?,
                 parking: Parking::default(),
+                inlet: Inlet::within(source_ports.readiness(index)),
                 sockets: Arc::downgrade(sockets),
                 data_sockets: Arc::downgrade(data_sockets),
                 latest_paths: Default::default(),
@@ -187,6 +191,7 @@ impl BulkLane {
             shards: sockets
                 .iter()
                 .zip(&data_sockets)
+                .enumerate()
                 .map(shard)
                 .collect::<Result<_, _>>()
                 .map_err(BindError::Threads)?,
@@ -272,6 +277,15 @@ impl BulkLane {
         let Shared { settings, timer, .. } = &*self.shared;
         call.into.as_ref().is_some_and(|buffer| buffer.capacity() > settings.config.tuning.short_bytes)
             && timer.messages.load(Relaxed) >= BACKLOG_MESSAGES
+    }
+
+    pub fn control_socket(&self) -> Option<Arc<Socket>> {
+        self.shared.control.upgrade()
+    }
+
+    /// The thread that is to read a new TCP connection.
+    pub fn next_inlet(&self) -> Arc<Inlet> {
+        self.shared.shards[fastrand::usize(..self.shared.shards.len())].inlet.clone()
     }
 
     pub fn ledger(&self) -> &Arc<Ledger> {

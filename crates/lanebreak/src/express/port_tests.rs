@@ -65,7 +65,7 @@ fn a_step_forward_of_the_wall_clock_costs_no_packet_that_comes_after_it_was_seen
     let (mut inbox, mut later, began) = (Inbox::eager(1), 0, Instant::now());
     let mut read = || {
         let mut arrivals = port.read(lanes.clock, &mut inbox, lanes.clock.now());
-        arrivals.for_each(&lanes.settings.watch, |_, _, packet| later += usize::from(packet.len() == 41));
+        arrivals.for_each(&lanes.settings, |_, _, packet| later += usize::from(packet.len() == 41));
         later
     };
     let send = |bytes| peer.send_to(&vec![0; bytes], port.address).unwrap();

@@ -47,6 +47,11 @@ impl Sender {
         };
         let (express, is_wildcard, mut count) = (&lanes.express, port.address.ip().is_unspecified(), 0);
         for (transmit, bytes) in sends {
+            count += 1;
+            lanes.bulk.count_express_sent(&transmit);
+            if lanes.settings.carrier.send(&transmit, bytes.as_ref(), Some(&port.inlet)) {
+                continue;
+            }
             let other =
                 port.source_ports.as_ref().and_then(|ports| ports.for_sending(began, transmit.source()));
             let envelope = Envelope {
@@ -71,8 +76,6 @@ impl Sender {
             if sent.is_err() {
                 self.failed_sends.fetch_add(1, Relaxed);
             }
-            lanes.bulk.count_express_sent(&transmit);
-            count += 1;
         }
         self.on_sent(lanes.clock, began, count);
     }

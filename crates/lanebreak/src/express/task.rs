@@ -24,7 +24,11 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
         // It fails if the runtime is shutting down, or there is no descriptor to spare.
         let watch = || {
             let descriptors = shared.descriptors().filter(|_| !lanes.is_closed())?;
-            descriptors.iter().map(lanebreak_udp::watch_with_tokio).collect::<Result<_, _>>().ok()
+            descriptors
+                .iter()
+                .map(|it| lanebreak_udp::watch_with_tokio(it, tokio::io::Interest::READABLE))
+                .collect::<Result<_, _>>()
+                .ok()
         };
         if registration.register(relay, watch) {
             runtime.spawn(task.run());

@@ -58,6 +58,11 @@ impl Keyring {
         self.held().keys.clone()
     }
 
+    /// The same, with the role in which each peer is called.
+    pub fn calling_keys(&self) -> Keys {
+        self.held().version()
+    }
+
     pub fn first_role(&self) -> RoleId {
         self.held().keys.first_role()
     }
@@ -150,6 +155,10 @@ impl Keyring {
 impl Held {
     fn next_version(&mut self) -> Keys {
         self.serial += 1;
+        self.version()
+    }
+
+    fn version(&self) -> Keys {
         self.keys.for_roles(self.serial, &self.claims.roles, self.claims.roles_by_peer())
     }
 }

@@ -148,13 +148,23 @@ fn an_endpoint_without_a_certificate_is_refused_and_has_no_tcp_port() {
 }
 
 #[test]
-fn a_dead_peer_draws_no_connection() {
+fn a_dead_peer_draws_no_tls_and_without_the_fallback_no_connection() {
     let pair = Pair::new();
     let listener = TcpListener::bind("127.76.0.2:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let error = pair.client.ping(listener.local_addr().unwrap(), "").wait().unwrap_err();
-    assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
+    let call = |client: &Endpoint| {
+        let error = client.ping(listener.local_addr().unwrap(), "").wait().unwrap_err();
+        assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
+    };
+    call(&builder(&pair.files[1]).tcp_fallback(false).bind("127.0.0.1:0").unwrap());
     assert!(listener.accept().is_err());
+
+    call(&pair.client);
+    pair.client.close();
+    for (connection, _) in std::iter::from_fn(|| listener.accept().ok()) {
+        let mut first = [0];
+        assert!(connection.peek(&mut first).is_err() || first != [22]);
+    }
 }
 
 #[test]

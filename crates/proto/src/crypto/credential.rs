@@ -166,7 +166,7 @@ impl Credential {
     }
 
     /// The trailer of a handshake packet.
-    pub(crate) fn sign(&self, packet: &[u8]) -> Trailer {
+    pub fn sign(&self, packet: &[u8]) -> Trailer {
         match &self.signer {
             Some(signer) => *hmac::sign(signer, packet).as_ref().first_chunk().expect("SHA-256 has 32 bytes"),
             None => cipher::checksum([0; 16], packet, &[]),
@@ -174,7 +174,7 @@ impl Credential {
     }
 
     /// Whether the trailer of a handshake packet authenticates all before it, extensions included.
-    pub(crate) fn verify(&self, packet: &[u8]) -> bool {
+    pub fn verify(&self, packet: &[u8]) -> bool {
         packet.split_last_chunk().is_some_and(|(signed, trailer): (_, &Trailer)| {
             constant_time::verify_slices_are_equal(&self.sign(signed), trailer).is_ok()
         })

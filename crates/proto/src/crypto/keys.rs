@@ -272,6 +272,14 @@ impl Keys {
         found.unwrap_or_else(|| NOBODYS.clone())
     }
 
+    /// Every shared key, and first of all the one with which we call `peer`.
+    pub(crate) fn shared_for(&self, peer: SocketAddr) -> impl Iterator<Item = Arc<Credential>> {
+        let own = self.shared_to_call(self.role_for(peer)).map(|it| it.id);
+        let mut all = Vec::from_iter(self.by_id.values().cloned());
+        all.sort_by_key(|it| (Some(it.id) != own, it.position));
+        all.into_iter()
+    }
+
     /// Whether new calls in `role` may still use a session that was opened with `credential`. It takes no lock.
     #[inline]
     pub(crate) fn is_current(&self, role: Option<RoleId>, credential: &Credential) -> bool {

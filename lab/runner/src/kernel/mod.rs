@@ -131,6 +131,11 @@ impl KernelRack {
         by_rack.iter().try_for_each(|(&rack, commands)| self.routers[rack].run("tc", commands))
     }
 
+    /// Has every switch drop all UDP.
+    pub fn block_udp(&self) -> io::Result<()> {
+        self.routers.iter().try_for_each(|router| router.run("ip", "rule add ipproto udp blackhole"))
+    }
+
     /// Has one path of `rack`'s uplink lose so many percent of its packets, each way.
     pub fn set_path_loss(&self, rack: usize, percent: f64) -> io::Result<()> {
         self.routers[rack]

@@ -39,6 +39,8 @@ pub struct Options {
     pub fail_fast: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
+    /// The kernel rack drops all UDP.
+    pub no_udp: bool,
     /// What joins the hosts.
     pub rack: RackKind,
     /// On the process rack, give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.

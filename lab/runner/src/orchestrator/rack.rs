@@ -49,7 +49,9 @@ impl Rack {
     ) -> io::Result<Self> {
         let fabric = fabric(&workload.topology, !options.no_priorities);
         if options.rack == RackKind::Kernel {
-            return KernelRack::build(workload, fabric).map(Self::Kernel);
+            let rack = KernelRack::build(workload, fabric)?;
+            options.no_udp.then(|| rack.block_udp()).transpose()?;
+            return Ok(Self::Kernel(rack));
         }
         let reserve =
             if options.needs_tun(workload) { AddressPlan::reserve_tun } else { AddressPlan::reserve };

@@ -32,7 +32,7 @@ impl Lanes {
             for partition in self.partitions().filter(Partition::serves) {
                 let mut arrivals = partition.shared().port.read(self.clock, inbox, self.clock.now());
                 is_quiet &= arrivals.emptied_socket();
-                arrivals.for_each(&self.settings.watch, |to, arrival, packet| {
+                arrivals.for_each(&self.settings, |to, arrival, packet| {
                     self.partition(self.express.partition_of(to, arrival, packet))
                         .shared()
                         .unopened

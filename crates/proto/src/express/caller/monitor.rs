@@ -110,6 +110,7 @@ pub struct Monitor {
     filter: OnceLock<Box<[AtomicU16]>>,
     suspect_changes: AtomicU64,
     table: Mutex<Table>,
+    on_silence: OnceLock<Box<dyn Fn(SocketAddr) + Send + Sync>>,
 }
 
 /// A host's address and a port. An IPv4 host has the same whichever socket it is seen by.
@@ -185,9 +186,15 @@ impl Monitor {
     /// Takes an authentic packet from `peer`, whether to a caller or to a server.
     #[inline]
     pub fn on_packet(&self, peer: SocketAddr) {
-        if self.watched.load(Relaxed) > 0 {
+        // What a caller sends by TCP does not show that our own calls reach it.
+        if self.watched.load(Relaxed) > 0 && !crate::carrier::is_carried(peer) {
             self.clear(name_of(peer));
         }
+    }
+
+    /// At each tick, has `on_silence` told of every peer that is silent and has just been tried. It runs under the monitor's lock.
+    pub fn report_silence(&self, on_silence: impl Fn(SocketAddr) + Send + Sync + 'static) {
+        self.on_silence.get_or_init(|| Box::new(on_silence));
     }
 
     /// For how long `peer` has been tried in vain. It is zero for one that answers, or that nobody has tried.
@@ -271,7 +278,9 @@ impl Monitor {
         }
         let (mut due, mut probes, mut latest_host) = (Vec::new(), Vec::new(), None);
         for (name, port) in ports.iter_mut() {
-            self.judge(now, port);
+            if self.judge(now, port).length >= TICK && now < port.silence.tried_at + RECENT / 2 {
+                self.on_silence.get().inspect(|report| report(port.callee.address));
+            }
             if now >= port.silence.tried_at + if port.is_suspect { TICK } else { EARLY_PROBE_GAP } {
                 due.push((port.silence.tried_at, port.callee));
             }

@@ -1,0 +1,204 @@
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lanebreak_test_support::certificates::{Authority, Folder};
+
+use super::*;
+
+/// Each rule, with the lanes that it blocks.
+const BLOCKS: [(&str, [bool; 2]); 6] = [
+    (ALL_UDP, [true, true]),
+    ("udp dport 7400", [true, false]),
+    ("udp sport 7400", [true, false]),
+    ("udp dport 7401", [false, true]),
+    ("udp sport 7401", [false, true]),
+    ("ip daddr 127.0.0.3 meta l4proto udp", [true, true]),
+];
+
+#[test]
+fn a_first_call_falls_back_in_just_the_lane_that_is_blocked() {
+    in_own_network(|| {
+        for (rule, lanes) in BLOCKS {
+            block(&[rule]);
+            let (server, caller) = pair();
+            assert_served(&caller);
+            let count = lanes.into_iter().filter(|&it| it).count();
+            assert_eq!(
+                (by_tcp(&caller), gauge(&caller, "caller"), gauge(&server, "server")),
+                (lanes, count, count),
+                "{rule}"
+            );
+            assert_eq!(caller.call(SERVER, "peer", "").wait().unwrap(), CALLER);
+            assert_eq!(caller.stats().counters.sessions_lost, 0);
+        }
+    });
+}
+
+#[test]
+fn a_session_goes_to_tcp_and_back_under_load_and_no_call_runs_twice() {
+    in_own_network(|| {
+        let ((server, caller), is_over) = (pair(), AtomicBool::new(false));
+        thread::scope(|scope| {
+            for bytes in SIZES {
+                let (caller, is_over) = (&caller, &is_over);
+                scope.spawn(move || {
+                    while !is_over.load(Relaxed) {
+                        _ = (call(caller, bytes), thread::sleep(Duration::from_millis(2)));
+                    }
+                });
+            }
+            let changes = scope.spawn(|| {
+                for (rule, lanes) in BLOCKS {
+                    block(&[rule]);
+                    eventually(|| by_tcp(&caller) == lanes);
+                    assert_served(&caller);
+                    block(&[]);
+                    eventually(|| by_tcp(&caller) == [false; 2] && gauge(&server, "server") == 0);
+                    assert_served(&caller);
+                }
+            });
+            let result = changes.join();
+            is_over.store(true, Relaxed);
+            result.unwrap();
+        });
+        assert_eq!(caller.stats().counters.sessions_lost, 0);
+    });
+}
+
+#[test]
+fn two_endpoints_that_call_each_other_both_fall_back() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let [one, other] = [SERVER, CALLER].map(|address| builder().tcp(true).bind(address).unwrap());
+        let is_over = AtomicBool::new(false);
+        eventually(|| other.ping(SERVER, "").wait().is_ok());
+        thread::scope(|scope| {
+            // What it hears by TCP must not pass for a sign that UDP works.
+            scope.spawn(|| {
+                std::iter::repeat_with(|| other.ping(SERVER, "").wait()).find(|_| is_over.load(Relaxed))
+            });
+            let is_answered = (0..5).any(|_| one.ping(CALLER, vec![0; 5_000_000]).wait().is_ok());
+            is_over.store(true, Relaxed);
+            assert!(is_answered);
+        });
+    });
+}
+
+#[test]
+fn callers_that_a_router_gives_one_address_are_told_apart() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let rule = "table ip n { chain c { type nat hook postrouting priority 100; tcp dport 7400 snat to 127.0.0.9; }; }";
+        assert!(Command::new("nft").arg(rule).status().unwrap().success());
+        let ((server, one), other) = (pair(), builder().bind("127.0.0.4:7500").unwrap());
+        [&one, &other, &one, &other].into_iter().for_each(assert_served);
+        assert_eq!(other.call(SERVER, "peer", "").wait().unwrap(), "127.0.0.9:7500");
+        assert_eq!(gauge(&server, "server"), 4);
+    });
+}
+
+#[test]
+fn wildcards_and_both_ip_versions_fall_back() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (_server, caller) =
+            (builder().tcp(true).bind("[::]:7400").unwrap(), builder().bind("0.0.0.0:0").unwrap());
+        for server in ["127.0.0.5:7400", "[::1]:7400"] {
+            eventually(|| caller.ping(server, vec![0; 5_000_000]).wait().is_ok());
+        }
+    });
+}
+
+fn certified(folder: &Folder) -> Builder {
+    let builder = Endpoint::builder().certificate(folder.path("tls.crt"));
+    builder.private_key(folder.path("tls.key")).ca(folder.path("ca.crt"))
+}
+
+#[test]
+fn a_restarted_server_is_reached_again_with_a_key_and_with_certificates() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let files = Authority::new("root").folder_for("spiffe://example.org/worker");
+        let builders: [&dyn Fn() -> Builder; 2] = [&|| builder().tcp(true), &|| certified(&files)];
+        for builder in builders {
+            let caller = builder().bind(CALLER).unwrap();
+            for _ in 0..3 {
+                let server = serving(builder()).bind(SERVER).unwrap();
+                assert_served(&caller);
+                server.close();
+            }
+        }
+    });
+}
+
+#[test]
+fn calls_return_to_udp_when_tcp_is_blocked_in_its_turn() {
+    in_own_network(|| {
+        let (_server, caller) = pair();
+        for rule in [ALL_UDP, "meta l4proto tcp", ALL_UDP] {
+            block(&[rule]);
+            assert_served(&caller);
+        }
+    });
+}
+
+#[test]
+fn where_nobody_listens_the_error_says_what_to_set() {
+    in_own_network(|| {
+        let (_server, caller) = (serving(builder()).bind(SERVER).unwrap(), builder().bind(CALLER).unwrap());
+        // The port is still the application's.
+        drop(std::net::TcpListener::bind(SERVER).unwrap());
+        for (rule, bytes) in [(ALL_UDP, 100), ("udp dport 7401", 5_000_000)] {
+            block(&[rule]);
+            eventually(|| call(&caller, bytes).unwrap_err().to_string().contains("`tcp=True`"));
+        }
+    });
+}
+
+#[test]
+fn either_end_can_forbid_it() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let server = serving(builder()).tcp(true).bind(SERVER).unwrap();
+        let error = call(&builder().tcp_fallback(false).bind(CALLER).unwrap(), 100).unwrap_err();
+        assert_eq!((error.failure, connections_begun()), (Failure::NotExecuted(Refusal::Unreachable), 0));
+        server.close();
+
+        let files = Authority::new("root").folder_for("spiffe://example.org/worker");
+        let _server = serving(certified(&files)).tcp(false).bind(SERVER).unwrap();
+        let error = call(&certified(&files).bind(CALLER).unwrap(), 100).unwrap_err();
+        assert_eq!(error.failure, Failure::NotExecuted(Refusal::Unreachable));
+    });
+}
+
+#[test]
+fn a_wrong_key_or_certificate_gets_the_error_that_it_gets_by_udp() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let server = serving(builder()).tcp(true).bind(SERVER).unwrap();
+        let caller = Endpoint::builder().keys(Key::from([8; 32])).bind("127.0.0.3:0").unwrap();
+        eventually(|| call(&caller, 100).unwrap_err().failure == Failure::NotExecuted(Refusal::KeyMismatch));
+        assert_eq!((by_tcp(&caller), gauge(&server, "server")), ([false; 2], 0));
+        caller.set_keys(Key::from([7; 32]));
+        eventually(|| call(&caller, 100).is_ok());
+        server.close();
+
+        let [ours, theirs] =
+            ["ours", "theirs"].map(|ca| Authority::new(ca).folder_for("spiffe://example.org/worker"));
+        let (_server, caller) =
+            (certified(&theirs).bind(SERVER).unwrap(), certified(&ours).bind(CALLER).unwrap());
+        eventually(|| {
+            matches!(call(&caller, 100).unwrap_err().failure, Failure::NotExecuted(Refusal::Untrusted(_)))
+        });
+    });
+}
+
+#[test]
+fn a_port_that_is_taken_on_tcp_is_an_error_and_a_close_frees_it() {
+    in_own_network(|| {
+        pair().0.close();
+        let _taken = std::net::TcpListener::bind(SERVER).unwrap();
+        let error = builder().tcp(true).bind(SERVER).unwrap_err().to_string();
+        assert!(error.contains("cannot bind TCP 127.0.0.2:7400"), "{error}");
+    });
+}

@@ -1,0 +1,231 @@
+//! A connection whose ends have proved a key. A lane's own threads write and read it, and never wait for it.
+//!
+//! What must stay true: a frame is written whole or not at all, and what waits for room is bounded. A frame that finds no room is
+//! lost, as at a switch.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lanebreak_udp::Unshared;
+use socket2::{Socket, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+use crate::frames::{self, Frames};
+use crate::{Inlet, lock};
+
+/// More than a receiver grants to one sender at once.
+const MAX_BACKLOG_BYTES: usize = 8 << 20;
+/// Of all of an endpoint's connections together.
+const MAX_BACKLOGS_BYTES: usize = 128 << 20;
+/// A connection goes to another reader once that has sent so many batches in a row.
+const MOVE_AFTER: u8 = 8;
+/// It keeps a router's entry for an idle connection, and finds a peer whose host has gone.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+/// Only a caller can replace a connection, so a server bears a silent one for this long.
+const SERVERS_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(PartialEq)]
+pub enum End {
+    Caller,
+    Server,
+}
+
+pub struct Connection {
+    socket: Unshared<Socket>,
+    /// What its packets seem to come from, and to arrive at.
+    pub addresses: (SocketAddr, SocketAddr),
+    writer: Mutex<Writer>,
+    unfinished: Mutex<Vec<u8>>,
+    is_used: AtomicBool,
+    has_ended: AtomicBool,
+    /// It has a backlog, or has ended.
+    needs_keeper: Notify,
+    all_backlogs: Arc<AtomicUsize>,
+}
+
+struct Writer {
+    backlog: VecDeque<u8>,
+    /// `None` once the connection has ended.
+    inlet: Option<Arc<Inlet>>,
+    /// How many batches in a row another reader has sent.
+    by_others: u8,
+}
+
+/// Keeps a connection open.
+pub struct Open(Arc<Connection>);
+
+impl Connection {
+    pub fn open(
+        stream: TcpStream,
+        end: End,
+        addresses: (SocketAddr, SocketAddr),
+        inlet: Arc<Inlet>,
+        all_backlogs: &Arc<AtomicUsize>,
+    ) -> io::Result<Open> {
+        let socket = Unshared::new(Socket::from(stream.into_std()?));
+        socket.set_tcp_nodelay(true)?;
+        // A sandbox may refuse either.
+        _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6));
+        if end == End::Server {
+            _ = socket.set_tcp_user_timeout(Some(SERVERS_PATIENCE));
+        }
+        let open = Open(Arc::new(Self {
+            socket,
+            addresses,
+            writer: Writer { backlog: VecDeque::new(), inlet: Some(inlet.clone()), by_others: 0 }.into(),
+            unfinished: Mutex::default(),
+            is_used: true.into(),
+            has_ended: false.into(),
+            needs_keeper: Notify::new(),
+            all_backlogs: all_backlogs.clone(),
+        }));
+        inlet.add(&open.0).map(|()| open)
+    }
+
+    pub fn send(self: &Arc<Self>, segment_bytes: usize, bytes: &[u8], reader: Option<&Arc<Inlet>>) {
+        let mut writer = lock(&self.writer);
+        self.is_used.store(true, Relaxed);
+        let mut send = || {
+            reader.map(|reader| self.follow(&mut writer, reader)).transpose()?;
+            self.flush(&mut writer)?;
+            frames::of_batch(segment_bytes, bytes)
+                .try_for_each(|(header, packets)| self.write(&mut writer, &header, packets))
+        };
+        if send().is_err() {
+            self.shut();
+        }
+    }
+
+    fn write(&self, writer: &mut Writer, header: &[u8], packets: &[u8]) -> io::Result<()> {
+        let backlog = &mut writer.backlog;
+        let sent = match backlog.len() {
+            0 => self.write_some([header, packets])?,
+            bytes if bytes >= MAX_BACKLOG_BYTES || self.all_backlogs.load(Relaxed) >= MAX_BACKLOGS_BYTES => {
+                return Ok(());
+            }
+            _ => 0,
+        };
+        let left = header.len() + packets.len() - sent;
+        if left > 0 {
+            backlog.extend(&header[sent.min(header.len())..]);
+            backlog.extend(&packets[sent.saturating_sub(header.len())..]);
+            self.all_backlogs.fetch_add(left, Relaxed);
+            self.needs_keeper.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the backlog is empty.
+    fn flush(&self, writer: &mut Writer) -> io::Result<bool> {
+        if !writer.backlog.is_empty() {
+            let sent = self.write_some(writer.backlog.as_slices().into())?;
+            self.all_backlogs.fetch_sub(sent, Relaxed);
+            writer.backlog.drain(..sent);
+            if writer.backlog.is_empty() {
+                writer.backlog.shrink_to_fit();
+            }
+        }
+        Ok(writer.backlog.is_empty())
+    }
+
+    fn write_some(&self, parts: [&[u8]; 2]) -> io::Result<usize> {
+        // A C program may not have turned SIGPIPE off.
+        let flags = rustix::net::SendFlags::NOSIGNAL.bits() as i32;
+        match self.socket.send_vectored_with_flags(&parts.map(IoSlice::new), flags) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+            result => result,
+        }
+    }
+
+    /// What one reader reads for another costs a copy and a waking.
+    fn follow(self: &Arc<Self>, writer: &mut Writer, reader: &Arc<Inlet>) -> io::Result<()> {
+        let Some(inlet) = &mut writer.inlet else { return Ok(()) };
+        writer.by_others = if Arc::ptr_eq(inlet, reader) { 0 } else { writer.by_others + 1 };
+        if writer.by_others == MOVE_AFTER {
+            writer.by_others = 0;
+            reader.add(self)?;
+            std::mem::replace(inlet, reader.clone()).remove(self);
+        }
+        Ok(())
+    }
+
+    /// Reads once, and returns whether there may be more.
+    pub fn read(&self, frames: &mut Frames) -> bool {
+        let result = frames.read(&*self.socket, &mut lock(&self.unfinished), self.addresses);
+        result.inspect_err(|_| self.end()).unwrap_or(false)
+    }
+
+    /// Whether anything has been sent since this was last asked.
+    pub fn take_use(&self) -> bool {
+        self.is_used.swap(false, Relaxed)
+    }
+
+    /// Leaves it to the reader to end the connection, once that has read what has come, such as a goodbye.
+    fn shut(&self) {
+        _ = self.socket.shutdown(Shutdown::Both);
+    }
+
+    /// What the kernel has taken still leaves.
+    pub fn end(&self) {
+        let mut writer = lock(&self.writer);
+        writer.inlet.take().inspect(|inlet| inlet.remove(self));
+        self.all_backlogs.fetch_sub(std::mem::take(&mut writer.backlog).len(), Relaxed);
+        self.shut();
+        self.has_ended.store(true, Relaxed);
+        self.needs_keeper.notify_one();
+    }
+
+    /// Writes the backlog whenever there is room, and returns when the connection has ended.
+    pub async fn keep(&self) {
+        while !self.has_ended.load(Relaxed) {
+            self.needs_keeper.notified().await;
+            if self.work_off_backlog().await.is_err() {
+                self.shut();
+            }
+        }
+    }
+
+    async fn work_off_backlog(&self) -> io::Result<()> {
+        if lock(&self.writer).backlog.is_empty() {
+            return Ok(());
+        }
+        let room = lanebreak_udp::watch_with_tokio(self.socket.as_fd(), tokio::io::Interest::WRITABLE)?;
+        loop {
+            room.writable().await?.clear_ready();
+            if self.flush(&mut lock(&self.writer))? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl AsFd for Connection {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl std::ops::Deref for Open {
+    type Target = Arc<Connection>;
+
+    fn deref(&self) -> &Arc<Connection> {
+        &self.0
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.0.end();
+    }
+}
+
+#[cfg(test)]
+#[path = "connection_tests.rs"]
+mod tests;
