@@ -10,12 +10,12 @@ use tokio::time::Instant;
 use super::trunk::{Joining, Stream};
 use super::trunks::{News, Trunks};
 use super::{Client, Target};
-use crate::Receiver;
 use crate::flow::{Flow, Incoming, Outgoing};
 use crate::frame::{End, Malformed, Piece, Writer};
 use crate::pipe::{Pipe, Wakes};
 use crate::timing::{Deadline, SILENCE, Terms};
 use crate::wire::{self, Chore, Header, Open, StreamId, TRUNK_METHOD};
+use crate::{Receiver, lock};
 
 pub struct Opening {
     client: Client,
@@ -84,7 +84,11 @@ impl Opening {
         let request = Payload::from_iter([header].into_iter().chain(self.first.pieces().iter().cloned()));
         let (endpoint, sent_at) = (endpoint.in_role_of(peer), Instant::now());
         let call = endpoint.with_timeout(timeout.unwrap_or(MAX_TIMEOUT)).call(peer, *method, request);
-        Attempt { endpoint, id, call: Some(call), server: peer.address(), sent_at, must_close: true }
+        if let Some(server) = call.peer() {
+            lock(&self.trunks.opens).insert(id, (endpoint.in_role_of_call(&call), server));
+        }
+        let (trunks, server) = (self.trunks.clone(), peer.address());
+        Attempt { endpoint, trunks, id, call: Some(call), server, sent_at, must_close: true }
     }
 
     /// Returns whether the stream may be opened again. A server of streams says that it is draining or full in a response, since its
@@ -136,6 +140,7 @@ impl Opening {
 /// An `Open` that has been sent. Dropping this tells the server not to keep the stream.
 struct Attempt {
     endpoint: Endpoint,
+    trunks: Arc<Trunks>,
     id: StreamId,
     /// Until it has ended.
     call: Option<Call>,
@@ -183,6 +188,7 @@ impl Attempt {
 
 impl Drop for Attempt {
     fn drop(&mut self) {
+        let _dropped_last = lock(&self.trunks.opens).remove(&self.id);
         self.tie_to_server();
         if let Some(server) = self.server.filter(|_| self.must_close) {
             let close = Header::default().tell(&[(Chore::Close, self.id)]).finish();

@@ -26,6 +26,8 @@ pub struct Trunks {
     pub numbers: Numbers,
     helper: Handle,
     by_route: Mutex<HashMap<Route, Arc<Mailbox>>>,
+    /// Where each `Open` has gone whose stream is not yet on a trunk.
+    pub opens: Mutex<HashMap<StreamId, (Endpoint, SocketAddr)>>,
     /// `None` while no task sweeps them.
     openings: Mutex<Option<Vec<WeakShared<Opening>>>>,
 }
@@ -59,8 +61,9 @@ struct Inbox {
 impl Trunks {
     pub fn of(host: &Host) -> Arc<Self> {
         let make = || {
-            let (numbers, by_route, openings) = Default::default();
-            let trunks = Arc::new(Self { numbers, helper: helper::runtime_of(host), by_route, openings });
+            let (numbers, by_route, opens, openings) = Default::default();
+            let trunks =
+                Arc::new(Self { numbers, helper: helper::runtime_of(host), by_route, opens, openings });
             let closing = trunks.clone();
             host.on_close(move || closing.say_goodbye());
             trunks
@@ -114,9 +117,16 @@ impl Trunks {
 
     /// So that the servers drop their handlers now, and not after a silence.
     fn say_goodbye(&self) {
-        let mailboxes = Vec::from_iter(lock(&self.by_route).values().cloned());
-        for Mailbox { endpoint, server, .. } in mailboxes.iter().map(Arc::as_ref) {
-            endpoint.urgent().call(server, TRUNK_METHOD, Header::default().goodbye().finish()).detached();
+        // A stream joins its trunk before it leaves `opens`, so this order misses none.
+        let mut servers = Vec::from_iter(lock(&self.opens).values().cloned());
+        servers.extend(lock(&self.by_route).values().map(|it| (it.endpoint.clone(), it.server)));
+        let by_route = servers.iter().map(|(endpoint, server)| ((server, endpoint.kept_role()), endpoint));
+        for ((server, _), endpoint) in HashMap::<_, _>::from_iter(by_route) {
+            endpoint
+                .with_metadata("")
+                .urgent()
+                .call(server, TRUNK_METHOD, Header::default().goodbye().finish())
+                .detached();
         }
     }
 }

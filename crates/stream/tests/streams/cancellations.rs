@@ -1,5 +1,6 @@
 //! A `Close` ends its stream whenever it comes, and wherever its `Open` went.
 
+use futures_util::FutureExt;
 use lanebreak::Service;
 use tokio::sync::mpsc;
 
@@ -102,5 +103,19 @@ async fn a_client_that_closes_while_its_open_is_held_loses_its_handler_whatever_
     let client = pair.client().with_silence(100 * LONG);
     let closing = async { (eventually(|| pair.counts.begun.load(SeqCst) == 1).await, pair.calling.close()) };
     tokio::join!(client.call("hang"), closing).0.unwrap_err();
+    pair.keeps_nothing().await;
+}
+
+#[tokio::test]
+async fn a_client_that_closes_before_it_has_read_the_answer_to_its_open_loses_its_handler() {
+    let pair = Pair::new();
+    let client = pair.client().with_silence(100 * LONG);
+    pair.calling.connect(pair.serving.address()).await.unwrap();
+    let ended = || pair.calling.stats().counters.inner_calls_ok;
+    let (before, mut unread) = (ended(), Box::pin(client.stream("count")));
+    if (&mut unread).now_or_never().is_none() {
+        eventually(|| ended() > before).await;
+    }
+    pair.calling.close();
     pair.keeps_nothing().await;
 }
