@@ -9,6 +9,7 @@ mod cores;
 mod crowd;
 pub mod dead_hosts;
 mod draws;
+pub mod lookups;
 pub mod mesh;
 mod peer;
 mod peers;

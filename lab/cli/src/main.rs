@@ -57,6 +57,9 @@ enum Command {
     /// Make steps among 19,200 peers while some of their hosts die, and say what that costs
     #[command(after_help = "It needs iproute2, and root or `unshare -Ur`.")]
     DeadHosts(lanebreak_bench::dead_hosts::Options),
+    /// Make steps among 19,200 quiet peers, over Lanebreak or TCP, and say what a call costs
+    #[command(after_help = "It needs iproute2, and root or `unshare -Ur`.")]
+    Lookups(lanebreak_bench::lookups::Options),
     /// Run Lanebreak and its rivals, or two builds, in turn, and write the tables and charts
     Figures(figures::Arguments),
     #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
@@ -86,6 +89,7 @@ impl Command {
             Self::DeadHosts(options) => {
                 options.run(&mut |line| println!("{line}")).map(|()| ExitCode::SUCCESS)
             }
+            Self::Lookups(options) => options.run(&mut |line| println!("{line}")).map(|()| ExitCode::SUCCESS),
             Self::Figures(arguments) => arguments.run(),
             Self::Child(arguments) => arguments.run(),
             Self::Operate(command) => return command.run(),
