@@ -28,7 +28,7 @@ use crate::{cores, pattern};
 const PORT: u16 = 7_000;
 const STEP_CALLS: usize = 36;
 const SERVER_CORES: usize = 2;
-/// After every peer has been called once, the load runs for so long before it is measured.
+/// After every peer has had one of the longest calls, the load runs for so long before it is measured.
 const WARM_UP: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -101,12 +101,14 @@ impl Options {
                 Caller::Lanebreak(Endpoint::builder().keys(key).idempotent(declared).bind("127.0.0.1:8000")?)
             }
         };
+        let longest = Bytes::from(pattern(MAX_CALL_BYTES));
         for peers in Vec::from_iter(0..peers).chunks(STEP_CALLS) {
             runtime
-                .block_on(caller.step(&Vec::from_iter(peers.iter().map(|&peer| (peer, "hello".into())))))?;
+                .block_on(caller.step(&Vec::from_iter(peers.iter().map(|&peer| (peer, longest.clone())))))?;
         }
         self.call_for(WARM_UP, &caller, &runtime)?;
-        let totals = || anyhow::Ok([packets()?, cores::cpu_time().as_secs_f64() * 1e6, server.cpu_us()?]);
+        let totals =
+            || anyhow::Ok([caller.packets()?, cores::cpu_time().as_secs_f64() * 1e6, server.cpu_us()?]);
         let before = totals()?;
         let mut steps = self.call_for(Duration::from_secs(self.seconds), &caller, &runtime)?;
         let (after, calls) = (totals()?, steps.len() * STEP_CALLS);
@@ -147,6 +149,19 @@ impl Options {
 }
 
 impl Caller {
+    /// How many both ends have sent. TCP's are those of this thread's namespace.
+    fn packets(&self) -> anyhow::Result<f64> {
+        if let Self::Lanebreak(endpoint) = self {
+            let counters = endpoint.stats().counters;
+            return Ok((counters.packets_sent + counters.packets_received) as f64);
+        }
+        let table = std::fs::read_to_string("/proc/thread-self/net/snmp")?;
+        let rows = Vec::from_iter(table.lines().filter(|row| row.starts_with("Tcp:")));
+        let [names, values] = rows[..] else { anyhow::bail!("the kernel has no counters of TCP") };
+        let sent = names.split(' ').zip(values.split(' ')).find(|&(name, _)| name == "OutSegs");
+        Ok(sent.context("the kernel does not count segments")?.1.parse()?)
+    }
+
     /// Returns how many of the calls have failed.
     async fn step(&self, calls: &[(usize, Bytes)]) -> anyhow::Result<u64> {
         let responses = match self {
@@ -195,13 +210,6 @@ fn keep_to(cores: &[usize]) -> io::Result<()> {
     let mut mask = CpuSet::new();
     cores.iter().for_each(|&core| mask.set(core));
     Ok(sched_setaffinity(None, &mask)?)
-}
-
-/// How many have been sent in this thread's namespace, by both ends. Several that leave in one system call count once.
-fn packets() -> anyhow::Result<f64> {
-    let devices = std::fs::read_to_string("/proc/thread-self/net/dev")?;
-    let loopback = devices.split_once("lo:").and_then(|(_, counters)| counters.split_whitespace().nth(1));
-    Ok(loopback.context("there is no loopback")?.parse()?)
 }
 
 /// It is killed when this is dropped.
