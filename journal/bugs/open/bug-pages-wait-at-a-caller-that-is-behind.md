@@ -1,10 +1,10 @@
-# Pages wait for long at a caller that is behind, or are not held back at all
+# Pages wait for long at a caller that is behind
 
 Found as: what [backpressure on pulls](../../decisions/backpressure-on-pulls.md) left of [the collapse](../fixed/bug-a-backlog-of-pages-feeds-itself.md)
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: A caller that lacks the cores for a lasting flood of pages keeps some unsent for over 500 ms, and so does one that pushes them to such a server. Thousands of pulls can fail instead if their method also gives short responses and they have no buffer of the caller's.
+Users see: A caller that lacks the cores for a lasting flood of pages keeps some unsent for over 500 ms, and so does one that pushes them to such a server.
 
 ## How it showed
 
@@ -16,15 +16,15 @@ The wait is worse than in the first release where that did not collapse. Of four
 
 A host can give every waiting message a byte each 500 ms only by work that grows with its backlog, and that work made it collapse. TCP's waiting calls get no byte either.
 
-A caller knows a pull only by its buffer, or by its method's latest responses. So a method that has lately had a short response is not held back, and the first short call of one that has not may wait behind its pages.
+A caller knows a pull only by its buffer, or by its method's latest responses. So while it holds pulls back, the short calls of a method that also has long responses wait with its pages. They were once let through, and thousands of that method's pulls then failed.
 
 ## Test
 
-`no_page_waits_half_a_second_at_a_caller_that_is_behind` and `a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too`, in `lab/sim/tests/sim/pages.rs`, are expected failures.
+`no_page_waits_half_a_second_at_a_caller_that_is_behind`, in `lab/sim/tests/sim/pages.rs`, is an expected failure.
 
     cargo test -p lanebreak-sim --test sim pages::
 
 ## A later attempt
 
 A method with responses of both kinds was made to count as a pull while its caller has over 4,096 calls open. The test's flood then failed no call, for 30,904. That method's short calls would wait behind its pages, which was not measured.
-**It is not in the code**, since time ran out before any other test or the scoreboard had judged it. The other test's stall stayed at 1,172 ms, and nothing was tried for it.
+The other test's stall stayed at 1,172 ms. Such a method now counts as a pull whenever pulls are held, and `a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too` passes.

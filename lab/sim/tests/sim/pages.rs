@@ -125,8 +125,7 @@ fn no_page_waits_half_a_second_at_a_caller_that_is_behind() {
 /// A call of over 2 KB has the pages' method.
 #[test]
 fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
-    let errors = errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0;
-    expect_excess(PAGES_WAIT, "calls failed", errors, 0..=38_000);
+    assert_eq!(errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0, 0);
 }
 
 /// Rule R8. The slow peer needs 160 pulls out, and five others bring bursts that crowd the caller.

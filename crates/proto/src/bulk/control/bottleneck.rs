@@ -23,6 +23,8 @@ const RESTART_INTERVALS: u32 = 16;
 const CPU_LIMITED_DECAY: f64 = 15.0 / 16.0;
 /// A queue of our own falls to this part by the time that the rate does.
 const RELIEF: f64 = 0.5;
+/// While time is short and each cut leaves more than this part, cuts to it must do. Halving the rate by such cuts took 0.9 s.
+const HURRIED_RELIEF: f64 = 0.75;
 /// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
 const AMBIENT_INTERVALS: u32 = 128;
 /// The queue that is aimed at where hosts are never late.
@@ -36,7 +38,7 @@ const MAX_SHARE_PACKETS: usize = 128;
 /// Under this part of a fair share of its host's link, an endpoint does not take delay for the host's own queue.
 const LEAST_SHARE: f64 = 1.0 / 8.0;
 /// The rate goes no lower. On a slower link the windows decide.
-const LEAST_GBPS: f64 = 0.01;
+pub(super) const LEAST_GBPS: f64 = 0.01;
 
 /// What one interval showed.
 #[derive(Clone, Copy, Debug)]
@@ -312,7 +314,7 @@ impl Bottleneck {
             self.phase = Phase::Draining { rate, host_rate, delay: sample.delay, kept: 1.0 };
         } else if gain >= 1.0 && (kept >= 1.0 || sample.delay < delay.mul_f64(RELIEF)) {
             self.phase = Phase::Steady;
-        } else if kept <= RELIEF
+        } else if kept <= if sample.is_laxity_low && gain > HURRIED_RELIEF { HURRIED_RELIEF } else { RELIEF }
             && sample.delay.mul_f64(MAX_GAIN) >= earlier_delay
             && !sample.is_hosts_queue(host_rate, before)
         {

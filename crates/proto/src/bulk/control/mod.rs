@@ -148,9 +148,9 @@ impl Controller {
         self.windows.get(&flow).map_or_else(first, Window::bytes).min(room_bytes)
     }
 
-    /// The credit that sockets of so many `bytes` can take, beside twice what is on its way to them.
+    /// The credit that sockets of so many `bytes` can take, beside what is on its way to them.
     fn room_bytes(&self, bytes: usize) -> usize {
-        bytes.saturating_add(2 * self.pacer.path_bytes())
+        bytes.saturating_add(self.pacer.on_the_way_bytes())
     }
 
     /// The most that one run of grants should ask for.
@@ -249,9 +249,10 @@ impl Controller {
         let ([of_all, of_flow], pacer) = (self.policies(fate), &self.pacer);
         let Some(window) = self.windows.get_mut(&fate.flow) else { return };
         // TCP's queue may lie just around the threshold for marks, which then hold a window at one chunk. So while time
-        // is short, a mark counts only with more delay than the target.
-        let heeds_marks =
-            marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || fate.queued > pacer.target());
+        // is short, a mark counts only with more delay than the target, and only against a window that carries the least rate.
+        let least_bytes = || Rate::from_gbps(bottleneck::LEAST_GBPS).bytes_in(fate.base + fate.queued);
+        let is_ours = || fate.queued > pacer.target() && self.window.bytes() > least_bytes();
+        let heeds_marks = marked > 0 && pacer.heeds_marks() && (!pacer.is_laxity_low || is_ours());
         let marked = if heeds_marks { marked } else { 0 };
         // A cut by the queue's part of the round trip empties the queue, as in H-TCP. A deeper one idles a long path.
         let unqueued = fate.base.div_duration_f64(fate.base + fate.queued);

@@ -178,6 +178,13 @@ impl Pacer {
         self.estimate().map_or(0, |rate| rate.bytes_in(self.base + self.target()))
     }
 
+    /// The most that may be on its way to this host's sockets. Twice what the network holds leaves room to grow. But a host that
+    /// is behind reads no faster for that, and on a long path the excess is several times its sockets.
+    pub fn on_the_way_bytes(&self) -> usize {
+        let as_read = || self.read_rate.bytes_in(self.base + self.target()) + HEADROOM_BYTES;
+        (2 * self.path_bytes()).min(if self.is_cpu_limited { as_read() } else { usize::MAX })
+    }
+
     pub fn ambient(&self) -> Duration {
         self.bottleneck.ambient()
     }

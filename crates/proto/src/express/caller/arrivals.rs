@@ -134,8 +134,8 @@ impl<T> Caller<T> {
                 self.learn(now, key, (heard, path), earning);
                 self.sample_gates(now, key, heard, mask.len());
                 match head {
-                    Some(head) => self.take_head(key, mask, head),
-                    None => self.take_answers(key, (mask, &block), address),
+                    Some(head) => self.take_head(now, key, mask, head),
+                    None => self.take_answers(now, key, (mask, &block), address),
                 }
             }
             Says::Status { lacks, working, answered, .. } => {
@@ -210,6 +210,7 @@ impl<T> Caller<T> {
     #[inline]
     fn take_answers(
         &mut self,
+        now: Time,
         key: BundleKey,
         (calls, block): (Mask, &Bytes),
         peer: std::net::SocketAddr,
@@ -223,6 +224,9 @@ impl<T> Caller<T> {
                 Answer::Error(status) => Err(Failure::Executed(Fault::Handler(Status::from_bytes(status)))),
                 Answer::Verdict(verdict) => Err(Failure::of_verdict(verdict, peer)),
             };
+            if let (Some(expected), Ok(_)) = (bundle.class.pull, &result) {
+                self.peers.directory.expectations.on_short_response(now, expected);
+            }
             bundle.end_call(index, result, &mut self.calls, &mut self.counters);
             Ok(())
         });

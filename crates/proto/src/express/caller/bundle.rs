@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
 use super::calls::Calls;
+use super::expectations::Expected;
 use super::flight::Flight;
 use super::long::Long;
 use super::monitor::Patience;
@@ -34,6 +35,8 @@ slotmap::new_key_type! {
 /// What calls must have in common to share a bundle.
 #[derive(Clone, Copy)]
 pub struct Class {
+    /// `None` unless the calls are pulls.
+    pub pull: Option<Expected>,
     pub priority: Priority,
     pub is_idempotent: bool,
     pub held_ms: u16,
@@ -107,6 +110,10 @@ impl Bundle {
             && (self.class.priority, self.class.is_idempotent) == (class.priority, class.is_idempotent)
             && self.class.held_ms == class.held_ms
             && self.class.errand == class.errand
+            && match (self.class.pull, class.pull) {
+                (Some(ours), Some(theirs)) => ours.is_like(theirs),
+                (ours, theirs) => ours.is_none() && theirs.is_none(),
+            }
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
     }
 

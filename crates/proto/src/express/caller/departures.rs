@@ -60,7 +60,11 @@ impl<T> Caller<T> {
                 self.stop_short(key);
                 return false;
             }
+            if !waits && bundle.class.pull.is_some() && self.hold_pulls(now, key) {
+                return false;
+            }
             if !waits {
+                let bundle = &self.bundles[key];
                 let server =
                     self.peers.all[bundle.peer].link.as_ref().expect("it is known").session.recipient();
                 let withdrawn = bundle.calls_at(|call| !may_leave(&self.calls.open[call].token, server));

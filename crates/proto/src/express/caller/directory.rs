@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use super::Recipient;
+use super::expectations::Expectations;
 use super::goodbyes::Goodbye;
 use super::monitor::Monitor;
 use super::network::Findings;
@@ -41,6 +42,7 @@ pub struct Directory {
     pub(super) own_addresses: Arc<OwnAddresses>,
     /// Which peers are silent.
     pub monitor: Arc<Monitor>,
+    pub(super) expectations: Expectations,
     entries: Mutex<BTreeMap<Callee, Entry>>,
 }
 
@@ -122,8 +124,14 @@ impl Session {
 impl Directory {
     /// `seed` must be random and secret.
     pub fn new(seed: [u8; 32]) -> Arc<Self> {
-        let (own_addresses, monitor, entries) = Default::default();
-        Arc::new(Self { identity: expand(&seed, &[b"identity"]), own_addresses, monitor, entries })
+        let (own_addresses, monitor, expectations, entries) = Default::default();
+        Arc::new(Self {
+            identity: expand(&seed, &[b"identity"]),
+            own_addresses,
+            monitor,
+            expectations,
+            entries,
+        })
     }
 
     pub(super) fn find(&self, callee: Callee) -> Option<Arc<Session>> {

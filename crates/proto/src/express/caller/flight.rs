@@ -138,7 +138,12 @@ impl Flight {
             Request::Sending => RARE_PUSH_POLL_WITHIN,
             _ => RARE_POLL_WITHIN,
         };
-        let at = Grid::new(POLL_WITHIN / 2, link.channel.id.0).at_or_before(self.active_at + within);
+        let mut at = self.active_at + within;
+        if self.only_receives && self.unanswered == 0 {
+            // One poll shows whether the server has crashed, and each draws a head at the top priority.
+            at = at.max(link.polled_at + POLL_WITHIN).min(self.active_at + RARE_POLL_WITHIN);
+        }
+        let at = Grid::new(POLL_WITHIN / 2, link.channel.id.0).at_or_before(at);
         // Only a poll reopens a flow that a router has forgotten amid a push.
         if stride == 1 { at.min(self.active_at + timeout / 4) } else { at }
     }
@@ -182,6 +187,11 @@ impl Flight {
     /// Whether a token of the retry budget has been spent on it since it was last heard.
     pub fn was_retried(&self) -> bool {
         self.unanswered > u32::from(self.is_working()) || self.progress == Progress::Retried
+    }
+
+    /// Whether the bulk lane is fetching the responses of all its open calls.
+    pub fn only_receives(&self) -> bool {
+        self.only_receives
     }
 
     pub fn is_working(&self) -> bool {

@@ -35,6 +35,8 @@ pub struct Link {
 
     /// When the server last welcomed or answered this shard.
     pub heard_at: Time,
+    /// When a bundle was last polled whose responses were all in the bulk lane.
+    pub polled_at: Time,
     pub pace: Pace,
     pub overdue: Option<Box<Overdue>>,
     /// How long the server last said that a call had waited there.
@@ -82,6 +84,7 @@ impl Link {
 
             session,
             heard_at: now,
+            polled_at: Time(0),
             pace,
             overdue,
             stated_wait: Duration::ZERO,

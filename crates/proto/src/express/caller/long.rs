@@ -13,12 +13,13 @@ use smallvec::SmallVec;
 
 use super::bundle::{Bundle, BundleKey, Stage};
 use super::link::Link;
+use super::pulls::Claim;
 use super::pushes::Slot;
 use super::{Caller, LOST};
 use crate::bulk_address;
 use crate::config::Config;
 use crate::express::NewCall;
-use crate::express::block::{Extent, long_request, put_request};
+use crate::express::block::{Extent, long_request, put_request, requests};
 use crate::express::caller::rto::Rto;
 use crate::express::channel::Channel;
 use crate::express::outbox::orders::{Orders, layout};
@@ -42,6 +43,7 @@ const INTERRUPTED: Failure = Failure::Executed(Fault::Interrupted);
 #[derive(Default)]
 pub struct Long {
     push: Option<Push>,
+    pub claim: Claim,
     /// The buffers that are still here, by their calls' indexes.
     into: SmallVec<[(usize, Box<dyn Buffer>); 1]>,
     /// The calls that were cancelled, and so have had their buffers back.
@@ -206,6 +208,7 @@ impl<T> Caller<T> {
     #[cold]
     pub(super) fn take_head(
         &mut self,
+        now: Time,
         key: BundleKey,
         call: Mask,
         (head, extent): (&[u8], Extent),
@@ -216,6 +219,9 @@ impl<T> Caller<T> {
         };
         let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
         let (layout, long) = (layout(&link.channel, head, extent)?, bundle.long.get_or_insert_default());
+        if let Some(Ok((method, ..))) = requests(&flight.block).nth(index) {
+            self.peers.directory.expectations.on_long_response(now, method, extent.length);
+        }
         long.receiving = Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));
         match long.take_buffer(index, extent.length) {
             Ok(_) if bundle.cancelled.has(index) => self.fail(key, call, &INTERRUPTED),
@@ -273,6 +279,12 @@ impl<T> Caller<T> {
         if matches!(report, Report::Received(_)) {
             *receiving -= Mask::of(index);
             long.received |= Mask::of(index);
+            let is_crowded = link.channel.flows.get().is_some_and(|flows| flows.is_crowded());
+            self.pulls.on_response(
+                now,
+                (now - flight.left_at).saturating_sub(bundle.timing.served),
+                is_crowded,
+            );
         }
         let result = match report {
             Report::Received(response) => Ok(response),
@@ -387,6 +399,8 @@ impl<T> Caller<T> {
                 self.outbox.say(link.channel.id, Priority::TOP, ack);
             }
         }
+        let arriving = long.receiving().len();
+        self.pulls.recount((bundle.peer, &mut long.claim), (bundle.open.len(), arriving));
         bundle.long = Some(long);
         is_due
     }

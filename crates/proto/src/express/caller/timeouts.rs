@@ -49,6 +49,9 @@ impl<T> Caller<T> {
 
             (Stage::Sent(flight), Some(link)) if now >= flight.probe_at(&self.rto, link, bundle.class) => {
                 if flight.polls() {
+                    if flight.only_receives() {
+                        self.peers.all[bundle.peer].link.iter_mut().for_each(|link| link.polled_at = now);
+                    }
                     self.counters.probes_sent += 1;
                     self.with_flight(now, key, |flight, sender| flight.probe(sender));
                 } else {
