@@ -92,7 +92,7 @@ impl Session {
             terms.as_flattened(),
             &server,
             &features,
-            &[0; 22],
+            &[0; 30],
         ];
         let welcome = exchange(&with_trailer(&[0; 8], &hello.concat(), &[]));
         let (mut name, incarnation) = (<[u8; 8]>::try_from(&welcome[26..34]).unwrap(), &welcome[34..42]);

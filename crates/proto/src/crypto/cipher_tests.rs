@@ -38,3 +38,20 @@ fn a_packet_with_any_bit_changed_does_not_open_and_leaves_nothing_decrypted() {
         }
     }
 }
+
+/// Rule K5.
+#[test]
+fn without_a_key_a_packet_with_any_bit_changed_does_not_open() {
+    let (cipher, number, mut packet) =
+        (Cipher { key: None, ..cipher() }, (Salt::default(), 5), [0; 4 + 40 + TRAILER_BYTES]);
+    cipher.seal_into(number, &[7; 4], &[7; 40], &mut packet);
+    let opens = |packet: &[u8]| {
+        cipher.open(number, &packet[..4], &packet[4..44], packet.last_chunk().unwrap(), &mut [0; 40])
+    };
+    assert!(opens(&packet));
+    for bit in 0..packet.len() * 8 {
+        let mut damaged = packet;
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(!opens(&damaged), "bit {bit}");
+    }
+}

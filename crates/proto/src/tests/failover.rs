@@ -249,8 +249,19 @@ fn a_wrong_key_is_reported_after_a_quarter_of_a_second() {
 /// Rule F3.
 #[test]
 fn forged_rejects_that_outrun_the_welcome_end_no_call() {
+    outrun_by_rejects(100 * MS, 200);
+}
+
+/// Rule F3. The welcome takes longer than a call waits once it believes a reject.
+#[test]
+fn one_forged_reject_ends_no_call_however_far_the_server() {
+    outrun_by_rejects(200 * MS, 1);
+}
+
+/// Makes a call, and forges so many `rejects` of its hello, a millisecond apart.
+fn outrun_by_rejects(one_way: std::time::Duration, rejects: u32) {
     let mut network = Network::new(2);
-    network.script = Box::new(|_| vec![100 * MS]);
+    network.script = Box::new(move |_| vec![one_way]);
     let call = fail_fast(&mut network, 1);
     network.run(MS);
     let hello = network.sent[0].clone();
@@ -259,7 +270,7 @@ fn forged_rejects_that_outrun_the_welcome_end_no_call() {
         version: VERSION,
         nonce: hello.bytes[2..18].try_into().unwrap(),
     };
-    for nth in 0..200 {
+    for nth in 0..rejects {
         let packet = Packet { from: hello.to, to: hello.from, bytes: reject.as_bytes().into(), ..hello };
         network.inject(packet, network.now + nth * MS);
     }
