@@ -20,7 +20,7 @@ Only the last was built, so the others have no figures.
 
 ## The design
 
-`crates/transfer/src/on_disk.rs` has the rules for both kinds of draft. A folder is compared with its manifest. A file is compared with a checksum of 16 bytes that each write updates.
+`crates/transfer/src/disk/on_disk.rs` has the rules for both kinds of draft. A folder is compared with its manifest. A file is compared with a checksum of 16 bytes that each write updates.
 Lengths and times are noted before the reading, and must be the same just before the rename.
 
 The reading is direct, so the cache stays warm for whoever loads the copy. Where a file system does not say that its direct reads are real, the pages are dropped first.

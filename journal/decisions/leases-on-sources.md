@@ -7,7 +7,7 @@ And a file that was half written, and still open, was sent as it was.
 
 ## The design
 
-`crates/transfer/src/lease.rs`. The kernel grants a read lease only if nobody has the file open or mapped for writing, and holds up a later writer until it is given back.
+`crates/transfer/src/disk/lease.rs`. The kernel grants a read lease only if nobody has the file open or mapped for writing, and holds up a later writer until it is given back.
 A source takes one, waits a second for writers, and checks it after every piece. Where the kernel sees all writers, that replaces the second reading. Elsewhere the sync and the second reading stay.
 
 A lease that breaks sends a signal, by default `SIGIO`, which ends a process. And the writer waits for 45 s unless the holder lets go.

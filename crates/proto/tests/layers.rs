@@ -1,4 +1,4 @@
-//! The crate's modules stand in layers, so each can be read knowing only those below it.
+//! The modules of this crate, and of the one for transfers, stand in layers, so each can be read knowing only those below it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -14,20 +14,27 @@ fn code(path: &Path) -> String {
     text.lines().filter(|line| !line.trim_start().starts_with("//")).collect()
 }
 
-#[test]
-fn no_circle_of_imports_joins_the_modules() {
-    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap();
+/// `known` is one import, which shows that imports are found.
+fn assert_layered(name: &str, known: (&str, &str)) {
+    let entries =
+        fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src")).unwrap();
     let sources = BTreeMap::from_iter(entries.map(|entry| {
         let path = entry.unwrap().path();
         (path.file_stem().unwrap().to_str().unwrap().to_owned(), code(&path))
     }));
     let imports =
         |user: &str, used: &str| user != used && sources[user].contains(&format!("crate::{used}::"));
-    assert!(imports("express", "wire"));
+    assert!(imports(known.0, known.1));
 
     let mut left = BTreeSet::from_iter(sources.keys());
     while let Some(&lowest) = left.iter().find(|user| !left.iter().any(|used| imports(user, used))) {
         left.remove(lowest);
     }
     assert!(left.is_empty(), "these are in a circle, or stand on one: {left:?}");
+}
+
+#[test]
+fn no_circle_of_imports_joins_the_modules() {
+    assert_layered("proto", ("express", "wire"));
+    assert_layered("transfer", ("client", "disk"));
 }

@@ -17,7 +17,7 @@ pieces and then recovered, which says nothing of its own path. Ending it after 3
 A transfer asks for its peer's outlook as soon as it loses a call. From then on both ends keep a tally of each other's long messages (`proto/src/bulk/ledger.rs`): the sender of those
 that it offered, heard a grant for and sent chunks of, and the receiver of those that were announced, its grants, and the full chunks that came.
 The outlook carries the server's. A path is broken if four messages were tried and all their announcements, grants or full chunks were lost
-(`transfer/src/delivery.rs`). No crowd excuses that. The same tallies mend [the opposite bug](bug-a-flood-of-calls-stalls-a-transfer.md).
+(`transfer/src/common/delivery.rs`). No crowd excuses that. The same tallies mend [the opposite bug](bug-a-flood-of-calls-stalls-a-transfer.md).
 
 One end alone cannot tell: a receiver that gets nothing for its grants may have a sender whose own link is full.
 

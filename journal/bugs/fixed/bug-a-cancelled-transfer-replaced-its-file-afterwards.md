@@ -20,7 +20,7 @@ A push can only know what its server answers. If the server is silent, or takes 
 
 ## Test
 
-In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
+In `crates/transfer/src/disk/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
 
 - `a_pull_that_is_dropped_in_its_last_sync_replaces_nothing_and_is_not_waited_for`
 - `a_transfer_that_is_cancelled_in_its_last_sync_replaces_nothing_and_can_be_resumed`

@@ -21,7 +21,7 @@ In `crates/transfer/tests/transfers/disks.rs`, by `cargo test -p lanebreak-trans
 
 - `a_push_that_resumes_after_a_failed_write_back_is_on_disk_whoever_heard_of_the_failure`
 
-In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
+In `crates/transfer/src/disk/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
 
 - `nothing_is_resumed_from_a_draft_whose_sync_has_failed`
 - `a_draft_that_has_failed_a_write_must_be_opened_anew_before_it_is_committed`

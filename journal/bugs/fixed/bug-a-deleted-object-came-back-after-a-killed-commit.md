@@ -17,7 +17,7 @@ It still declares its intent, which keeps others from tidying its old file away.
 
 ## Test
 
-In `crates/transfer/src/recovery_tests.rs`:
+In `crates/transfer/src/disk/recovery_tests.rs`:
 
 - `an_object_that_is_deleted_after_a_commit_has_died_stays_deleted`
 

@@ -16,7 +16,7 @@ A request holds for as long as its call can last. A folder's first request to co
 
 ## Test
 
-`a_commit_needs_no_further_request_while_its_call_can_last`, in `crates/transfer/src/commit_tests.rs`. It was seen to fail without the fix.
+`a_commit_needs_no_further_request_while_its_call_can_last`, in `crates/transfer/src/disk/commit_tests.rs`. It was seen to fail without the fix.
 
 ## Cost
 

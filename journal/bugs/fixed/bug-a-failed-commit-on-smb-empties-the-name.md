@@ -17,7 +17,7 @@ The client of NFS does the same by itself, and [the protocol](../../decisions/on
 
 ## Test
 
-`on_smb_a_rename_has_no_target_that_is_open_and_any_other_keeps_its_name_until_then`, in `crates/transfer/src/file_draft_tests.rs`, on a local disk. It was seen to fail without the fix.
+`on_smb_a_rename_has_no_target_that_is_open_and_any_other_keeps_its_name_until_then`, in `crates/transfer/src/disk/file_draft_tests.rs`, on a local disk. It was seen to fail without the fix.
 By hand on that Samba, replacements succeeded with a reader on the same mount and on another, and each reader kept the old contents. Without a reader the name was never seen missing.
 
 ## Cost

@@ -19,7 +19,7 @@ The rename is not undone. The undoing would need the very sync that has failed, 
 
 ## Test
 
-In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
+In `crates/transfer/src/disk/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
 
 - `a_folder_that_cannot_be_opened_for_its_sync_keeps_its_old_file`
 - `a_failure_after_the_rename_says_that_the_new_contents_are_in_place_and_can_be_resumed`

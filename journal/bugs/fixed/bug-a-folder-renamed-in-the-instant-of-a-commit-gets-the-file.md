@@ -69,7 +69,7 @@ It would mend this under filters that allow both, if a process could tell that i
 
 ## Test
 
-`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and those after it. The one whose name ends in `may_not_use_landlock` is expected to fail.
+`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/disk/file_draft_tests.rs`, and those after it. The one whose name ends in `may_not_use_landlock` is expected to fail.
 
     cargo test -p lanebreak-transfer --lib file_draft
 

@@ -17,7 +17,7 @@ It is given up explicitly, by the process that took it.
 
 ## Test
 
-`a_draft_that_is_closed_is_free_though_a_copy_of_its_descriptor_is_open` in `crates/transfer/src/file_draft_tests.rs`.
+`a_draft_that_is_closed_is_free_though_a_copy_of_its_descriptor_is_open` in `crates/transfer/src/disk/file_draft_tests.rs`.
 
     cargo test -p lanebreak-transfer --lib copy_of_its
 

@@ -16,7 +16,7 @@ A leased file is `Unshared`, as a locked one is. A child of `fork` replaces its 
 
 ## Test
 
-`a_child_that_outlives_a_killed_sender_keeps_no_lease` in `crates/transfer/src/lease_tests.rs` failed without the fix.
+`a_child_that_outlives_a_killed_sender_keeps_no_lease` in `crates/transfer/src/disk/lease_tests.rs` failed without the fix.
 
 ## Cost
 

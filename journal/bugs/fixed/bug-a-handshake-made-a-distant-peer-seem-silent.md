@@ -16,7 +16,7 @@ A ping that left over 200 ms late does not count against its peer. Those after i
 
 ## Test
 
-`a_ping_that_has_spent_half_of_its_time_on_a_handshake_proves_no_silence`, in `crates/transfer/src/ping_tests.rs`, failed without the fix.
+`a_ping_that_has_spent_half_of_its_time_on_a_handshake_proves_no_silence`, in `crates/transfer/src/client/ping_tests.rs`, failed without the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A shortage is passed on, and so is waited out as any other is.
 
 ## Test
 
-`a_link_is_not_misjudged_for_want_of_a_descriptor_to_follow_it_with` in `crates/transfer/src/file_draft_tests.rs`.
+`a_link_is_not_misjudged_for_want_of_a_descriptor_to_follow_it_with` in `crates/transfer/src/disk/file_draft_tests.rs`.
 
     cargo test -p lanebreak-transfer --lib misjudged
 

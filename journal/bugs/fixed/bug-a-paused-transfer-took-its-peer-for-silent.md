@@ -14,12 +14,12 @@ One ping that ran out of time was proof of silence, even if this host had not ru
 
 ## Fix
 
-A ping is looked at every 100 ms, and a gap between looks counts as 200 ms at most (`transfer/src/ping.rs`). If it fails with less than half of its time counted, it is
+A ping is looked at every 100 ms, and a gap between looks counts as 200 ms at most (`transfer/src/client/ping.rs`). If it fails with less than half of its time counted, it is
 sent again. What was counted carries over, so a host that is always late still comes to an end.
 
 ## Test
 
-`a_ping_that_ran_out_while_we_were_paused_is_sent_again_until_we_have_watched_for_long_enough` in `crates/transfer/src/ping_tests.rs`:
+`a_ping_that_ran_out_while_we_were_paused_is_sent_again_until_we_have_watched_for_long_enough` in `crates/transfer/src/client/ping_tests.rs`:
 `cargo test -p lanebreak-transfer --lib ping`.
 
 ## Cost

@@ -17,7 +17,7 @@ If it cannot be removed, the error names it.
 
 ## Test
 
-In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
+In `crates/transfer/src/disk/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
 
 - `a_left_over_that_is_not_ours_alone_is_replaced_and_not_written_to`
 

@@ -22,7 +22,7 @@ In `crates/transfer/tests/transfers/folders.rs`, by `cargo test -p lanebreak-tra
 
 - `a_push_whose_folder_is_moved_away_lands_under_its_own_name_and_writes_no_more_there`
 
-In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
+In `crates/transfer/src/disk/file_draft_tests.rs`, by `cargo test -p lanebreak-transfer --lib file_draft`:
 
 - `a_transfer_whose_folder_is_exchanged_in_its_last_sync_lands_under_its_own_name`
 - `a_push_does_not_replace_what_the_servers_own_host_wrote_during_its_last_sync`

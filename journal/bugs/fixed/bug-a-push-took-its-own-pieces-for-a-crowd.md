@@ -14,7 +14,7 @@ arrived whole, again and again, and counted as those.
 ## Fix
 
 Finished messages excuse a push's piece only if that is known not to have run, so that a busy link can explain it. Otherwise the earlier rule holds: 30 s, or ten minutes
-while other transfers recover from lost calls (`transfer/src/waiting.rs`).
+while other transfers recover from lost calls (`transfer/src/client/waiting.rs`).
 
 ## Test
 

@@ -14,7 +14,7 @@ A transfer took that for a ping that went unanswered for its whole time, however
 
 ## Fix
 
-A ping that ends early proves nothing, and [the next](bug-one-lost-ping-ended-a-transfer.md) follows within 100 ms (`crates/transfer/src/ping.rs`). It counts only once the peer has been watched
+A ping that ends early proves nothing, and [the next](bug-one-lost-ping-ended-a-transfer.md) follows within 100 ms (`crates/transfer/src/client/ping.rs`). It counts only once the peer has been watched
 for a ping's whole time, or if the peer is a suspect, so that an endpoint that fails fast still does.
 
 ## Test

@@ -8,7 +8,7 @@ A draft was made like any new file, and kept those permissions. The guide said s
 
 ## Fix
 
-`crates/transfer/src/rights.rs`. While there is an old file the draft has mode 600. In its turn, a commit gives it the old file's group, ACL, mode and owner, in an order that never widens it.
+`crates/transfer/src/disk/rights.rs`. While there is an old file the draft has mode 600. In its turn, a commit gives it the old file's group, ACL, mode and owner, in an order that never widens it.
 Whatever cannot be kept is narrowed. Keeping the mode alone was not enough: the new file can have another group, and its folder's default ACL.
 
 ## Test

@@ -23,7 +23,7 @@ In `crates/transfer/src/folders/draft_tests.rs`:
 - `a_draft_that_changes_after_it_was_read_back_is_not_committed`
 - `a_file_that_another_program_has_open_to_write_does_not_become_part_of_the_copy`
 
-In `crates/transfer/src/file_draft_tests.rs`:
+In `crates/transfer/src/disk/file_draft_tests.rs`:
 
 - `a_draft_that_another_program_has_written_to_is_not_committed`
 - `a_transfer_whose_draft_is_overwritten_sends_it_again`

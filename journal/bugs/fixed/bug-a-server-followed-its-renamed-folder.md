@@ -13,7 +13,7 @@ The paths within the folder were looked up afresh, but the folder itself only on
 
 ## Fix
 
-Each request, and each commit just before its rename, checks that the path still leads to the folder that was opened (`crates/transfer/src/root.rs`). If not, it is refused, with the advice to restart the server.
+Each request, and each commit just before its rename, checks that the path still leads to the folder that was opened (`crates/transfer/src/disk/root.rs`). If not, it is refused, with the advice to restart the server.
 
 The server does not follow the path to the new folder. Whoever could switch a link there could then have it serve any folder that it can read.
 
@@ -29,7 +29,7 @@ Two more system calls for each piece. A server must be restarted after its folde
 
 ## Review
 
-An independent review saw the test fail without the fix. It served folders by links and by paths with `..`, on overlayfs, and under a bind mount of themselves, and none was refused. It mended three things, with tests in `crates/transfer/src/root_tests.rs`.
+An independent review saw the test fail without the fix. It served folders by links and by paths with `..`, on overlayfs, and under a bind mount of themselves, and none was refused. It mended three things, with tests in `crates/transfer/src/disk/root_tests.rs`.
 
 - A server that could not look at its path went on, and replaced archived files: one run by another user below a private folder, or one whose link was switched to a forbidden place. It now asks `/proc` whether the folder, or a link on the way to it, has been renamed or removed. That costs a descriptor for each such link.
 - So did one whose path had become a loop of links.

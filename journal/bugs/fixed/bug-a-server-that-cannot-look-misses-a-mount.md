@@ -39,7 +39,7 @@ It also sees no mount, and would take a signal and its handler from the applicat
 
 ## Test
 
-The tests of `crates/transfer/src/root_tests.rs`, most of which need root. Expected to fail are `a_server_that_may_not_look_at_its_path_goes_on_when_a_link_is_made_anew_as_it_was` there, and the last case of
+The tests of `crates/transfer/src/disk/root_tests.rs`, most of which need root. Expected to fail are `a_server_that_may_not_look_at_its_path_goes_on_when_a_link_is_made_anew_as_it_was` there, and the last case of
 `a_server_that_may_not_look_at_its_path_spares_a_folder_that_is_renamed_after_its_last_look` in `file_draft_tests.rs`.
 
     cargo test -p lanebreak-transfer --lib a_server_that

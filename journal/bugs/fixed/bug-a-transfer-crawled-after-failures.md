@@ -16,7 +16,7 @@ Four pieces in a row that take up to 600 ms add one to the pieces under way. Wit
 
 ## Test
 
-`a_transfer_whose_pieces_are_neither_quick_nor_slow_gets_its_first_pace_back_after_failures` in `crates/transfer/src/pace_tests.rs`.
+`a_transfer_whose_pieces_are_neither_quick_nor_slow_gets_its_first_pace_back_after_failures` in `crates/transfer/src/client/pace_tests.rs`.
 
     cargo test -p lanebreak-transfer --lib pace
 

@@ -8,7 +8,7 @@ In `lab/audit/run --seed 4817 blocked`, both the push and the pull failed so. Th
 
 ## The cause
 
-A call does fail as `Blocked`, with the port. `crates/transfer/src/link.rs` treats that like an overload: it tries again later and drops the error, so `TransferError::Stalled` cannot quote it.
+A call does fail as `Blocked`, with the port. `crates/transfer/src/client/link.rs` treats that like an overload: it tries again later and drops the error, so `TransferError::Stalled` cannot quote it.
 
 The test is `it_names_a_bulk_port_that_is_blocked`, in `crates/transfer/tests/transfers/patience.rs`.
 

@@ -16,7 +16,7 @@ The mark is now the first letter of the random part, of which the old code check
 
 ## Test
 
-`a_draft_in_shared_memory_names_its_mount_as_earlier_releases_do`, in `crates/transfer/src/file_draft_tests.rs`, failed without the fix.
+`a_draft_in_shared_memory_names_its_mount_as_earlier_releases_do`, in `crates/transfer/src/disk/file_draft_tests.rs`, failed without the fix.
 
 ## Cost
 

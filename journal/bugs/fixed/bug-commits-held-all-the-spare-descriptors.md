@@ -32,7 +32,7 @@ If the application itself takes the rest for 2 s in the middle of a commit, a hi
 
 ## Test
 
-`commits_that_begin_at_once_leave_descriptors_for_their_next_steps`, in `crates/transfer/src/file_draft_tests.rs`, holds commits before their renames and counts what they leave.
+`commits_that_begin_at_once_leave_descriptors_for_their_next_steps`, in `crates/transfer/src/disk/file_draft_tests.rs`, holds commits before their renames and counts what they leave.
 It failed in 24 runs of 24 without the fix, and in none of 24 with it.
 
 The first test is unchanged. It ran as six copies at once, on two cores of a busy host, in batches of the two builds by turns:

@@ -18,7 +18,7 @@ Every ticket comes from the system's generator. The crate's one counter, which o
 
 ## Test
 
-`two_children_of_one_process_draw_different_tickets` in `crates/transfer/src/message_tests.rs`: `cargo test -p lanebreak-transfer --lib two_children`.
+`two_children_of_one_process_draw_different_tickets` in `crates/transfer/src/common/message_tests.rs`: `cargo test -p lanebreak-transfer --lib two_children`.
 With real servers, both tests of `crates/python/tests/test_forked_servers.py`: `scripts/test-python -k forked_anew`.
 
 ## Cost

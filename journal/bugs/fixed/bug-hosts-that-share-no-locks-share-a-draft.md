@@ -95,7 +95,7 @@ Each of these three has an expected failure.
 See `hosts_of_a_shared_folder_that_were_cloned_with_a_draft_open_commit_no_mix` in `rivals.rs`.
 
 **A host with the folder on its own disk gives each finished draft of an object the same name.** If a commit there is held at its rename while another host commits, and a third transfer on the first host then finishes,
-the held one renames the third's draft, and is confirmed. See `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft` in `crates/transfer/src/file_draft_tests.rs`. These were built, and undone:
+the held one renames the third's draft, and is confirmed. See `a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft` in `crates/transfer/src/disk/file_draft_tests.rs`. These were built, and undone:
 
 | Attempt | Result |
 |---|---|

@@ -15,7 +15,7 @@ and a retry needs a token of the retry budget, for which all of an endpoint's ca
 ## Fix
 
 A quiet peer is pinged every 100 ms, whether or not the last ping has ended. A first try needs no token. The peer is silent only if a ping and all after it go unanswered.
-An endpoint's transfers share the pings to a peer, and every answer from it (`transfer/src/ping.rs`), so a crowd sends fewer than before.
+An endpoint's transfers share the pings to a peer, and every answer from it (`transfer/src/client/ping.rs`), so a crowd sends fewer than before.
 
 ## Test
 

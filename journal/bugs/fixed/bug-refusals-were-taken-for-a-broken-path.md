@@ -14,4 +14,4 @@ A path is not given up as broken at a call that was refused at once. The test th
 
 ## Test
 
-`pieces_that_only_their_sender_counted_are_no_broken_path_while_it_is_refused`, in `crates/transfer/src/waiting_tests.rs`.
+`pieces_that_only_their_sender_counted_are_no_broken_path_while_it_is_refused`, in `crates/transfer/src/client/waiting_tests.rs`.

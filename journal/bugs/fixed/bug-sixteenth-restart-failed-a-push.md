@@ -17,7 +17,7 @@ as `Restarting` (in Python, `Stalled`), and a pull as `Changed`.
 
 ## Test
 
-`only_attempts_that_get_no_further_count_against_a_transfer` in `crates/transfer/src/link_tests.rs`:
+`only_attempts_that_get_no_further_count_against_a_transfer` in `crates/transfer/src/client/link_tests.rs`:
 
     cargo test -p lanebreak-transfer --lib get_no_further
 

@@ -32,7 +32,7 @@ One more thread for each transfer to or from a file, which wakes 40 times a seco
 An independent review read each place where a thread that comes back late goes on, and found none from which it can commit. It did find that
 a pull which was cancelled in a last sync that hung gave no result until the disk let go. The second thread now watches that sync too, for a
 cancellation alone, and gives the result only if the commit can still be withdrawn.
-`a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed` in `crates/transfer/src/file_draft_tests.rs` failed before that.
+`a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed` in `crates/transfer/src/disk/file_draft_tests.rs` failed before that.
 
 A second review attacked that. It cancelled and resumed a pull over and over during the hung sync, began a second pull to that path, with the
 draft deleted or not, and let the sync succeed or fail. The late thread neither renamed nor touched the other's draft:

@@ -20,7 +20,7 @@ Found as: an independent review of [its fix](bug-a-transfer-went-on-without-its-
 
 ## Test
 
-`crates/transfer/tests/transfers/replicas.rs`, the last three tests of `crates/transfer/tests/folders/volumes.rs`, and `crates/transfer/src/outage_tests.rs`.
+`crates/transfer/tests/transfers/replicas.rs`, the last three tests of `crates/transfer/tests/folders/volumes.rs`, and `crates/transfer/src/client/outage_tests.rs`.
 Those of volumes-1, 5, 6, 7 and 14 were seen to fail without the fix.
 The test of volumes-2 is `a_folders_pull_goes_on_from_a_replica_though_it_had_no_manifest_yet`. Those of volumes-12 end in `takes_no_bare_mount_point_at_another_address`, and failed when any other address was excused.
 

@@ -14,13 +14,13 @@ and was refused again when that one drained too. Two seconds had passed since th
 
 ## Fix
 
-A transfer asks a draining server every 50 ms. A refusal that comes 250 ms or more after the last begins a new drain (`crates/transfer/src/link.rs`).
+A transfer asks a draining server every 50 ms. A refusal that comes 250 ms or more after the last begins a new drain (`crates/transfer/src/client/link.rs`).
 
 Starting anew at each sign of a restart was tried first, and left 1 failure in 168. Most likely a restart can pass with no sign.
 
 ## Test
 
-`a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again` in `crates/transfer/src/link_tests.rs`. Under the same load the Python test passed 264 runs of 264.
+`a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again` in `crates/transfer/src/client/link_tests.rs`. Under the same load the Python test passed 264 runs of 264.
 That earlier failure took 29 s, and these 5 to 6, so it may have had another cause. It did not come back in 202 later runs on three crowded cores, 102 of them under the load above.
 
 ## Cost

@@ -25,7 +25,7 @@ In `crates/transfer/tests/folders/limits.rs`. Each failed without the fix.
 - `a_server_that_is_short_of_descriptors_for_its_survey_has_the_pull_wait`
 - `a_push_from_shared_memory_leaves_its_program_descriptors`
 
-`attempts_that_fail_for_want_of_descriptors_end_with_that_error` in `crates/transfer/src/link_tests.rs` failed without the fix.
+`attempts_that_fail_for_want_of_descriptors_end_with_that_error` in `crates/transfer/src/client/link_tests.rs` failed without the fix.
 
 ## Cost
 

@@ -22,6 +22,6 @@ No fix is possible for the rest. Where load lets nothing through for over 30 s, 
 
 ## Test
 
-An expected failure in `crates/transfer/src/waiting_tests.rs`: `a_crowd_that_overflows_a_queue_is_waited_out_however_long_it_lasts`. Another is `a_sync_that_hangs_is_given_up_within_a_minute`.
+An expected failure in `crates/transfer/src/client/waiting_tests.rs`: `a_crowd_that_overflows_a_queue_is_waited_out_however_long_it_lasts`. Another is `a_sync_that_hangs_is_given_up_within_a_minute`.
 
     cargo test -p lanebreak-transfer --lib waiting

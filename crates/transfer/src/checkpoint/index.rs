@@ -8,9 +8,9 @@ use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
 use super::files::{MAX_JSON_BYTES, read_json};
 use super::listing::{Listing, split};
 use super::{ReadAt, incomplete};
-use crate::TransferError;
-use crate::folder::checked;
-use crate::message::MAX_NAME_BYTES;
+use crate::common::error::TransferError;
+use crate::common::message::MAX_NAME_BYTES;
+use crate::disk::folder::checked;
 
 /// A variant's index is named like `model.safetensors.index.fp16.json`.
 pub(super) fn is_an_index(name: &str) -> bool {

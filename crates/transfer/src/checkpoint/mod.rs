@@ -15,8 +15,9 @@ use self::files::Format;
 use self::index::Index;
 pub(crate) use self::listing::Listing;
 use self::listing::split;
-use crate::buffers::Buffers;
-use crate::{Source, TransferError};
+use crate::common::buffers::Buffers;
+use crate::common::error::TransferError;
+use crate::disk::source::Source;
 
 /// Fills a buffer from an offset of one file.
 pub(crate) trait ReadAt: FnMut(u64, &mut [u8]) -> io::Result<()> {}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::listing::{Listing, may_be_weights, split};
 use super::{incomplete, is_a_hubs_marker, is_a_number};
-use crate::TransferError;
+use crate::common::error::TransferError;
 
 /// The folder, what precedes the number, and the extension. Saves of one model with different counts share it.
 type Family<'a> = (&'a str, &'a str, &'a str);

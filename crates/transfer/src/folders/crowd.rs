@@ -14,7 +14,7 @@ use super::patience::Patience;
 use super::throughput::Throughput;
 use super::window::Window;
 use super::wire::Introductions;
-use crate::message::Ticket;
+use crate::common::message::Ticket;
 
 /// The most pieces that are on their way or unwritten.
 const MAX_PIECES: usize = 16;

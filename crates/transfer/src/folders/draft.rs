@@ -1,7 +1,7 @@
 //! A folder that is arriving, and its commit.
 //!
 //! It lies in a private [hidden folder](super::hidden) beside its place, and one rename commits it. As with a file's
-//! [turn](crate::turn), the file system refuses that rename if a folder with anything in it has the name.
+//! [turn](crate::disk::turn), the file system refuses that rename if a folder with anything in it has the name.
 //!
 //! Writers need not exclude each other. Only checked blocks of one version are written to a draft, and none that it has
 //! already. Whatever else has happened to the draft shows when it is [read back](super::read_back).
@@ -21,19 +21,21 @@ use super::hidden::Hidden;
 use super::holder::Holder;
 use super::manifest::{Manifest, Part};
 use super::modes::Modes;
-use super::parallel::Stop;
 use super::read_back::{Check, Flaw, Stamps};
 use super::reuse;
 use super::tree::Tree;
-use crate::buffers::Buffers;
-use crate::commit::{Decision, start_again};
-use crate::descriptors::{is_shortage, patiently};
-use crate::on_disk::{not_as_written, sync};
-use crate::place::{Place, is_same_folder};
-use crate::room::check_length;
-use crate::scaffold::Scaffold;
-use crate::store::{again_if_gone, if_found};
-use crate::{TransferError, Version, lock};
+use crate::common::buffers::Buffers;
+use crate::common::descriptors::{is_shortage, patiently};
+use crate::common::error::TransferError;
+use crate::common::fence::Version;
+use crate::disk::commit::{Decision, start_again};
+use crate::disk::on_disk::{not_as_written, sync};
+use crate::disk::parallel::Stop;
+use crate::disk::place::{Place, is_same_folder};
+use crate::disk::room::check_length;
+use crate::disk::scaffold::Scaffold;
+use crate::disk::store::{again_if_gone, if_found};
+use crate::lock;
 
 pub struct Draft {
     pub holder: Arc<Holder>,
@@ -205,7 +207,7 @@ impl Draft {
         self.holder.checks_reads.store(true, SeqCst);
         let folder_to_sync = patiently(|| self.parent.open("."))?.into_std();
         #[cfg(test)]
-        crate::file_draft::tests::before_a_folders_commit(&folder_to_sync)?;
+        crate::disk::file_draft::tests::before_a_folders_commit(&folder_to_sync)?;
         let path =
             self.hidden.as_ref().map_or_else(|| self.place.name.clone(), |hidden| hidden.path().into());
         let is_ready =
@@ -221,7 +223,7 @@ impl Draft {
                     return Err(io::ErrorKind::AlreadyExists.into());
                 }
                 #[cfg(test)]
-                crate::file_draft::tests::before_rename();
+                crate::disk::file_draft::tests::before_rename();
                 self.parent.rename(&path, &self.parent, &self.place.name).map(|()| Version(0))
             };
             decision.publish(|| rename().map_err(|error| self.explain(error)))?;

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use self::disk::{Disk, THIN};
 use super::*;
-use crate::file_draft::tests::{Synced, at_next_sync, before_the_next_rename};
+use crate::disk::file_draft::tests::{Synced, at_next_sync, before_the_next_rename};
 use crate::folders::manifest::Entry;
 
 const MIB: usize = 1 << 20;
@@ -346,8 +346,8 @@ fn no_copy_resumes_from_a_draft_that_a_sweep_has_locked_to_remove_it() {
     let (_outer, model) = Model::small();
     drop(model.with(0..1));
     let hidden = fs::read_dir(&model.parent).unwrap().next().unwrap().unwrap().path();
-    let sweep = crate::locked::Locked::new(fs::File::open(hidden).unwrap()).unwrap();
-    assert!(model.open().is_err_and(|error| error.kind() == crate::commit::start_again().kind()));
+    let sweep = crate::disk::locked::Locked::new(fs::File::open(hidden).unwrap()).unwrap();
+    assert!(model.open().is_err_and(|error| error.kind() == crate::disk::commit::start_again().kind()));
     drop(sweep);
     model.finish(model.with(0..0));
     assert!(model.is_exact());

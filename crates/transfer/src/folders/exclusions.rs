@@ -5,8 +5,8 @@ use std::path::Path;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
-use crate::error::ServerError;
-use crate::message::decode;
+use crate::common::error::ServerError;
+use crate::common::message::decode;
 
 /// Of all patterns together, counting one more for each. A server compiles what its pullers send.
 const MAX_BYTES: usize = 4_096;

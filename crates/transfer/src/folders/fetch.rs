@@ -21,14 +21,15 @@ use super::crowd::{Acquaintances, Claim, Crowd};
 use super::draft::Draft;
 use super::manifest::Part;
 use super::members::join_interval;
-use super::parallel::hashing_threads;
 use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
-use crate::drains::Drains;
-use crate::error::AttemptError;
-use crate::headway::Headway;
-use crate::link::{Link, PAUSE};
-use crate::ping::{PING_AFTER, PING_TIMEOUT, Watch};
-use crate::{TransferError, lock};
+use crate::client::drains::Drains;
+use crate::client::headway::Headway;
+use crate::client::link::{Link, PAUSE};
+use crate::client::ping::{PING_AFTER, PING_TIMEOUT, Watch};
+use crate::common::error::AttemptError;
+use crate::common::error::TransferError;
+use crate::disk::parallel::hashing_threads;
+use crate::lock;
 
 /// A cancellation is noticed within this long.
 const CHECK_EVERY: Duration = Duration::from_millis(20);

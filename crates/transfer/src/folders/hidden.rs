@@ -11,28 +11,26 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt as _};
-use std::path::Path;
 use std::sync::OnceLock;
 
 use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions};
 use lanebreak::fork::Unshared;
-use rustix::fs::OFlags;
 
 use super::holder::Holder;
-use super::manifest::{MAX_ENTRIES, Manifest};
-use super::parallel::{self, Stop};
+use super::manifest::Manifest;
 use super::reuse::read_if_written;
 use super::tree::Tree;
-use crate::buffers::Buffers;
-use crate::commit::start_again;
-use crate::descriptors::{is_shortage, patiently};
-use crate::drafts::{Drafts, is_full};
-use crate::locality::{has_only_local_locks, open_on_this_mount};
-use crate::locked::Locked;
-use crate::message::Ticket;
-use crate::on_disk::is_ours_alone;
-use crate::place::Place;
-use crate::store::again_if_gone;
+use crate::common::buffers::Buffers;
+use crate::common::descriptors::{is_shortage, patiently};
+use crate::common::message::Ticket;
+use crate::disk::commit::start_again;
+use crate::disk::drafts::{Drafts, is_full};
+use crate::disk::folder_drafts::{discard, discard_if_idle, list, prefix};
+use crate::disk::locked::Locked;
+use crate::disk::on_disk::is_ours_alone;
+use crate::disk::parallel::{self, Stop};
+use crate::disk::place::Place;
+use crate::disk::store::again_if_gone;
 
 /// Ends the name of a draft that is only to be copied from.
 const SPOILT: &str = ".spoilt";
@@ -255,20 +253,6 @@ fn most_room(parent: &Dir, place: &Place) -> u64 {
         .map_or(u64::MAX, |disk| disk.f_bfree.saturating_mul(disk.f_frsize).saturating_add(held))
 }
 
-fn prefix(parent: &Dir, place: &Place) -> String {
-    Drafts { folder: parent, place }.path("") + "-"
-}
-
-/// There are none in a folder that lets us make names, and not list them.
-pub fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
-    let prefix = prefix(parent, place);
-    let names =
-        parent.entries().into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-    names
-        .filter(|name| name.starts_with(&prefix) && parent.symlink_metadata(name).is_ok_and(|it| it.is_dir()))
-        .collect()
-}
-
 fn tree_in(parent: &Dir, hidden: &str) -> io::Result<Tree> {
     parent.open_dir(format!("{hidden}/folder")).map(Tree::of)
 }
@@ -285,28 +269,4 @@ fn make_files(parent: &Dir, hidden: &str, manifest: &Manifest, stop: Stop<'_>) -
         Unshared::new(file.into_std()).set_len(bytes)
     })?;
     hidden.rename("new", &hidden, "folder")
-}
-
-/// Returns whether its lock showed that nobody uses it, and it has gone.
-pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
-    let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);
-    // The lock is kept, so that no copy resumes from the draft while it goes.
-    let lock = folder.ok().filter(|folder| has_only_local_locks(folder)).map(Locked::new);
-    matches!(lock, Some(Ok(_))) && discard(parent, hidden)
-}
-
-/// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
-pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
-    let (hidden, discarded) = (hidden.as_ref(), hidden.as_ref().join("discarded"));
-    let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-    // It stops at a file that a twin has just removed.
-    let has_more = |_: &usize| {
-        parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()
-    };
-    for name in ["discarded", "folder", "new"] {
-        if parent.rename(hidden.join(name), parent, &discarded).is_ok() {
-            (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
-        }
-    }
-    parent.remove_dir(hidden).err().is_none_or(is_gone)
 }

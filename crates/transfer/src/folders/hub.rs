@@ -11,8 +11,8 @@ use std::path::Path;
 use cap_std::fs::Dir;
 
 use super::tree::{Opener, Tree};
-use crate::descriptors::if_any;
-use crate::root::real_path;
+use crate::common::descriptors::if_any;
+use crate::disk::root::real_path;
 
 pub const SNAPSHOTS: &str = "snapshots";
 const BLOBS: &str = "blobs";

@@ -5,8 +5,11 @@ use lanebreak::{Endpoint, Key};
 use tempfile::TempDir;
 
 use super::*;
-use crate::file_draft::tests::{Synced, hold_next_sync};
-use crate::{BuilderExt, EndpointExt, Transfer, TransferError};
+use crate::BuilderExt;
+use crate::EndpointExt;
+use crate::client::handle::Transfer;
+use crate::common::error::TransferError;
+use crate::disk::file_draft::tests::{Synced, hold_next_sync};
 
 /// A push of a folder to `copy`, whose server is held up.
 struct Held {

@@ -10,20 +10,17 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::checked;
-use crate::message::MAX_NAME_BYTES;
+pub use crate::common::folder_id::ManifestId;
+pub(crate) use crate::common::message::MAX_ENTRIES;
+use crate::common::message::MAX_NAME_BYTES;
+use crate::disk::folder::checked;
 
 pub const BLOCK_BYTES: u64 = 1 << 20;
-pub const MAX_ENTRIES: usize = 100_000;
 pub const MAX_BYTES: u64 = 3 << 40;
 /// The hashes of [`MAX_BYTES`] take three quarters of this.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
 
 pub type Hash = [u8; 32];
-
-/// The hash of an encoded manifest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ManifestId(pub Hash);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::wire::Introductions;
-use crate::message::Ticket;
+use crate::common::message::Ticket;
 
 pub const JOIN_EVERY: Duration = Duration::from_millis(200);
 /// The hosts of a large crowd join more rarely, so that the source gets one such call in this time.

@@ -1,4 +1,4 @@
-//! The [modes](crate::rights::mode) of a folder and its entries. They travel beside the manifest, so that a version keeps its name, and
+//! The [modes](crate::disk::rights::mode) of a folder and its entries. They travel beside the manifest, so that a version keeps its name, and
 //! its drafts stay usable, whatever its permissions are.
 
 use std::io;
@@ -9,11 +9,11 @@ use cap_std::fs::{Dir, MetadataExt, Permissions, PermissionsExt};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
-use super::parallel::{self, Stop};
-use crate::descriptors::patiently;
-use crate::message::decode;
-use crate::page_cache::was_made;
-use crate::rights::mode::SourceMode;
+use crate::common::descriptors::patiently;
+use crate::common::message::decode;
+use crate::disk::page_cache::was_made;
+use crate::disk::parallel::{self, Stop};
+use crate::disk::rights::mode::SourceMode;
 
 /// The folder's own mode and then each entry's, as runs of equal modes. It is empty if the peer has sent none.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -4,12 +4,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use super::exclusions::Exclusions;
-use super::id::FolderId;
 use super::manifest::Manifest;
-use super::parallel::Stop;
 use super::tree::Tree;
-use crate::TransferError;
 use crate::checkpoint::{self, Listing};
+use crate::common::error::TransferError;
+use crate::common::folder_id::FolderId;
+use crate::disk::parallel::Stop;
 
 /// For a folder's push, its pull, or [its ID](FolderId::of).
 #[derive(Clone, Debug, Default)]

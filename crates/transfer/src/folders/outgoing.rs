@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use cap_std::fs::Dir;
@@ -10,14 +10,14 @@ use rustix::fs::{CWD, Mode, OFlags, openat};
 
 use super::changes::Sighting;
 use super::hub::tree_to_push;
-use super::id::FolderId;
 use super::options::FolderOptions;
-use super::parallel::Stop;
 use super::survey::{Survey, SurveyError};
 use super::tree::Tree;
-use crate::TransferError;
-use crate::descriptors::patiently;
-use crate::place::working_directory;
+use crate::common::descriptors::patiently;
+use crate::common::error::TransferError;
+use crate::common::folder_id::FolderId;
+use crate::disk::parallel::Stop;
+use crate::disk::place::working_directory;
 
 const IS_SURVEYED: &str = "a folder is sent only after its survey";
 
@@ -82,6 +82,29 @@ impl Outgoing {
             SurveyError::Unreadable(error) => {
                 io::Error::new(error.kind(), format!("cannot send {}: {error}", self.path.display())).into()
             }
+        }
+    }
+}
+
+impl FolderId {
+    /// Hashes the folder at `path`, as a push with these `options` would. It blocks until it has read every file.
+    pub fn of(path: impl AsRef<Path>, options: FolderOptions) -> Result<Self, TransferError> {
+        Self::of_unless(path, options, || false)
+    }
+
+    /// The same, but it ends as [`Cancelled`](TransferError::Cancelled) soon after `stop` says so.
+    pub fn of_unless(
+        path: impl AsRef<Path>,
+        options: FolderOptions,
+        stop: impl Fn() -> bool + Sync,
+    ) -> Result<Self, TransferError> {
+        let mut folder = Outgoing::new(path.as_ref().into(), options);
+        match folder.survey(&stop) {
+            Err(_) if stop() => Err(TransferError::Cancelled),
+            Err(TransferError::Changed) => {
+                Err(io::Error::other(super::changes::keeps_changing(folder.changed_file())).into())
+            }
+            result => result,
         }
     }
 }

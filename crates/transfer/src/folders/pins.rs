@@ -19,12 +19,12 @@ use super::survey::Survey;
 use super::tree::Tree;
 use super::watch::Watch;
 use super::wire;
-use crate::baseline::opened_to_read;
-use crate::descriptors::leaves_many_to_spare;
-use crate::ground::Ground;
-use crate::lease::Lease;
-use crate::link::Link;
-use crate::locality::has_only_local_locks;
+use crate::client::link::Link;
+use crate::common::descriptors::leaves_many_to_spare;
+use crate::disk::baseline::opened_to_read;
+use crate::disk::ground::Ground;
+use crate::disk::lease::Lease;
+use crate::disk::locality::has_only_local_locks;
 use crate::lock;
 
 /// Pullers call at least once a second. A version that has had no call for so long has none.

@@ -1,15 +1,15 @@
-//! Shows that a folder is [on disk](crate::on_disk) as its manifest says, and later that it is still as it was then.
+//! Shows that a folder is [on disk](crate::disk::on_disk) as its manifest says, and later that it is still as it was then.
 
 use std::io;
 use std::sync::Mutex;
 
 use super::manifest::Manifest;
-use super::parallel::{self, Stop};
 use super::tree::Tree;
-use crate::buffers::Buffers;
-use crate::descriptors::is_shortage;
+use crate::common::buffers::Buffers;
+use crate::common::descriptors::is_shortage;
+use crate::disk::on_disk::{Stamp, has_a_writer, read_back, sync};
+use crate::disk::parallel::{self, Stop};
 use crate::lock;
-use crate::on_disk::{Stamp, has_a_writer, read_back, sync};
 
 /// A file system's journal takes many syncs in one write.
 const SYNCING_THREADS: usize = 32;

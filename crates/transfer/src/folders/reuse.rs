@@ -12,14 +12,14 @@ use rustix::fs::OFlags;
 
 use super::holder::Holder;
 use super::manifest::{Block, Manifest, Part};
-use super::parallel::{self, Stop};
 use super::tree::Tree;
-use crate::buffers::Buffers;
-use crate::descriptors::patiently;
-use crate::drafts::DRAFT_PREFIX;
-use crate::folder::unless_a_key_file;
-use crate::locality::open_on_this_mount;
-use crate::on_disk::next_data;
+use crate::common::buffers::Buffers;
+use crate::common::descriptors::patiently;
+use crate::disk::drafts::DRAFT_PREFIX;
+use crate::disk::folder::unless_a_key_file;
+use crate::disk::locality::open_on_this_mount;
+use crate::disk::on_disk::next_data;
+use crate::disk::parallel::{self, Stop};
 
 /// Of the newest so many folders beside a new one, the likeliest few are searched.
 const NEIGHBOURS: usize = 64;

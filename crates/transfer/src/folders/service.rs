@@ -9,10 +9,11 @@ use super::exclusions::Exclusions;
 use super::holder::{self, for_pullers};
 use super::intake::Intake;
 use super::wire::{self, JOIN, LIST, MANIFEST, OF_THE_SOURCE};
-use crate::error::ServerError;
-use crate::link::MAX_PART_BYTES;
-use crate::quota::Quota;
-use crate::service::{PUSH, answering};
+use crate::client::link::MAX_PART_BYTES;
+use crate::common::error::ServerError;
+use crate::common::error::answering;
+use crate::common::message::PUSH;
+use crate::common::quota::Quota;
 
 /// Requests that hold a worker thread, of one peer and of all.
 const MAX_REQUESTS: (usize, usize) = (32, 256);

@@ -16,7 +16,7 @@ use lanebreak::block_for;
 use super::holder::{self, Holder};
 use super::members::{JOIN_EVERY, join_interval};
 use super::wire::{self, Introductions, OF_A_PULLER};
-use crate::link::Link;
+use crate::client::link::Link;
 use crate::lock;
 
 /// A host that has been asked for no piece for so long is not missed, even if some others still pull.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::manifest::Part;
-use crate::error::ServerError;
+use crate::common::error::ServerError;
 
 /// The start of at most one part.
 #[derive(Default)]

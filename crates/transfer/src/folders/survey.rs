@@ -11,13 +11,14 @@ use std::time::{Instant, SystemTime};
 
 use super::manifest::{Entry, Hash, Manifest, blocks_of};
 use super::modes::Modes;
-use super::parallel::{self, Stop};
 use super::remains::{are_remains, has_replaced, is_a_part};
 use super::tree::{AT_REST_AFTER, Tree, Walk, naming};
-use crate::descriptors::has_many_to_spare;
-use crate::ground::Ground;
-use crate::message::Ticket;
-use crate::{Source, lock};
+use crate::common::descriptors::has_many_to_spare;
+use crate::common::message::Ticket;
+use crate::disk::ground::Ground;
+use crate::disk::parallel::{self, Stop};
+use crate::disk::source::Source;
+use crate::lock;
 
 /// A folder that changes during so many surveys in a row is still being written.
 pub const TRIES: usize = 3;

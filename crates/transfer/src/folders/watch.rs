@@ -15,7 +15,7 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
 use super::exclusions::Exclusions;
-use crate::drafts::DRAFT_PREFIX;
+use crate::disk::drafts::DRAFT_PREFIX;
 use crate::lock;
 
 pub struct Watch {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lanebreak::{Failure, Fault, MAX_TIMEOUT, Refusal};
 
 use super::manifest::BLOCK_BYTES;
-use crate::pace::MIN_PIECE_BYTES;
+use crate::client::pace::MIN_PIECE_BYTES;
 
 /// Twice as much would still arrive in good time.
 const QUICK: Duration = MAX_TIMEOUT.checked_div(5).unwrap();

@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest::{ManifestId, Part};
 use super::modes::Modes;
-use crate::error::AttemptError;
-use crate::ground::Ground;
-use crate::link::Link;
-pub(super) use crate::message::{decode, encode};
+use crate::client::link::Link;
+use crate::common::error::AttemptError;
+pub(super) use crate::common::message::{decode, encode};
+use crate::disk::ground::Ground;
 
 /// A [`List`], the patterns to exclude and any id of a version that has wholly arrived in, and a [`Listing`] and its [`Details`] out.
 pub const LIST: &str = "lanebreak.folder.list";
-/// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::link::MAX_PART_BYTES) of the manifest out.
+/// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::client::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
 /// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out, and then perhaps whether
 /// the folder seems to have been written to.

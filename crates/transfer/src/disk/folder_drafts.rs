@@ -1,0 +1,53 @@
+//! Finds and removes the hidden folders that hold the drafts of whole folders.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+use cap_std::fs::Dir;
+use rustix::fs::OFlags;
+
+use crate::common::message::MAX_ENTRIES;
+use crate::disk::drafts::Drafts;
+use crate::disk::locality::{has_only_local_locks, open_on_this_mount};
+use crate::disk::locked::Locked;
+use crate::disk::place::Place;
+
+/// How the name of each draft of `place` begins.
+pub fn prefix(parent: &Dir, place: &Place) -> String {
+    Drafts { folder: parent, place }.path("") + "-"
+}
+
+/// There are none in a folder that lets us make names, and not list them.
+pub fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
+    let prefix = prefix(parent, place);
+    let names =
+        parent.entries().into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+    names
+        .filter(|name| name.starts_with(&prefix) && parent.symlink_metadata(name).is_ok_and(|it| it.is_dir()))
+        .collect()
+}
+
+/// Returns whether its lock showed that nobody uses it, and it has gone.
+pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
+    let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);
+    // The lock is kept, so that no copy resumes from the draft while it goes.
+    let lock = folder.ok().filter(|folder| has_only_local_locks(folder)).map(Locked::new);
+    matches!(lock, Some(Ok(_))) && discard(parent, hidden)
+}
+
+/// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
+pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
+    let (hidden, discarded) = (hidden.as_ref(), hidden.as_ref().join("discarded"));
+    let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+    // It stops at a file that a twin has just removed.
+    let has_more = |_: &usize| {
+        parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()
+    };
+    for name in ["discarded", "folder", "new"] {
+        if parent.rename(hidden.join(name), parent, &discarded).is_ok() {
+            (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
+        }
+    }
+    parent.remove_dir(hidden).err().is_none_or(is_gone)
+}

@@ -1,0 +1,34 @@
+//! Stores, sources and drafts, and all that touches a file system.
+
+pub(crate) mod baseline;
+pub(crate) mod checksum;
+pub(crate) mod commit;
+pub(crate) mod draft_id;
+pub(crate) mod drafts;
+pub(crate) mod file_draft;
+pub(crate) mod file_times;
+pub(crate) mod file_version;
+pub(crate) mod fingerprint;
+pub(crate) mod folder;
+pub(crate) mod folder_drafts;
+pub(crate) mod ground;
+pub(crate) mod home;
+pub(crate) mod lease;
+pub(crate) mod locality;
+pub(crate) mod locked;
+pub(crate) mod name_cache;
+pub(crate) mod on_disk;
+pub(crate) mod page_cache;
+pub(crate) mod parallel;
+pub(crate) mod place;
+pub(crate) mod pusher;
+pub(crate) mod recovery;
+pub(crate) mod rights;
+pub(crate) mod room;
+pub(crate) mod root;
+pub(crate) mod scaffold;
+pub(crate) mod source;
+pub(crate) mod store;
+pub(crate) mod syncs;
+pub(crate) mod turn;
+pub(crate) mod workload;

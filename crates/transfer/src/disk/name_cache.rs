@@ -1,0 +1,103 @@
+//! The client of a network file system remembers what a name leads to, or that it leads nowhere, for up to a minute.
+//! Whoever decides by a name what to replace or to write to must first have that looked up again.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use cap_std::fs::Dir;
+use rustix::fs::{AtFlags, StatxFlags, linkat, statx};
+
+use crate::common::descriptors::is_shortage;
+use crate::disk::commit::start_again;
+use crate::disk::locality::{is_on_a_local_disk, is_on_fuse};
+use crate::disk::page_cache::was_made;
+use crate::disk::place::Place;
+use crate::disk::store::if_found;
+
+/// As many as the kernel follows.
+const MAX_LINKS: usize = 40;
+/// A commit must not wait for the listing of a huge folder.
+const LONGEST_LISTING: Duration = Duration::from_secs(1);
+
+/// Makes the next look at `name` show all that other hosts have done to it until now.
+pub(crate) fn refresh_name(folder: &Dir, name: impl AsRef<Path>) -> io::Result<()> {
+    if is_on_a_local_disk(folder) {
+        return Ok(());
+    }
+    let ask_the_server = |path: &Path| {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+        let answer = statx(folder, path, flags, StatxFlags::BASIC_STATS);
+        if_found(was_made(answer.map(drop).map_err(Into::into))).map(drop)
+    };
+    // NFS forgets a folder's names when it learns that the folder has changed.
+    ask_the_server(Path::new(""))?;
+    // FUSE looks a name up again only if it is to be made. This makes nothing, since no folder can be linked to.
+    let _ = linkat(folder, ".", folder, name.as_ref(), AtFlags::empty());
+    ask_the_server(name.as_ref())
+}
+
+/// The same for each name on a path, and on those of its links. `open` gives the folder at a path. Where that fails, so will the caller's lookup.
+pub(crate) fn refresh_path(path: &Path, open: impl Fn(&Path) -> io::Result<Dir>) -> io::Result<()> {
+    let (mut behind, mut ahead, mut links) = (PathBuf::from("."), path.to_path_buf(), 0);
+    while let Some(part) = ahead.components().next() {
+        let (mut rest, mut target) = (PathBuf::from_iter(ahead.components().skip(1)), None);
+        if let Component::Normal(name) = part {
+            let folder = match open(&behind) {
+                Err(error) if !is_shortage(&error) => break,
+                folder => folder?,
+            };
+            refresh_name(&folder, name)?;
+            target = folder.read_link_contents(name).ok().filter(|_| links < MAX_LINKS);
+        }
+        match target {
+            Some(target) => (rest, links) = (target.join(rest), links + 1),
+            None => behind.push(part),
+        }
+        ahead = rest;
+    }
+    Ok(())
+}
+
+/// Runs `open`. Unless that leads to this host's own disk, it runs it again after `refresh`.
+pub(crate) fn open_afresh<T: AsFd>(
+    open: impl Fn() -> io::Result<T>,
+    refresh: impl FnOnce() -> io::Result<()>,
+) -> io::Result<T> {
+    if let Some(opened) = open().ok().filter(|opened| is_on_a_local_disk(opened)) {
+        return Ok(opened);
+    }
+    refresh()?;
+    open()
+}
+
+/// A FUSE daemon may have a cache of its own, which no lookup gets past. A listing does, for a name that seems to be empty.
+pub(crate) fn check_absent(folder: &Dir, place: &Place) -> io::Result<()> {
+    if !is_on_fuse(folder) {
+        return Ok(());
+    }
+    let (began, entries) = (Instant::now(), folder.entries()?.flatten());
+    let mut names = entries.map(|entry| entry.file_name()).take_while(|_| began.elapsed() < LONGEST_LISTING);
+    if !names.any(|name| name == place.name) {
+        return Ok(());
+    }
+    Err(if place.occupant(folder)?.is_some() { start_again() } else { hidden_by_a_daemon() })
+}
+
+/// The same for a name that has a file. A daemon that works by paths makes a new `link` to the file that is truly there.
+pub(crate) fn check_linked(folder: &Dir, place: &Place, link: &str) -> io::Result<()> {
+    let stamp = |path: &Path| {
+        let facts = statx(folder, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS).ok()?;
+        Some((facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec))
+    };
+    let differ =
+        || stamp(link.as_ref()).zip(stamp(place.name.as_ref())).is_some_and(|(one, other)| one != other);
+    if is_on_fuse(folder) && differ() { Err(hidden_by_a_daemon()) } else { Ok(()) }
+}
+
+fn hidden_by_a_daemon() -> io::Error {
+    io::Error::other(
+        "another host has changed it, and this server's FUSE daemon does not show that yet; turn off its cache",
+    )
+}

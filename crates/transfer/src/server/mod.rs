@@ -1,0 +1,5 @@
+//! The handlers that serve a store.
+
+pub(crate) mod memory_store;
+pub(crate) mod service;
+pub(crate) mod uploads;
