@@ -6,6 +6,9 @@ use std::path::Path;
 
 /// The source of a file or a folder, without its tests and comments.
 fn code(path: &Path) -> String {
+    if path.ends_with("tests") {
+        return String::new();
+    }
     if path.is_dir() {
         return fs::read_dir(path).unwrap().map(|entry| code(&entry.unwrap().path())).collect();
     }
