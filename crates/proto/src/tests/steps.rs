@@ -34,7 +34,7 @@ fn a_peer_that_never_sends_a_welcome_holds_up_neither_its_step_nor_later_ones() 
 
 /// Rule W9.
 #[test]
-fn calls_share_packets_while_their_answers_show_a_queue_and_only_then() {
+fn a_queue_adds_only_its_own_length_to_a_call() {
     let mut network = warm(2);
     // A call each 100 us. Returns the packets that they took, and the longest of them.
     let mut run = |queue: Duration| {
@@ -52,7 +52,7 @@ fn calls_share_packets_while_their_answers_show_a_queue_and_only_then() {
         (network.sent.iter().filter(|packet| packet.to == address(1)).count(), times.max().unwrap())
     };
     let (packets, longest) = run(10 * MS);
-    assert!(packets < 100 && longest < 13 * MS, "{packets} in {longest:?}");
+    assert!(packets <= 1_000 && longest < 11 * MS, "{packets} in {longest:?}");
     let (packets, longest) = run(Duration::ZERO);
     assert!(packets >= 1_000 && longest < MS / 10, "{packets} in {longest:?}");
 }

@@ -3,10 +3,11 @@
 //! This is what the program does, and when. Its [workers](super::express) do it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{
-    Answer, CallHandle, Express, Failure, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
+    Answer, CallHandle, Express, Failure, MAX_TIMEOUT, Method, NewCall, Request, RequestId, Time,
 };
 use lanebreak_workload::{Host, Row};
 
@@ -30,10 +31,12 @@ pub(crate) enum Task {
         call: CallHandle,
     },
     Serve {
+        read_at: Time,
         partition: usize,
         request: Request,
     },
     Answer {
+        queued: Duration,
         partition: usize,
         row: usize,
         id: RequestId,
@@ -122,7 +125,12 @@ impl Application {
     }
 
     /// Gives a handler its first poll. Returns its answer if it is done at once. A row's number is the call's method.
-    pub fn serve(&mut self, partition: usize, request: &Request, context: &mut Context) -> Option<Answer> {
+    pub fn serve(
+        &mut self,
+        partition: usize,
+        (request, queued): (&Request, Duration),
+        context: &mut Context,
+    ) -> Option<Answer> {
         let row = Row::called_by(request.method.0);
         if let Some(deadline_ns) = context.recorder.deadlines_ns.get(&row) {
             assert!(
@@ -134,7 +142,7 @@ impl Application {
         match context.script.workload.trace[row].service_ns {
             0 => return Some(answer(row, context)),
             service_ns => {
-                self.add(context.now_ns + service_ns, Task::Answer { partition, row, id: request.id })
+                self.add(context.now_ns + service_ns, Task::Answer { partition, row, id: request.id, queued })
             }
         }
         None

@@ -47,7 +47,7 @@ pub(super) struct ExpressThread {
     /// Where its search for a socket begins, so that none is starved.
     cursor: usize,
     arrivals: Vec<Arrival>,
-    answers: Vec<(RequestId, Answer)>,
+    answers: Vec<(RequestId, Duration, Answer)>,
     output: Output,
     /// How many more of the partition's shared sends it takes.
     helps: usize,
@@ -224,14 +224,15 @@ impl ExpressThread {
                 self.partition = partition;
                 lane.partitions[partition].protocol.cancel(now, call);
             }
-            Task::Answer { partition, row, id } => {
+            Task::Answer { partition, row, id, queued } => {
                 self.partition = partition;
-                self.answers.push((id, application::answer(row, context)));
+                self.answers.push((id, queued, application::answer(row, context)));
             }
-            Task::Serve { partition, request } => {
+            Task::Serve { partition, request, read_at } => {
                 self.partition = partition;
-                let answer = lane.application.serve(partition, &request, context);
-                self.answers.extend(answer.map(|answer| (request.id, answer)));
+                let queued = now - read_at;
+                let answer = lane.application.serve(partition, (&request, queued), context);
+                self.answers.extend(answer.map(|answer| (request.id, queued, answer)));
             }
             Task::End(token, result) => {
                 application::end(token, result, context);
@@ -247,7 +248,9 @@ impl ExpressThread {
         if context.is_plain() && !self.answers.is_empty() {
             *answered_ns = context.now_ns;
         }
-        self.answers.drain(..).for_each(|(id, answer)| protocol.answer(context.now, id, answer));
+        self.answers
+            .drain(..)
+            .for_each(|(id, queued, answer)| protocol.answer_after(context.now, id, queued, answer));
         let more = lane.pass(self.partition, (read, &mut self.arrivals), &mut self.output, context);
         self.next = if more { Next::Pass(Read::Skipped) } else { Next::RunTasks };
 

@@ -24,8 +24,6 @@ use super::Caller;
 
 /// The server's clock, by which it says how long it has held a frame, may gain one part in so many.
 const DRIFT_PARTS: u32 = 1_024;
-/// A queue this long, in the network or in a socket, explains stuck calls better than a fault of their path. It lies above ordinary jitter.
-const CONGESTED_AFTER: Duration = Duration::from_millis(110);
 /// A packet waits longer than this in a socket only if its reader lacks a core.
 const LATE_READ: Duration = Duration::from_micros(500);
 
@@ -52,7 +50,7 @@ impl<T> Caller<T> {
             self.end_silence(peer);
         }
         self.counters.packets_lost += u64::from(losses.lost);
-        self.peers.all[peer].path.count(now, losses);
+        self.peers.all[peer].path.count(losses);
         self.peers.monitor().on_packet(self.peers.all[peer].address);
         while let Some((frame, data)) = Frame::read(&mut body)? {
             self.handle_frame((now, arrived_at), (peer, path), frame, data)?;
@@ -93,6 +91,7 @@ impl<T> Caller<T> {
 
             _ => return Err(Dropped::Malformed),
         };
+        self.time_path((now, arrived_at), peer, mask, (echo, says));
         let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
         let (address, asked_at) = (*address, echo.stamp.before(now));
         link.pace.on_echo((asked_at, arrived_at), &echo);
@@ -116,6 +115,7 @@ impl<T> Caller<T> {
             Says::Answers(..) if flight.hears_head_again(now, mask) => {
                 self.learn(now, key, (heard, path), Some(Earning::StillWorking));
                 self.review_terms(now, peer, (age, Awaited::LongResponse));
+                self.sample_windows(now, key, 1, false);
                 Ok(())
             }
             Says::Answers(_, piece) => {
@@ -133,6 +133,7 @@ impl<T> Caller<T> {
                 }
                 self.learn(now, key, (heard, path), earning);
                 self.sample_gates(now, key, heard, mask.len());
+                self.sample_windows(now, key, mask.len(), true);
                 match head {
                     Some(head) => self.take_head(now, key, mask, head),
                     None => self.take_answers(now, key, (mask, &block), address),
@@ -141,9 +142,15 @@ impl<T> Caller<T> {
             Says::Status { lacks, working, answered, .. } => {
                 let (gone, awaited) = (
                     working & answered,
-                    flight.awaited((lacks, answered & bundle.open), bundle.class.priority),
+                    flight.awaited(
+                        (lacks, answered & bundle.open),
+                        bundle.class.priority,
+                        self.network.doubts.is_congested(now)
+                            || self.windows.controller.shared.estimate.has_queue(),
+                    ),
                 );
                 let (was_retried, was_repaired) = (flight.was_retried(), earning == Some(Earning::Repair));
+                let was_parked = flight.is_working();
                 let finds_loss = self.with_flight(now, key, |flight, sender| {
                     flight.on_status(asked_at, (lacks, answered - gone), sender)
                 });
@@ -157,6 +164,8 @@ impl<T> Caller<T> {
                 self.learn(now, key, (heard, path), earning);
                 self.review_terms(now, peer, (age, awaited));
                 self.sample_gates(now, key, heard, 0);
+                let is_progress = finds_loss != Some(true) && !was_parked;
+                self.sample_windows(now, key, if is_progress { mask.len() } else { 1 }, is_progress);
                 self.set_timer(now, key);
                 let forgotten = if lacks == Gap::NONE { mask - working - answered } else { Mask::NONE };
                 let (bundle, calls, counters) = (&mut self.bundles[key], &mut self.calls, &mut self.counters);
@@ -182,7 +191,6 @@ impl<T> Caller<T> {
         link.channel
             .on_round_trip((round_trip + echo.held / DRIFT_PARTS).saturating_sub(waited + echo.waited));
         flight.ceiling = Rto::ceiling(round_trip);
-        self.network.doubts.on_answer(now, round_trip > link.channel.path_round_trip() + CONGESTED_AFTER);
         // A late server says nothing of the others.
         match round_trip < self.rto.own_floor(channel).min(2 * echo.waited) {
             true => self.rto.on_lateness(now, round_trip),

@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
 use super::calls::Calls;
+use super::congestion::Slots;
 use super::expectations::Expected;
 use super::flight::Flight;
 use super::long::Long;
@@ -15,7 +16,7 @@ use super::monitor::Patience;
 use super::samples::Share;
 use super::spare_blocks::SpareBlocks;
 use crate::counters::Counters;
-use crate::express::block::{FULL_BYTES, put_request};
+use crate::express::block::put_request;
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
 use crate::units::{Method, Priority, Time};
@@ -70,6 +71,9 @@ pub struct Bundle {
     pub timing: Timing,
     pub long: Option<Box<Long>>,
     pub share: Share,
+    pub slots: Slots,
+    /// One of its calls is urgent, so it waits for no window.
+    pub is_urgent: bool,
     pub places: SmallVec<[CallHandle; 4]>,
 }
 
@@ -97,15 +101,17 @@ impl Bundle {
             timing,
             long,
             share: Share::default(),
+            slots: Slots::default(),
+            is_urgent: false,
             places,
         }
     }
 
     /// Whether a call of this `class`, with a request of so many `bytes`, may join.
     #[inline]
-    pub fn takes(&self, class: &Class, bytes: usize) -> bool {
+    pub fn takes(&self, class: &Class, bytes: usize, most_bytes: usize) -> bool {
         let spread = self.last_deadline.max(class.deadline) - self.class.deadline.min(class.deadline);
-        matches!(&self.stage, Stage::Forming(block, _) if block.len() + MAX_PREFIX_BYTES + bytes <= FULL_BYTES)
+        matches!(&self.stage, Stage::Forming(block, _) if block.len() + MAX_PREFIX_BYTES + bytes <= most_bytes)
             && self.places.len() < Mask::CALLS
             && (self.class.priority, self.class.is_idempotent) == (class.priority, class.is_idempotent)
             && self.class.held_ms == class.held_ms
@@ -127,6 +133,7 @@ impl Bundle {
             let method = Some(call.method).filter(|&method| last_method.replace(method) != Some(method));
             put_request(block, method, (call.one_way, call.is_urgent()), &call.body);
         }
+        self.is_urgent |= call.is_urgent();
         self.class.deadline = self.class.deadline.min(class.deadline);
         self.class.timeout = self.class.timeout.min(class.timeout);
         self.last_deadline = self.last_deadline.max(class.deadline);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::bundle::{BundleKey, PeerKey, Stage};
+use super::congestion::Slots;
 use super::flight::Flight;
 use super::link::Link;
 use super::monitor::TICK;
@@ -37,9 +38,14 @@ impl<T> Caller<T> {
             (is_known && silence.length < TICK, link.map_or(now, |link| link.session.opened_at));
         let (mut needs_welcome, mut needs_room, mut has_new) = (false, false, false);
         let (mut needs_probe, mut gives_up_at) = (false, Time::NEVER);
+        let spares_handshake = self.spares_handshake(now, key, &unsent, !is_trusted);
+        let mut is_blocked = false;
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
-            let has_session = is_trusted || is_known && bundle.class.is_idempotent;
+            let has_session = is_trusted
+                || is_known
+                    && (bundle.class.is_idempotent
+                        || spares_handshake && !bundle.is_urgent && !bundle.is_push());
             has_new |= bundle.due == Time::NEVER;
             let left = silence.left_for(bundle.class.errand.patience).filter(|_| !silence.length.is_zero());
             needs_probe |= silence.wants_probe && left == Some(Duration::ZERO);
@@ -50,6 +56,11 @@ impl<T> Caller<T> {
             {
                 return false;
             }
+            let Some(slots) = self.slots_to_leave(now, key, has_session) else {
+                is_blocked = true;
+                self.set_timer(now, key);
+                return true;
+            };
             let bundle = &self.bundles[key];
             let is_full = self.peers.all[bundle.peer].link.as_deref().is_some_and(Link::is_full);
             let is_ready = has_session && !is_full && now < bundle.leave_by();
@@ -72,7 +83,10 @@ impl<T> Caller<T> {
                 if !self.bundles.contains_key(key) {
                     return false;
                 }
+                self.hold_slots(key, |_| slots);
                 self.send(now, key);
+            } else if !is_ready {
+                self.step_aside(now, key);
             }
             self.set_timer(now, key);
             waits
@@ -87,8 +101,13 @@ impl<T> Caller<T> {
         }
         if needs_welcome || needs_probe {
             self.greet(now, key, has_new);
+            self.hold_slot_for_hello(now, key);
         } else {
             peer.defers_since = Time::NEVER;
+        }
+        if is_blocked {
+            // The peer may fall silent meanwhile.
+            self.timers.advance(Timer::Peer(key), &mut self.peers.all[key].due, now + TICK);
         }
         if needs_welcome {
             self.timers.advance(Timer::Peer(key), &mut self.peers.all[key].due, gives_up_at);
@@ -114,6 +133,7 @@ impl<T> Caller<T> {
     /// Takes a bundle whose channel a welcome has replaced. It leaves again, without its cancelled calls, if it is idempotent or
     /// that channel's `watermark` shows that it has not run (rule S8).
     pub(super) fn lose(&mut self, key: BundleKey, watermark: Option<Seq>) {
+        self.hold_slots(key, |_| Slots::default());
         let bundle = &mut self.bundles[key];
         let Stage::Sent(Flight { first, .. }) = bundle.stage else { return };
         bundle.stage = Stage::Returned(bundle.take_block());

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::bundle::Class;
+use super::congestion::x;
 use super::link::Link;
 use super::terms::Awaited;
 use crate::express::Pool;
@@ -88,6 +89,12 @@ pub struct Sender<'a> {
     pub cancelled: Mask,
 }
 
+impl Sender<'_> {
+    fn stamp(&self) -> Stamp {
+        Stamp::of(self.now).sized(self.priority != Priority::TOP)
+    }
+}
+
 impl Flight {
     /// Sends a bundle's requests for the first time.
     pub fn start(first: Seq, block: Bytes, sender: &mut Sender<'_>) -> Self {
@@ -121,6 +128,12 @@ impl Flight {
         }
         let wait = link.pace.timeout(rto, link.channel.id).min(self.ceiling);
         let wait = if self.polls() && !is_in_bulk { wait.max(MAX_BACKOFF) } else { wait };
+        // Polls would keep a server behind that says that it is.
+        let wait = if self.polls() && !is_in_bulk && !x(9) {
+            wait.max(link.stated_wait.min(8 * MAX_BACKOFF))
+        } else {
+            wait
+        };
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
         let due = due.max(link.pace.holds_until(self.active_at));
@@ -204,8 +217,8 @@ impl Flight {
     }
 
     /// What it waits for, now that its server says that it `lacks` this of the requests, and has `answered` those calls.
-    pub fn awaited(&self, (lacks, answered): (Gap, Mask), priority: Priority) -> Awaited {
-        if lacks != Gap::NONE && self.block.len() > CHEAP_BYTES {
+    pub fn awaited(&self, (lacks, answered): (Gap, Mask), priority: Priority, is_congested: bool) -> Awaited {
+        if lacks != Gap::NONE && self.block.len() > if is_congested && !x(8) { 1_200 } else { CHEAP_BYTES } {
             Awaited::Block { is_response: false, is_top: priority == Priority::TOP }
         } else if !(answered - self.receiving).is_empty() && self.repaired_at.is_some() {
             // A response that is lost only once says nothing of its path.
@@ -225,7 +238,7 @@ impl Flight {
 
     pub fn probe(&mut self, sender: &mut Sender<'_>) {
         self.raise_if_starved(sender);
-        let (stamp, wanted) = (Stamp::of(sender.now), sender.open - sender.cancelled);
+        let (stamp, wanted) = (sender.stamp(), sender.open - sender.cancelled);
         // One head is enough to show that the server still has the bundle.
         let wanted = (wanted - self.receiving) | self.receiving.indexes().take(1).collect();
         // A long request's head states its deadline anew, by the latest reading of the server's clock (rule D4).
@@ -247,7 +260,7 @@ impl Flight {
 
     /// Asks the server to stop these calls. Their verdict is then due as an answer is.
     pub fn cancel(&mut self, calls: Mask, sender: &mut Sender<'_>) {
-        self.say(calls, Says::Cancel(Stamp::of(sender.now)), sender);
+        self.say(calls, Says::Cancel(sender.stamp()), sender);
         (self.active_at, self.unanswered) = (sender.now, self.unanswered.max(1));
         self.asked_at = sender.now;
     }
@@ -270,7 +283,7 @@ impl Flight {
             (self.active_at, self.unanswered, self.progress) = (sender.now, 0, Progress::Retried);
             self.repaired_at = Some(sender.now + Duration::from_nanos(1));
             self.send_requests(lacks, true, sender);
-            let (stamp, mut absent) = (Stamp::of(sender.now), answered);
+            let (stamp, mut absent) = (sender.stamp(), answered);
             for (calls, assembly) in self.arriving.iter().filter(|(calls, _)| !(*calls & answered).is_empty())
             {
                 self.say(*calls, Says::Fetch(stamp, assembly.gap()), sender);
@@ -323,7 +336,7 @@ impl Flight {
 
     fn send_requests(&self, gap: Gap, is_copy: bool, sender: &mut Sender<'_>) {
         let Sender { now, link, priority, deadline, is_idempotent, .. } = *sender;
-        let (stamp, floor, start_by) = (Stamp::of(now), link.floor(), link.session.clock.at(deadline));
+        let (stamp, floor, start_by) = (sender.stamp(), link.floor(), link.session.clock.at(deadline));
         let this_try = Try {
             stamp,
             floor,

@@ -1,10 +1,10 @@
-//! The policy of admission: how many calls may be open through one gate.
+//! The policy for processors: how many calls may be open through one gate (rule R9).
 //!
-//! A gate has no limit until most of its answers have been delayed for a while, or many packets are lost. It then follows FAST TCP:
-//! calls that left with `window` open ask for a limit of `window * (their time with the delay at its target) / (their time)`.
+//! A gate has no limit until most of its answers have waited for a processor for a while. It then follows FAST TCP:
+//! calls that left with `window` open ask for a limit of `window * (their time with the wait at its target) / (their time)`.
 //! A limit of less than one step spaces the steps out, as in Swift.
 //!
-//! The target grows with the wait of the caller's own steps. So callers share a bottleneck by the age of their work. And a delay
+//! The target grows with the wait of the caller's own steps. So callers share a server by the age of their work. And a wait
 //! that no gate can cure, or a queue that makes a busy host's batches larger, costs a load some waiting and not its rate.
 //!
 //! Times are in seconds here. `journal/decisions/gates.md` has the experiments that chose the constants.
@@ -12,29 +12,12 @@
 use std::time::Duration;
 
 use crate::MAX_TIMEOUT;
-use crate::express::losses::Losses;
 use crate::units::Time;
 
 /// The target for the wait for processors, which both ends measure. A delay must also last so long to begin a limit, as in CoDel.
 pub const HOST_TARGET: f32 = 0.05;
-/// The target for the network's queues, which cannot be told from jitter of 50 ms each way.
-const NETWORK_TARGET: f32 = 0.1;
-/// A target grows with the steps' wait, up to this. It grows further in the network, whose delay may be others' doing.
+/// A target grows with the steps' wait, up to this.
 const HOST_ALLOWANCE: f32 = 0.3;
-const NETWORK_ALLOWANCE: f32 = 0.6;
-/// The wait and that allowance together leave a call time for its answer.
-const MAX_WAIT_AND_ALLOWANCE: f32 = 1.5;
-/// The share of packets that may be lost behind a queue, and with none, as in TCP Veno.
-const QUEUED_LOSS: f32 = 0.08;
-const CALM_LOSS: f32 = 0.6;
-/// The pressure from which a queue counts in full for that: 4 ms in the network.
-const QUEUE_PRESSURE: f32 = 0.04;
-/// So much more may be lost for each second of the steps' wait.
-const LOSS_PER_WAIT: f32 = 0.15;
-/// So many losses beyond that share begin a limit. One report counts for no more, since an outage is reported all at once.
-const OVERFLOW_LOSSES: f32 = 3.0;
-/// In a round trip, a limit moves by so many times the share by which the losses miss their mark.
-const LOSS_GAIN: f32 = 4.0;
 /// A limit begins from at least so many calls, as in RFC 6928. A light caller may by chance have hardly any open.
 const INITIAL_WINDOW: f32 = 10.0;
 /// A full gate that hears nothing for so many round trips lets one more step go. Calls to dead peers may be all that it holds.
@@ -57,12 +40,9 @@ pub struct Sample {
     pub before_leaving: f32,
     /// From their departure until now.
     pub took: f32,
-    /// The parts of that time for which they waited for processors, in the network's queues, and for repairs.
+    /// The parts of that time for which they waited for processors, and for repairs.
     pub in_hosts: f32,
-    pub in_network: f32,
     pub in_repairs: f32,
-    /// In their channel, since its last sample.
-    pub losses: Losses,
 }
 
 #[derive(Debug, Default)]
@@ -71,11 +51,6 @@ pub struct Gate {
     /// By how many calls the delayed ones outnumber the others, and since when they have.
     votes: u32,
     delayed_since: Time,
-    /// Page's cumulative sum of the losses beyond the bearable share.
-    excess_loss: f32,
-    /// The means of recent samples' pressure, with outliers clipped, and of their packets.
-    pressure: f32,
-    packets: f32,
     limit: Option<Box<Limit>>,
 }
 
@@ -101,13 +76,7 @@ impl Gate {
     /// Takes an echo. `waited` gives the wait of the oldest step at this gate, if it has a queue.
     #[inline]
     pub fn on_sample(&mut self, now: Time, sample: &Sample, waited: impl FnOnce() -> Option<Duration>) {
-        let (pressure, packets) = (sample.pressure(), f32::from(sample.losses.packets));
-        self.pressure += (pressure.min(4.0 * QUEUE_PRESSURE) - self.pressure) / 8.0;
-        self.packets += (packets.min(64.0) - self.packets) / 16.0;
-        let lost = f32::from(sample.losses.lost);
-        let excess = (lost - self.bearable_loss() * packets).min(OVERFLOW_LOSSES);
-        self.excess_loss = (self.excess_loss + excess).clamp(0.0, 2.0 * OVERFLOW_LOSSES);
-        if self.limit.is_none() && pressure <= 1.0 && self.excess_loss <= OVERFLOW_LOSSES {
+        if self.limit.is_none() && sample.in_hosts <= HOST_TARGET {
             self.votes = self.votes.saturating_sub(sample.calls);
         } else if now < self.limited_until() {
             self.adjust_limit(now, sample, waited());
@@ -123,11 +92,6 @@ impl Gate {
                 if std::mem::replace(&mut limit.step, step) == step { limit.step_calls } else { 0.0 };
             (limit.started_at, limit.step_calls, limit.peak) = (now, earlier + 1.0, self.open as f32);
         }
-    }
-
-    /// Drops its limit, and all that it has heard.
-    pub fn forget(&mut self) {
-        *self = Self { open: self.open, ..Self::default() };
     }
 
     /// When a step may pass, unless an answer comes first. A gate that has filled opens again below this `share` of its limit.
@@ -160,10 +124,6 @@ impl Gate {
             .is_some_and(|limit| limit.moving_since <= since && !limit.is_silent(now, self.open))
     }
 
-    fn bearable_loss(&self) -> f32 {
-        QUEUED_LOSS + (CALM_LOSS - QUEUED_LOSS) * (1.0 - self.pressure / QUEUE_PRESSURE).max(0.0)
-    }
-
     /// Begins a limit if the trouble has lasted. A pause does not last: the answers that it has delayed all come at once.
     #[cold]
     fn consider_limit(&mut self, now: Time, sample: &Sample) {
@@ -174,11 +134,11 @@ impl Gate {
         self.votes =
             self.votes.saturating_add_signed(sample.calls.cast_signed() * if ratio < 1.0 { 1 } else { -1 });
         let is_delayed = ratio < 1.0 && now - self.delayed_since >= seconds(HOST_TARGET);
-        self.limit = (is_delayed || self.excess_loss > OVERFLOW_LOSSES).then(|| {
+        self.limit = is_delayed.then(|| {
             self.votes = 0;
             let open = sample.position.max(self.open as f32).max(INITIAL_WINDOW);
             Box::new(Limit {
-                calls: (open * if is_delayed { ratio } else { 0.5 }).max(1.0),
+                calls: (open * ratio).max(1.0),
                 round_trip: sample.round_trip(ratio),
                 heard_at: now,
                 first_open: open,
@@ -190,8 +150,7 @@ impl Gate {
 
     #[cold]
     fn adjust_limit(&mut self, now: Time, sample: &Sample, waited: Option<Duration>) {
-        let (wait, bearable_loss) =
-            (waited.unwrap_or_default().as_secs_f32().max(sample.before_leaving), self.bearable_loss());
+        let wait = waited.unwrap_or_default().as_secs_f32().max(sample.before_leaving);
         let Some(limit) = &mut self.limit else { return };
         // The first calls of a batch wait as long as the last, if they go to different hosts.
         let window = if sample.limit.is_finite() {
@@ -200,23 +159,16 @@ impl Gate {
             // A delay that has come all at once has held up many more calls than were ahead of its first ones.
             sample.position.max(limit.first_open)
         };
-        let lost = (f32::from(sample.losses.lost) / self.packets.max(2.0)).min(OVERFLOW_LOSSES);
-        let by_delay = sample.ratio(window, sample.allowance(wait));
-        let by_loss = if self.excess_loss > 0.0 {
-            1.0 + LOSS_GAIN * (bearable_loss + LOSS_PER_WAIT * wait - lost)
-        } else {
-            2.0
-        };
-        let ratio = by_delay.min(by_loss).min(2.0);
+        let ratio = sample.ratio(window, wait.min(HOST_ALLOWANCE)).min(2.0);
 
         // A window's answers move the limit all the way. So does a round trip's time, if the rate has fallen and few come.
         let step_calls = limit.step_calls.max(1.0);
-        let elapsed = if by_delay < by_loss.min(1.0) { (now - limit.heard_at).as_secs_f32() } else { 0.0 };
+        let elapsed = if ratio < 1.0 { (now - limit.heard_at).as_secs_f32() } else { 0.0 };
         let gain = (sample.calls as f32 / limit.calls.max(step_calls))
             .max(elapsed / limit.round_trip.max(HOST_TARGET))
             .min(0.5);
-        // Spacing cures neither the losses of one step's own burst, nor its wait for itself.
-        let least = match by_delay < 1.0 && sample.is_first {
+        // Spacing does not cure a step's wait for itself.
+        let least = match ratio < 1.0 && sample.is_first {
             true => step_calls * (limit.round_trip / MAX_TIMEOUT.as_secs_f32()).clamp(1e-3, 1.0),
             false => step_calls,
         };
@@ -225,7 +177,7 @@ impl Gate {
             limit.calls = calls.max(limit.calls / 2.0).max(least.min(limit.calls));
         }
         limit.round_trip +=
-            gain * (sample.round_trip(by_delay).min(3.0 * limit.round_trip + 1e-3) - limit.round_trip);
+            gain * (sample.round_trip(ratio).min(3.0 * limit.round_trip + 1e-3) - limit.round_trip);
         if limit.is_silent(now, self.open) {
             limit.moving_since = now;
         }
@@ -259,31 +211,17 @@ impl Limit {
 }
 
 impl Sample {
-    /// Its delays as a share of their targets.
-    #[inline]
-    pub fn pressure(&self) -> f32 {
-        self.in_hosts * HOST_TARGET.recip() + self.in_network * NETWORK_TARGET.recip()
-    }
-
     /// The time that it would have taken with its delay an `allowance` above the target, over the time that it took.
     fn ratio(&self, window: f32, allowance: f32) -> f32 {
-        let delay = self.in_hosts + self.in_network;
+        let delay = self.in_hosts;
         if delay == 0.0 {
             return f32::INFINITY;
         }
         // A small window has a higher target, as in Swift. So a light caller loses nothing beside heavy ones.
         let lightness = window.sqrt().recip();
-        let target =
-            delay / self.pressure() * (1.0 + lightness.min(4.0)) + allowance * (1.0 + lightness.min(0.5));
+        let target = HOST_TARGET * (1.0 + lightness.min(4.0)) + allowance * (1.0 + lightness.min(0.5));
         let took = self.took.max(delay);
         (took - delay + target) / took
-    }
-
-    fn allowance(&self, wait: f32) -> f32 {
-        match self.in_network > self.in_hosts {
-            true => (1.5 * wait).min(NETWORK_ALLOWANCE).min(MAX_WAIT_AND_ALLOWANCE - wait).max(0.0),
-            false => wait.min(HOST_ALLOWANCE),
-        }
     }
 
     fn needed_until(&self, now: Time) -> Time {

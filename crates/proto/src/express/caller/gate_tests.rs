@@ -4,17 +4,8 @@ const MS: Duration = Duration::from_millis(1);
 
 /// One call that left with so many open, and waited so long for a processor.
 fn delayed(position: u32, in_hosts: f32) -> Sample {
-    let (position, limit, losses) = (position as f32, f32::INFINITY, Losses { packets: 2, lost: 0 });
-    Sample {
-        calls: 1,
-        position,
-        limit,
-        is_first: true,
-        took: in_hosts + 1e-4,
-        in_hosts,
-        losses,
-        ..Sample::default()
-    }
+    let (position, limit) = (position as f32, f32::INFINITY);
+    Sample { calls: 1, position, limit, is_first: true, took: in_hosts + 1e-4, in_hosts, ..Sample::default() }
 }
 
 /// Gives the gate so many samples, a millisecond apart.
@@ -56,29 +47,6 @@ fn answers_that_a_pause_has_delayed_begin_no_limit() {
 fn a_delayed_minority_begins_no_limit() {
     let (mut gate, mut now) = (Gate::default(), Time(0));
     feed(&mut gate, &mut now, 3_000, |index| delayed(100, if index % 3 == 0 { 0.5 } else { 0.01 }));
-    assert_eq!(gate.limited_until(), Time(0));
-}
-
-#[test]
-fn loss_begins_a_limit_sooner_behind_a_queue() {
-    for (in_network, one_in, is_limited) in [(0.01, 10, false), (0.01, 3, true), (0.0, 1, false)] {
-        let (mut gate, mut now) = (Gate::default(), Time(0));
-        feed(&mut gate, &mut now, 300, |index| {
-            let losses = Losses { packets: 2, lost: (index % one_in == 0).into() };
-            Sample { in_network, took: 0.011, losses, ..delayed(100, 0.0) }
-        });
-        assert_eq!(gate.limit().is_finite(), is_limited, "{in_network} {one_in}");
-    }
-}
-
-#[test]
-fn one_outage_begins_no_limit_however_much_it_lost() {
-    let mut gate = Gate::default();
-    gate.on_sample(
-        Time(0),
-        &Sample { losses: Losses { packets: 900, lost: 899 }, ..delayed(100, 0.01) },
-        || None,
-    );
     assert_eq!(gate.limited_until(), Time(0));
 }
 

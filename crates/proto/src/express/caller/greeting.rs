@@ -139,7 +139,9 @@ impl<T> Caller<T> {
             let backs_off = hellos > 2 && !is_rejected && !self.hello_budget.repairs_often();
             let ready_at = if backs_off { backed_off((began, sent_at), 1, oldest) } else { now };
             let ready_at = ready_at.max(self.hello_budget.ready_at(hellos > 2));
-            if now < ready_at {
+            if now < ready_at
+                || !super::congestion::x(10) && !self.windows.controller.shared.has_room_to_retry()
+            {
                 return Some(ready_at.clamp(now + (now - began).min(MAX_BACKOFF), now + MAX_BACKOFF));
             }
             self.hello_budget.spend(now);
@@ -163,6 +165,7 @@ impl<T> Caller<T> {
             self.hello_budget.earn(Earning::StillWorking);
             return Ok(());
         }
+        let hellos = self.peers.all[key].handshake.as_ref().map_or(1, |it| it.hellos);
         let Welcomed { peer, sent_at, began, session } =
             self.peers.on_welcome(now, (key, welcome), &mut self.outbox)?;
         if let Some(link) = &self.peers.all[peer].link {
@@ -171,6 +174,7 @@ impl<T> Caller<T> {
         self.end_silence(peer);
         self.learn_from_welcome((now, sent_at), peer, (welcome, to));
         self.rto.sample(now, now - sent_at);
+        self.sample_welcome(now, peer, sent_at, if sent_at > began { hellos.saturating_sub(1) } else { 0 });
         self.hello_budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
         match session {
             Named::Same => self.counters.sessions_confirmed += 1,

@@ -140,6 +140,11 @@ impl Link {
         Some((bundle, (seq.0 - first.0) as usize)).filter(|&(_, index)| index < calls(bundle))
     }
 
+    /// How many numbers it has given.
+    pub fn calls_so_far(&self) -> u64 {
+        self.next.0
+    }
+
     /// Every call below this has ended.
     pub fn floor(&self) -> Seq {
         self.open.front().map_or(self.next, |&(first, _)| first)

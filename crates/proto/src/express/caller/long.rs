@@ -157,6 +157,12 @@ impl Long {
 }
 
 impl Bundle {
+    /// Whether its request is long.
+    #[inline]
+    pub fn is_push(&self) -> bool {
+        self.long.as_ref().is_some_and(|long| long.push.is_some())
+    }
+
     /// Takes the request of the bundle's only call. No other call joins it.
     #[cold]
     pub fn hold_long_request(&mut self, call: &mut NewCall) {
@@ -229,6 +235,8 @@ impl<T> Caller<T> {
                 let (seq, deadline) = (Seq(flight.first.0 + index as u64), bundle.class.deadline);
                 self.orders.receive(link.channel.describe(seq, Leg::Response, layout, deadline), head, into);
                 bundle.timing.answered_at = None;
+                let left = (bundle.open - long.receiving()).len();
+                self.hold_slots(key, |slots| slots.at_most(left as u32));
                 self.free_if_ended(key, false);
             }
             Err(failure) => {

@@ -49,6 +49,11 @@ impl Overdue {
     pub fn is_silent(&self) -> bool {
         self.unanswered >= SILENT_AFTER
     }
+
+    /// When the first of the retries left that make it silent.
+    pub fn silent_since(&self) -> Option<Time> {
+        self.is_silent().then_some(self.since)
+    }
 }
 
 /// When a silent peer may next be tried for a call with this `deadline`, if the first and the `latest` of its unanswered tries left
@@ -68,8 +73,8 @@ impl Retries {
     }
 
     #[inline]
-    pub fn poll_timeout(&self) -> Time {
-        self.next().map_or(Time::NEVER, |(at, ..)| at)
+    pub fn poll_timeout(&self, has_room: bool) -> Time {
+        self.next().filter(|_| has_room).map_or(Time::NEVER, |(at, ..)| at)
     }
 }
 
@@ -109,7 +114,10 @@ impl<T> Caller<T> {
             let Retries { budget, lines } = &mut self.retries;
             let is_silent = lines[1].first().is_some_and(|&(at, _)| now >= at.max(budget.ready_at(true)));
             let line = &mut lines[usize::from(is_silent)];
-            if line.is_empty() || now < budget.ready_at(is_silent) {
+            if line.is_empty()
+                || now < budget.ready_at(is_silent)
+                || !self.windows.controller.shared.has_room_to_retry()
+            {
                 return;
             }
             line.pop_first().into_iter().for_each(|(at, peer)| self.take_turn(now, peer, (is_silent, at)));

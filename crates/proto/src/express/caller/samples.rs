@@ -1,8 +1,7 @@
-//! Turns echoes into [`Sample`]s, and decides which gate each delay and loss counts against.
+//! Turns echoes into [`Sample`]s, and decides which gate each wait for a processor counts against (rule R9).
 //!
-//! A server's stated wait always counts against its own gate, and the wait in our socket against the shared one. All else goes
-//! by the peer's share of the open calls. A *busy* peer's trouble is its own gate's to cure. A *quiet* peer's counts against the
-//! shared gate, since a bottleneck in front of a hundred quiet peers shows at none of them alone.
+//! A server's stated wait counts against its own gate, and the wait in our socket against the shared one. A *quiet* peer's wait counts
+//! against the shared gate too, since a caller with one call at each of a hundred late servers fills the gate of none.
 
 use std::time::Duration;
 
@@ -11,15 +10,18 @@ use super::bundle::{BundleKey, PeerKey};
 use super::gate::{Gate, HOST_TARGET, Sample, seconds};
 use super::peers::Peer;
 use crate::MAX_TIMEOUT;
-use crate::express::losses::Losses;
-use crate::units::{Priority, Time};
+use crate::units::Time;
 use crate::wire::bundle::Echo;
 
 /// A peer with over one part in so many of the open calls is busy.
 const BUSY_PARTS: u32 = 6;
-/// A peer is *clear* of the shared gate's bottleneck after so many samples in a row with no loss, and under this pressure.
+/// A peer is *clear* of the shared gate's bottleneck after so many samples in a row with no longer wait than this.
 const CLEAR_SAMPLES: u8 = 4;
-const CLEAR_PRESSURE: f32 = 1.0 / 3.0;
+const CLEAR_WAIT: f32 = HOST_TARGET / 3.0;
+
+/// A peer has been stopped if it has been silent for a time in which it usually answers so many calls. It counts as throttled for a while.
+const STOP_CALLS: f32 = 16.0;
+const STOPS_FOR: Duration = Duration::from_secs(1);
 
 /// An echo about a bundle that left at `left_at`. It has `waited` in this host's socket.
 #[derive(Clone, Copy)]
@@ -41,18 +43,13 @@ pub struct Share {
     in_handlers: f32,
 }
 
-/// What is known of the network between here and a peer.
-pub struct PathState {
-    /// In seconds.
-    least_round_trip: f32,
-    /// Since the last sample. Those that are reported before `counts_from` are not counted.
-    losses: Losses,
-    counts_from: Time,
-    /// When the newest try left that has been echoed: of the top priority, and of the others.
-    newest_tries: [Time; 2],
-    /// When the last sample came, and how many in a row have shown no trouble.
+/// When a peer's last sample came, and how many in a row have shown little wait.
+#[derive(Default)]
+pub struct Promptness {
     sampled_at: Time,
-    clean_samples: u8,
+    samples: u8,
+    /// Until then, the peer counts as one that is stopped now and then.
+    stops_until: Time,
 }
 
 impl Share {
@@ -75,35 +72,16 @@ impl Share {
     }
 }
 
-impl Default for PathState {
-    fn default() -> Self {
-        Self {
-            least_round_trip: f32::INFINITY,
-            losses: Losses::default(),
-            counts_from: Time(0),
-            newest_tries: [Time(0); 2],
-            sampled_at: Time(0),
-            clean_samples: 0,
-        }
-    }
-}
-
-impl PathState {
-    #[inline]
-    pub fn count(&mut self, now: Time, Losses { packets, lost }: Losses) {
-        let lost = if now < self.counts_from { 0 } else { lost };
-        self.losses = Losses {
-            packets: self.losses.packets.saturating_add(packets),
-            lost: self.losses.lost.saturating_add(lost),
-        };
-    }
-}
-
 impl Peer {
+    /// Whether its process is stopped now and then, as by a quota. That is the peer's own trouble, and no overload.
+    pub(super) fn is_throttled(&self, now: Time) -> bool {
+        now < self.promptness.stops_until
+    }
+
     /// Whether its calls need not pass the shared gate. One that has owed an answer for a while may only seem clear.
     pub(super) fn is_clear(&self, now: Time) -> bool {
-        self.path.clean_samples >= CLEAR_SAMPLES
-            && (self.gate.open == 0 || now - self.path.sampled_at < seconds(HOST_TARGET * CLEAR_PRESSURE))
+        self.promptness.samples >= CLEAR_SAMPLES
+            && (self.gate.open == 0 || now - self.promptness.sampled_at < seconds(CLEAR_WAIT))
     }
 }
 
@@ -130,7 +108,7 @@ impl<T> Caller<T> {
         ]
         .map(|time| time.as_secs_f32());
         let in_server = in_socket + (queued - share.in_handlers).max(0.0);
-        if share.calls == 0 || answers == 0 && in_server < HOST_TARGET && peer.path.losses.lost == 0 {
+        if share.calls == 0 || answers == 0 && in_server < HOST_TARGET {
             return;
         }
         let (calls, on_the_way) = (answers.max(1) as u32, (round_trip - waited - in_socket - held).max(0.0));
@@ -140,14 +118,6 @@ impl<T> Caller<T> {
             share.answered += calls;
             share.in_handlers += (served - queued).max(0.0);
         }
-        peer.path.least_round_trip = peer.path.least_round_trip.min(on_the_way);
-        // A queue keeps order, and no limit cures a path that holds some packets while later ones pass.
-        let (asked_at, newest) = (
-            echo.stamp.before(now),
-            &mut peer.path.newest_tries[usize::from(bundle.class.priority != Priority::TOP)],
-        );
-        let was_overtaken = asked_at < *newest;
-        *newest = asked_at.max(*newest);
         if let Some(link) = &mut peer.link {
             link.stated_wait = echo.waited + echo.queued;
         }
@@ -159,34 +129,27 @@ impl<T> Caller<T> {
             before_leaving: (left_at - (bundle.class.deadline - bundle.class.timeout)).as_secs_f32(),
             took,
             in_hosts: in_server + waited,
-            in_network: if was_overtaken { 0.0 } else { on_the_way - peer.path.least_round_trip },
             in_repairs: (took - served - waited - in_socket - on_the_way).max(0.0),
-            losses: std::mem::take(&mut peer.path.losses),
         };
-        let is_clean = whole.losses.lost == 0 && whole.pressure() < CLEAR_PRESSURE;
-        peer.path.clean_samples = if is_clean { peer.path.clean_samples.saturating_add(1) } else { 0 };
-        peer.path.sampled_at = now;
+        let samples = if whole.in_hosts < CLEAR_WAIT { peer.promptness.samples.saturating_add(1) } else { 0 };
+        let silence = ((now - peer.promptness.sampled_at).as_secs_f32() - waited).min(took - waited);
+        (peer.promptness.sampled_at, peer.promptness.samples) = (now, samples);
 
-        let without_network = Sample { in_network: 0.0, losses: Losses::default(), ..whole };
         let is_busy = peer.gate.open * BUSY_PARTS > self.admission.shared.open;
-        let theirs = if is_busy || now < peer.gate.limited_until() { whole } else { without_network };
-        let theirs = Sample { position: at_peer, limit: peer_limit, in_hosts: in_server, ..theirs };
+        if silence > HOST_TARGET
+            && is_busy
+            && in_socket > HOST_TARGET
+            && peer.window.window.estimate.expected_in(silence) > STOP_CALLS
+        {
+            peer.promptness.stops_until = now + STOPS_FOR;
+        }
+        let theirs = Sample { position: at_peer, limit: peer_limit, in_hosts: in_server, ..whole };
         self.admission.on_sample(now, Some(peer), &theirs);
         // Clear peers would otherwise open the shared gate for those behind its bottleneck.
         if now >= self.admission.shared.limited_until() || !peer.is_clear(now) {
-            let ours = if is_busy { Sample { in_hosts: waited, ..without_network } } else { whole };
+            let ours = if is_busy { Sample { in_hosts: waited, ..whole } } else { whole };
             self.admission.on_sample(now, None, &ours);
         }
-    }
-
-    /// A peer's path has turned out to drop large or marked packets. So its losses showed no congestion, and its route may be new.
-    pub(super) fn forget_trouble(&mut self, now: Time, peer: PeerKey) {
-        let peer = &mut self.peers.all[peer];
-        // Losses are still reported for two round trips.
-        let counts_from = now + peer.link.as_ref().map_or(Duration::ZERO, |link| 2 * link.pace.round_trip);
-        peer.path = PathState { counts_from, ..PathState::default() };
-        peer.gate.forget();
-        self.admission.on_ends(peer);
     }
 
     /// Takes an echo about a bundle that has ended. A server that is so far behind that all its answers are late has no other voice.

@@ -212,7 +212,7 @@ impl<T> Caller<T> {
         }
         self.send_tests(key);
         if has_shrunk || is_unmarked {
-            self.forget_trouble(now, key);
+            self.forget_losses(now, key);
             // This also tells the server.
             self.probe_now(now, key);
         }

@@ -1,7 +1,7 @@
 //! What a shard's timers do: probe a bundle, and end a call at its deadline.
 
 use super::bundle::{Bundle, BundleKey, Stage};
-
+use super::congestion::Slots;
 use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::timers::TIMERS_PER_PASS;
@@ -48,9 +48,12 @@ impl<T> Caller<T> {
             }
 
             (Stage::Sent(flight), Some(link)) if now >= flight.probe_at(&self.rto, link, bundle.class) => {
-                if flight.polls() {
-                    if flight.only_receives() {
-                        self.peers.all[bundle.peer].link.iter_mut().for_each(|link| link.polled_at = now);
+                let (polls, only_receives) = (flight.polls(), flight.only_receives());
+                self.hold_slots(key, |slots| Slots { shared: 0, ..slots });
+                if polls {
+                    if only_receives {
+                        let peer = &mut self.peers.all[self.bundles[key].peer];
+                        peer.link.iter_mut().for_each(|link| link.polled_at = now);
                     }
                     self.counters.probes_sent += 1;
                     self.with_flight(now, key, |flight, sender| flight.probe(sender));
@@ -82,6 +85,9 @@ impl<T> Caller<T> {
         }
         let (peer, is_ignored, tried_at, age) =
             (*peer, flight.is_silent(), flight.active_at, now - flight.left_at);
+        // What is sent to a dead peer would hold its slots for a whole backoff.
+        let calls = if self.is_faulty(now, &self.peers.all[peer]) { 0 } else { self.bundles[key].open.len() };
+        self.hold_slots(key, |slots| Slots { shared: calls as u32, ..slots });
         self.steer(now, peer, tried_at);
         self.with_flight(now, key, |flight, sender| flight.probe(sender));
         self.counters.probes_sent += 1;

@@ -50,6 +50,8 @@ pub struct Session {
     nonce: u64,
     /// Where the hello came from, and where to.
     pub addresses: (SocketAddr, IpAddr),
+    /// When it was first welcomed.
+    pub welcomed_at: Time,
     /// [`Time::NEVER`] once the session is forgotten.
     heard_at: AtomicU64,
 }
@@ -71,6 +73,7 @@ impl Session {
             path: Path::unpack(hello.sent_at.get()).0,
             nonce: 0,
             addresses,
+            welcomed_at: now,
             heard_at: now.0.into(),
         }
     }

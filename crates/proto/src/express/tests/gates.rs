@@ -138,7 +138,8 @@ fn an_overloaded_server_holds_up_no_call_to_another() {
 fn a_caller_that_cannot_read_its_answers_has_no_room_until_the_load_falls() {
     let (mut hosts, servers) = (Hosts::new(13), Vec::from_iter(1..13));
     hosts.all[0].reads = 2;
-    // Calls whose deadlines differ share no bundle.
+    // No two responses share a packet, so no bundle makes this load fit.
+    hosts.all.iter_mut().for_each(|host| host.response_bytes = 1_200);
     let mut load = |steps_a_second: u32, time: Duration| {
         for tick in 0..time.as_millis() as u32 {
             if tick % (1_000 / steps_a_second) == 0 {

@@ -17,6 +17,8 @@ pub struct Host {
     pub express: Express<usize>,
     /// The processor time that each of its handlers takes.
     pub burns: Duration,
+    /// The length of its responses.
+    pub response_bytes: usize,
     /// How many packets it reads in a millisecond. With none it is paused.
     pub reads: usize,
     socket: VecDeque<(Time, usize, Vec<u8>)>,
@@ -72,6 +74,7 @@ impl Hosts {
         let host = |index| Host {
             express: Express::new(config.clone(), keys.clone(), [index as u8; 32]),
             burns: Duration::ZERO,
+            response_bytes: 0,
             reads: usize::MAX,
             socket: VecDeque::new(),
             requests: VecDeque::new(),
@@ -143,7 +146,7 @@ impl Hosts {
     }
 
     fn pass(&mut self, index: usize) {
-        let (now, Host { express, burns, reads, socket, requests, free_at }) =
+        let (now, Host { express, burns, response_bytes, reads, socket, requests, free_at }) =
             (self.now, &mut self.all[index]);
         for (arrived_at, from, packet) in socket.drain(..socket.len().min(*reads)) {
             express.handle_arrival(now, arrived_at, address(from), address(index), &packet);
@@ -165,7 +168,7 @@ impl Hosts {
             let answer = if start < request.start_by {
                 *free_at = start + *burns;
                 self.records[request.method.0 as usize].runs += 1;
-                Answer::Response(Bytes::new().into())
+                Answer::Response(Bytes::from(vec![0; *response_bytes]).into())
             } else {
                 Answer::Verdict(Verdict::Expired)
             };
