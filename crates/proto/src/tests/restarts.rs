@@ -596,7 +596,5 @@ fn a_congested_caller_with_a_few_busy_peers_still_shakes_hands_with_an_idle_one(
 
 #[test]
 fn a_congested_callers_burst_to_idle_peers_costs_no_call_to_a_replaced_one() {
-    expect_failure("bug-a-successor-without-watermarks-costs-a-call", "SessionLost", || {
-        call_a_replaced_server_amid_congestion(8);
-    });
+    call_a_replaced_server_amid_congestion(8);
 }

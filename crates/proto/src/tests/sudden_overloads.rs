@@ -145,6 +145,5 @@ fn evenly_paced_steps_to_three_peers_are_shed_whole_or_not_at_all() {
 
 #[test]
 fn evenly_paced_steps_to_any_few_peers_are_shed_whole_or_not_at_all() {
-    let steps = [2, 4, 6].into_iter().map(|peers| steps_shed_in_part(12, peers, 100 * MS)).sum();
-    expect_excess("bug-a-step-can-be-shed-in-part", "steps", steps, 0..=100);
+    assert_eq!([2, 4, 6].map(|peers| steps_shed_in_part(12, peers, 100 * MS)), [0; 3]);
 }

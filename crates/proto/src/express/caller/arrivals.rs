@@ -140,14 +140,11 @@ impl<T> Caller<T> {
                 }
             }
             Says::Status { lacks, working, answered, .. } => {
+                let has_queue = self.network.doubts.is_congested(now)
+                    || self.windows.controller.shared.estimate.has_queue();
                 let (gone, awaited) = (
                     working & answered,
-                    flight.awaited(
-                        (lacks, answered & bundle.open),
-                        bundle.class.priority,
-                        self.network.doubts.is_congested(now)
-                            || self.windows.controller.shared.estimate.has_queue(),
-                    ),
+                    flight.awaited((lacks, answered & bundle.open), bundle.class.priority, has_queue),
                 );
                 let (was_retried, was_repaired) = (flight.was_retried(), earning == Some(Earning::Repair));
                 let was_parked = flight.is_working();

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::bundle::Class;
-use super::congestion::x;
 use super::link::Link;
 use super::terms::Awaited;
+use super::windows::ONE_PACKET_BYTES;
 use crate::express::Pool;
 use crate::express::block::Assembly;
 use crate::express::caller::budget::Earning;
@@ -127,13 +127,9 @@ impl Flight {
             return Time::NEVER;
         }
         let wait = link.pace.timeout(rto, link.channel.id).min(self.ceiling);
-        let wait = if self.polls() && !is_in_bulk { wait.max(MAX_BACKOFF) } else { wait };
         // Polls would keep a server behind that says that it is.
-        let wait = if self.polls() && !is_in_bulk && !x(9) {
-            wait.max(link.stated_wait.min(8 * MAX_BACKOFF))
-        } else {
-            wait
-        };
+        let poll_gap = link.stated_wait.clamp(MAX_BACKOFF, 8 * MAX_BACKOFF);
+        let wait = if self.polls() && !is_in_bulk { wait.max(poll_gap) } else { wait };
         // A call with a short deadline still has time for one retry.
         let due = rto.due(wait.min(timeout / 2), self.active_at, self.unanswered);
         let due = due.max(link.pace.holds_until(self.active_at));
@@ -217,8 +213,9 @@ impl Flight {
     }
 
     /// What it waits for, now that its server says that it `lacks` this of the requests, and has `answered` those calls.
-    pub fn awaited(&self, (lacks, answered): (Gap, Mask), priority: Priority, is_congested: bool) -> Awaited {
-        if lacks != Gap::NONE && self.block.len() > if is_congested && !x(8) { 1_200 } else { CHEAP_BYTES } {
+    pub fn awaited(&self, (lacks, answered): (Gap, Mask), priority: Priority, has_queue: bool) -> Awaited {
+        // A full buffer drops large packets first, and tests of the path would add to them.
+        if lacks != Gap::NONE && self.block.len() > if has_queue { ONE_PACKET_BYTES } else { CHEAP_BYTES } {
             Awaited::Block { is_response: false, is_top: priority == Priority::TOP }
         } else if !(answered - self.receiving).is_empty() && self.repaired_at.is_some() {
             // A response that is lost only once says nothing of its path.

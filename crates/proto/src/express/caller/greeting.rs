@@ -139,9 +139,7 @@ impl<T> Caller<T> {
             let backs_off = hellos > 2 && !is_rejected && !self.hello_budget.repairs_often();
             let ready_at = if backs_off { backed_off((began, sent_at), 1, oldest) } else { now };
             let ready_at = ready_at.max(self.hello_budget.ready_at(hellos > 2));
-            if now < ready_at
-                || !super::congestion::x(10) && !self.windows.controller.shared.has_room_to_retry()
-            {
+            if now < ready_at {
                 return Some(ready_at.clamp(now + (now - began).min(MAX_BACKOFF), now + MAX_BACKOFF));
             }
             self.hello_budget.spend(now);

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::Caller;
 use super::bundle::{Bundle, BundleKey, PeerKey};
+use super::congestion::Slots;
 use crate::express::SHED;
 use crate::flows::CROWD_STANDS_AFTER;
 use crate::units::Time;
@@ -159,7 +160,7 @@ impl<T> Caller<T> {
         self.counters.pulls_held += open.len() as u64;
         // Short calls must not wait at a gate for calls that have not left.
         share.end_calls(0, [&mut self.peers.all[*peer].gate, &mut self.admission.shared]);
-        self.admission.on_ends(&self.peers.all[*peer]);
+        self.hold_slots(key, |_| Slots::default());
         self.set_timer(now, key);
         true
     }

@@ -18,7 +18,6 @@ const BUSY_PARTS: u32 = 6;
 /// A peer is *clear* of the shared gate's bottleneck after so many samples in a row with no longer wait than this.
 const CLEAR_SAMPLES: u8 = 4;
 const CLEAR_WAIT: f32 = HOST_TARGET / 3.0;
-
 /// A peer has been stopped if it has been silent for a time in which it usually answers so many calls. It counts as throttled for a while.
 const STOP_CALLS: f32 = 16.0;
 const STOPS_FOR: Duration = Duration::from_secs(1);
@@ -136,9 +135,8 @@ impl<T> Caller<T> {
         (peer.promptness.sampled_at, peer.promptness.samples) = (now, samples);
 
         let is_busy = peer.gate.open * BUSY_PARTS > self.admission.shared.open;
-        if silence > HOST_TARGET
+        if silence.min(in_socket) > HOST_TARGET
             && is_busy
-            && in_socket > HOST_TARGET
             && peer.window.window.estimate.expected_in(silence) > STOP_CALLS
         {
             peer.promptness.stops_until = now + STOPS_FOR;

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use super::Caller;
 use super::bundle::{BundleKey, PeerKey, Stage};
-use super::congestion::{Controller, Sample, Slots, Standing, x};
+use super::congestion::{Controller, HELD_AFTER, Sample, Slots, Standing};
 use super::handshake;
 use super::peers::Peer;
 use super::rto::MAX_RTO;
+use crate::express::block::FULL_BYTES;
 use crate::express::losses::Losses;
 use crate::units::{Priority, Time};
 use crate::wire::bundle::{Echo, Mask, Says};
@@ -27,6 +28,8 @@ const HASTY_BELOW: Duration = Duration::from_millis(1_800);
 /// Congestion lets some of so many calls through. Answers that only report their losses are just what a narrow path gives.
 const MANY_CALLS: usize = 128;
 
+/// A block of up to this length fits one packet on nearly any path.
+pub const ONE_PACKET_BYTES: usize = 1_200;
 /// A hello takes the turn in the shared window of so many calls.
 const CALLS_PER_HELLO: u32 = 8;
 /// Handshakes add much to a caller's packets if this share of about so many bundles needs one.
@@ -64,6 +67,22 @@ impl PathState {
 }
 
 impl Windows {
+    /// Reserves slots for a call that joins the bundle which has these.
+    #[inline]
+    pub fn reserve(&mut self, now: Time, peer: &mut Peer, held: &mut Slots) {
+        let slots = Slots { own: held.own + 1, shared: held.shared + 1, standing: Standing::Admitted };
+        peer.window.restart_if_idle(now);
+        self.controller.hold(&mut peer.window, held, slots);
+    }
+
+    /// The length beyond which a bundle for this peer takes no further call. A block runs only once it is whole, and a buffer that
+    /// overflows drops the end of every burst.
+    #[inline]
+    pub fn most_bytes(&self, now: Time, peer: &Peer) -> usize {
+        let overflows = peer.window.window.overflows(now) || self.controller.shared.overflows(now);
+        if overflows { ONE_PACKET_BYTES } else { FULL_BYTES }
+    }
+
     /// Takes the next peer whose bundles the shared window now has room for.
     #[inline]
     pub fn unblock(&mut self) -> Option<PeerKey> {
@@ -113,14 +132,21 @@ impl<T> Caller<T> {
     /// Takes the `unsent` bundles of a peer whose session may be stale. Returns whether they may leave without a handshake, since
     /// handshakes would add much to the load of a bottleneck (rule S5).
     #[inline]
-    pub(super) fn spares_handshake(&mut self, now: Time, key: PeerKey, unsent: &[BundleKey], is_stale: bool) -> bool {
+    pub(super) fn spares_handshake(
+        &mut self,
+        now: Time,
+        key: PeerKey,
+        unsent: &[BundleKey],
+        is_stale: bool,
+    ) -> bool {
         let (Windows { controller, idle_share, .. }, peer) = (&mut self.windows, &self.peers.all[key]);
         if unsent.last().and_then(|&it| self.bundles.get(it)).is_some_and(|it| it.due == Time::NEVER) {
             let is_idle = is_stale && !peer.has_flights();
             // The floor keeps it from the subnormal numbers, which are slow.
-            *idle_share = (*idle_share + (f32::from(is_idle) - *idle_share) / RECENT_BUNDLES).max(f32::EPSILON);
+            *idle_share =
+                (*idle_share + (f32::from(is_idle) - *idle_share) / RECENT_BUNDLES).max(f32::EPSILON);
         }
-        !x(12) && is_stale
+        is_stale
             && *idle_share > HIGH_IDLE_SHARE
             && controller.shared.is_congested(now)
             && peer.link.as_ref().is_some_and(|link| link.session.has_watermark)
@@ -148,14 +174,15 @@ impl<T> Caller<T> {
         }
         // The receiver paces a long request, and short calls must not wait behind its head.
         let own = if bundle.is_push() { 0 } else { calls };
-        let has_had_turn = bundle.slots.standing == Standing::Greeting && peer.window.window.used < CALLS_PER_HELLO && !x(6);
+        let has_had_turn =
+            bundle.slots.standing == Standing::Greeting && peer.window.window.used < CALLS_PER_HELLO;
         if own > 0 && has_session && !peer.window.window.has_room() {
             self.peers.all[bundle.peer].path.is_blocked = true;
             let standing = if has_had_turn { Standing::Greeting } else { Standing::Admitted };
             self.hold_slots(key, |_| Slots { own, shared: 0, standing });
             return None;
         }
-        let has_room = shared.has_room() || has_had_turn || x(1);
+        let has_room = shared.has_room() || has_had_turn;
         let bypasses = (!has_room || shared.is_congested(now))
             && (self.is_clear_of_congestion(peer) || peer.window.reorders(now));
         if !has_room && !bypasses {
@@ -181,8 +208,10 @@ impl<T> Caller<T> {
         let is_out = peer.handshake.as_ref().is_some_and(|it| it.stage == handshake::Stage::Out);
         let bypasses = self.windows.controller.shared.is_congested(now) && self.is_clear_of_congestion(peer);
         let shared = u32::from(is_out && !bypasses && !self.is_faulty(now, peer));
-        if let Some(&first) =
-            peer.unsent.iter().find(|&&it| self.bundles.get(it).is_some_and(|it| it.slots.standing == Standing::Greeting))
+        if let Some(&first) = peer
+            .unsent
+            .iter()
+            .find(|&&it| self.bundles.get(it).is_some_and(|it| it.slots.standing == Standing::Greeting))
         {
             self.hold_slots(first, |slots| Slots { shared, ..slots });
         }
@@ -213,7 +242,7 @@ impl<T> Caller<T> {
         };
         if is_top && !echo.stamp.is_large() {
             let later = round_trip - peer.path.round_trip;
-            if later > GONE_AFTER && !x(7) {
+            if later > HELD_AFTER {
                 // The channel's count of losses sets a packet that turns up against the next one that is held.
                 peer.link.iter_mut().for_each(|link| link.pace.lost_at = now);
             }
@@ -284,26 +313,6 @@ impl<T> Caller<T> {
         let (demand, controller) =
             (self.admission.demand(now, peer, self.calls.open.len(), waited), &mut self.windows.controller);
         controller.on_answer(now, (key, &mut peer.window, peers), sample, demand);
-        if x(100) {
-            eprintln!(
-                "T {} {:x} {} n{} rtt {:.1} l{}/{} p{} re{} w{:.0}/{:.0} | {} g{:.0} | {} g{:.0}",
-                now.0 / 1_000_000 % 100_000,
-                controller as *const _ as usize >> 4 & 0xfffff,
-                peer.address,
-                sample.calls,
-                rtt.as_secs_f32() * 1e3,
-                lost,
-                packets,
-                u8::from(sample.is_progress),
-                u8::from(peer.window.reorders(now)),
-                demand[0].wait.map_or(-1.0, |it| it.as_secs_f32() * 1e3),
-                demand[1].wait.map_or(-1.0, |it| it.as_secs_f32() * 1e3),
-                peer.window.window.show(now),
-                peer.gate.limit(),
-                controller.shared.show(now),
-                self.admission.shared.limit()
-            );
-        }
         let may_be_congestion = sample.is_progress || (peer.gate.open as usize) < MANY_CALLS;
         self.network.doubts.on_answer(now, may_be_congestion && controller.is_queueing(now, &peer.window));
         self.admission.on_ends(peer);

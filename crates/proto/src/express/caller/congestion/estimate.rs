@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Sample, x};
+use super::Sample;
 use crate::units::Time;
 
 /// The present is an average over about so many answers, or over this long if answers are rare.
@@ -28,6 +28,8 @@ const SHORT_SHARE: f32 = 0.75;
 const STEADY_GAP: f32 = 0.05;
 /// A buffer that fills makes each round trip a little longer than the last. Jitter and pauses add more than this at once.
 const SMOOTH_RISE: f32 = 0.02;
+/// An answer is delayed if it takes this much longer than twice the usual queue explains.
+const DELAYED: f32 = 0.005;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -59,9 +61,9 @@ pub struct Estimate {
     nearest: Option<f32>,
     samples: f32,
     usual_queue: f32,
-    /// Answers a second: lately, and while nothing waited.
+    /// Answers a second, lately.
     rate: EventRate,
-    usual_rate: f32,
+    /// The same while nothing waited, and while nothing was delayed either.
     calm_rate: f32,
     undelayed_rate: f32,
     overtaken: EventRate,
@@ -112,11 +114,14 @@ impl Estimate {
         self.calm_rate = (self.calm_rate * USUAL_TIME + sample.progress()) / (USUAL_TIME + self.gap);
         // Answers are few while a delay rises, whatever is sent.
         let is_delayed =
-            sample.held.as_secs_f32().max(self.rtt) - self.path > 2.0 * self.usual_queue + SMOOTH_RISE / 4.0;
-        if !is_delayed || x(5) {
+            sample.held.as_secs_f32().max(self.rtt) - self.path > 2.0 * self.usual_queue + DELAYED;
+        if !is_delayed {
             self.undelayed_rate = self.calm_rate;
         }
-        self.usual_rate = self.calm_rate.max(self.undelayed_rate);
+    }
+
+    fn usual_rate(&self) -> f32 {
+        self.calm_rate.max(self.undelayed_rate)
     }
 
     /// The present delay has turned out not to depend on what is sent.
@@ -143,12 +148,12 @@ impl Estimate {
 
     /// The slots that the usual rate needs now, by Little's law.
     pub fn usual_slots(&self) -> f32 {
-        self.usual_rate * self.held
+        self.usual_rate() * self.held
     }
 
     /// The same without the time for repairs, which grows with the loss.
     pub fn lossless_slots(&self) -> f32 {
-        self.usual_rate * self.held.min(self.rtt)
+        self.usual_rate() * self.held.min(self.rtt)
     }
 
     /// Counts an answer that the path has held while later ones passed. Returns whether it holds so many that they explain the losses.
@@ -159,12 +164,12 @@ impl Estimate {
 
     /// Whether answers have ceased, or come at under half their usual rate. That is an outage, and no overload.
     pub fn is_impaired(&self, now: Time) -> bool {
-        self.silence(now) > self.rtt + RECENT_TIME || self.rate.get(now) < self.usual_rate / 2.0
+        self.silence(now) > self.rtt + RECENT_TIME || self.rate.get(now) < self.usual_rate() / 2.0
     }
 
     /// Whether the path delivers well under its usual rate.
     pub fn falls_short(&self, now: Time) -> bool {
-        self.rate.get(now) < SHORT_SHARE * self.usual_rate
+        self.rate.get(now) < SHORT_SHARE * self.usual_rate()
     }
 
     /// Whether answers have kept coming from behind a queue, while a step `waited`. However few, they show an overload and no outage.
@@ -172,21 +177,9 @@ impl Estimate {
         now - waited > self.resumed_at && self.silence(now) < STEADY_GAP && self.has_queue()
     }
 
-    pub fn show(&self, now: Time) -> String {
-        format!(
-            "rtt {:.1} q {:.1} uq {:.1} held {:.0} rate {:.0}/{:.0}",
-            self.rtt * 1e3,
-            self.queue * 1e3,
-            self.usual_queue * 1e3,
-            self.held * 1e3,
-            self.rate.get(now),
-            self.usual_rate
-        )
-    }
-
     /// How many answers would have come in so many `seconds`, at the rate before the latest.
     pub fn expected_in(&self, seconds: f32) -> f32 {
-        self.rate.per_s.max(self.usual_rate) * seconds
+        self.rate.per_s.max(self.usual_rate()) * seconds
     }
 
     /// When the last answer came.

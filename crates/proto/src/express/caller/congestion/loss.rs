@@ -11,9 +11,11 @@ const QUEUED_TOLERANCE: f32 = 0.08;
 const CALM_TOLERANCE: f32 = 0.35;
 /// A long path leaves time for few repairs. So a greater share, times the round trip, may not pass so many seconds.
 const REPAIR_TIME: f32 = 0.012_5;
-/// A buffer has overflowed when the sum passes this, and one more for each so many slots in use.
+/// A buffer has overflowed when the sum passes this, and one more for each so many slots in use. Chance grows only as their root, so
+/// one part in so many of that is enough for a large window.
 const OVERFLOW_SUM: f32 = 2.0;
 const SLOTS_PER_LOSS: f32 = 20.0;
+const ROOT_PARTS: f32 = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Loss {
@@ -38,19 +40,7 @@ impl LossDetector {
         // One burst, as from an outage, shows little however long it is.
         let lost = f32::from(sample.lost).min(OVERFLOW_SUM + sample.calls);
         self.sum = (self.sum + lost - tolerance * f32::from(sample.packets)).max(0.0);
-        if self.sum
-            > OVERFLOW_SUM
-                + (used as f32 / SLOTS_PER_LOSS).min(
-                    (used as f32).sqrt()
-                        / if super::x(11) {
-                            2.0
-                        } else if super::x(17) {
-                            4.0
-                        } else {
-                            3.0
-                        },
-                )
-        {
+        if self.sum > OVERFLOW_SUM + (used as f32 / SLOTS_PER_LOSS).min((used as f32).sqrt() / ROOT_PARTS) {
             self.sum = 0.0;
             Loss::Overflow
         } else if has_queue && self.sum > OVERFLOW_SUM / 2.0 {

@@ -18,24 +18,11 @@ use super::bundle::PeerKey;
 use crate::MAX_TIMEOUT;
 use crate::units::Time;
 
-pub fn x(bit: u32) -> bool {
-    static BITS: std::sync::OnceLock<u128> = std::sync::OnceLock::new();
-    let read = || {
-        std::env::var("LB_X")
-            .unwrap_or_default()
-            .split(',')
-            .flat_map(str::parse::<u32>)
-            .map(|it| 1 << it)
-            .sum()
-    };
-    BITS.get_or_init(read) >> bit & 1 == 1
-}
-
 /// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
 const BUSY_CALLS: usize = 4;
 const BUSY_PARTS: usize = 6;
 /// A packet that was overtaken by more than this was held, and the path is taken to do so for that long again.
-const HELD_AFTER: Duration = Duration::from_millis(100);
+pub const HELD_AFTER: Duration = Duration::from_millis(100);
 const REORDERS_FOR: Duration = Duration::from_millis(500);
 /// With so many tries out, chance seldom leaves a caller without any answer for a round trip and for [`HELD_AFTER`].
 const STALL_TRIES: u32 = 16;
@@ -113,7 +100,7 @@ pub struct Demand {
 
 impl Demand {
     fn seconds(self) -> f32 {
-        self.wait.unwrap_or_default().max(if x(3) { Duration::ZERO } else { self.own_wait }).as_secs_f32()
+        self.wait.unwrap_or_default().max(self.own_wait).as_secs_f32()
     }
 }
 
@@ -163,13 +150,7 @@ impl Controller {
     /// Whether every window has room for a step.
     #[inline]
     pub fn is_open(&self) -> bool {
-        self.full_peers == 0 && self.has_room_for_step()
-    }
-
-    /// Whether the shared window has room beyond what it has promised.
-    #[inline]
-    pub fn has_room_for_step(&self) -> bool {
-        self.shared.has_room_for_step()
+        self.full_peers == 0 && self.shared.has_room_for_step()
     }
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
@@ -302,3 +283,6 @@ impl Controller {
         self.shared.on_signal(now, sample, demand, window::SHARED);
     }
 }
+
+#[cfg(test)]
+mod tests;

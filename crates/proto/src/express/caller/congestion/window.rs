@@ -12,7 +12,7 @@ use super::deep_buffer::{Advice, DeepBuffer, TRIAL_PARTS, TRIAL_SLOTS};
 use super::estimate::{AMBIENT_TIMES, Estimate};
 use super::loss::{Loss, LossDetector};
 use super::overload::Overload;
-use super::{Demand, Sample, x};
+use super::{Demand, Sample};
 use crate::units::Time;
 
 /// The limit at first, which holds several of the widest steps. Beyond it a window grows only while it is full, and
@@ -35,6 +35,8 @@ const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
 const LOSING_ANSWERS: u8 = 64;
 /// The most that an answer takes off for its delay, which halves the window in a round trip.
 const DELAY_CUT: f32 = 0.5;
+/// A trial that the floor stops above this share of its limit can show nothing.
+const TELLING_CUT: f32 = 0.6;
 /// What AIMD adds in a round trip, and more for each second of waiting, and what it takes off for a loss.
 const INCREASE: [f32; 2] = [0.5, 2.0];
 const LOSS_CUT: f32 = 3.0;
@@ -174,17 +176,6 @@ impl Window {
         if are_reserved { &mut self.reserved } else { &mut self.used }
     }
 
-    pub fn show(&self, now: Time) -> String {
-        format!(
-            "used {} lim {:.1} tight {} ovl {} {}",
-            self.used,
-            self.limit,
-            u8::from(now < self.tight_until),
-            u8::from(self.overload.is_on()),
-            self.estimate.show(now)
-        )
-    }
-
     /// Forgets all but its round trip.
     pub fn restart(&mut self) {
         let rtt = std::mem::take(self).estimate.rtt;
@@ -251,7 +242,7 @@ impl Window {
         }
         let yields = now < self.tight_until && !role.keeps_usual_rate;
         let (wait, spare) = (demand.seconds(), SPARE_SLOTS[usize::from(yields)]);
-        // A small window itself makes answers fall short. So a socket or a buffer must still be full, which no jitter explains.
+        // A small window itself makes answers fall short. So a buffer must still be full, which no jitter explains.
         let overflows = now < self.tight_until && self.clean_answers < LOSING_ANSWERS;
         // Or else the queue must be too short to keep the window shut.
         let is_proven = self.overload.is_on() && (overflows || self.estimate.queue < LONG_TARGET);
@@ -318,7 +309,7 @@ impl Window {
             + self.harmless_queue;
         let target = if now < self.tight_until { tight.min(long) } else { long };
         if self.limit < floor {
-            self.trial.take_if(|trial| x(4) || floor > 0.6 * trial.limit);
+            self.trial.take_if(|trial| floor > TELLING_CUT * trial.limit);
             if let Some(trial) = &mut self.trial {
                 trial.ended_at = trial.ended_at.min(now);
             }
@@ -339,7 +330,7 @@ impl Window {
         (1.0 - queue / target).max(-DELAY_CUT)
     }
 
-    /// Ends a trial once the queue has fallen, or the window has and the queue has not. That cut was in vain, and is undone.
+    /// Ends a trial once the queue has fallen, or the window has, to a quarter or to its floor, and the queue has not. That cut was in vain, and is undone.
     fn is_on_trial(&mut self, left_at: Time, target: f32) -> bool {
         let Some(Trial { limit, peak_queue, ended_at }) = self.trial.take() else { return false };
         let queue = self.estimate.queue;

@@ -1,0 +1,109 @@
+//! Policy: which queue a step must wait in, until when, and for how long at most (rule R7).
+
+use std::time::Duration;
+
+use super::{BATCH_SHARE, GateId, patience};
+use crate::express::caller::Caller;
+use crate::express::caller::bundle::TOO_LATE_PARTS;
+use crate::express::caller::calls::Call;
+use crate::express::caller::congestion::Window;
+use crate::express::caller::directory::Callee;
+use crate::express::caller::gate::Gate;
+use crate::express::caller::peers::Peer;
+use crate::express::caller::windows::GONE_AFTER;
+use crate::units::Time;
+
+/// A queue at a full window is looked at this often, since its peer may fall silent.
+const REVIEW_EVERY: Duration = Duration::from_millis(25);
+
+impl<T> Caller<T> {
+    pub(super) fn callee_of(&self, call: &Call) -> Callee {
+        self.peers.callee(call.request.peer, call.role)
+    }
+
+    pub(super) fn peer(&self, callee: Callee) -> Option<&Peer> {
+        Some(&self.peers.all[self.peers.find(callee)?])
+    }
+
+    pub(super) fn gate(&self, id: GateId) -> Option<&Gate> {
+        id.map_or(Some(&self.admission.shared), |peer| Some(&self.peer(peer)?.gate))
+    }
+
+    fn window(&self, id: GateId) -> Option<&Window> {
+        id.map_or(Some(&self.windows.controller.shared), |peer| Some(&self.peer(peer)?.window.window))
+    }
+
+    pub(super) fn window_mut(&mut self, id: GateId) -> Option<&mut Window> {
+        let Some(peer) = id else { return Some(&mut self.windows.controller.shared) };
+        self.peers.find(peer).map(|key| &mut self.peers.all[key].window.window)
+    }
+
+    /// The queue that holds up these `calls`, which were `issued` then: one that is shut, or has a step that gives up before `rank`.
+    /// Of several, it is the one that has waited longest.
+    pub(super) fn shut_gate<'a>(
+        &self,
+        now: Time,
+        calls: impl Iterator<Item = &'a Call> + Clone,
+        (rank, issued): (Time, Time),
+    ) -> Option<GateId> {
+        let peers = calls.map(|call| self.callee_of(call));
+        let shut = |id: GateId| {
+            let first = self.admission.queues.get(&id).and_then(|queue| queue.steps.first());
+            let step = (peers.clone(), issued);
+            match first.filter(|&&(other, _)| other < rank) {
+                Some(&(other, _)) => (!self.is_exempt(now, id, step)).then_some((other, id)),
+                None => (now < self.opens_at(now, id, step)).then_some((Time::NEVER, id)),
+            }
+        };
+        let gates = std::iter::once(None).chain(peers.clone().map(Some)).filter_map(shut);
+        gates.min_by_key(|&(first, _)| first).map(|(_, id)| id)
+    }
+
+    /// When a `step` for some peers, which was issued at some time, may pass a gate and its window, unless an answer comes first.
+    pub(super) fn opens_at(&self, now: Time, id: GateId, step: (impl Iterator<Item = Callee>, Time)) -> Time {
+        let opens_at = match self.window(id).is_none_or(Window::has_room_for_step) {
+            true => {
+                self.gate(id).map_or(Time(0), |it| it.opens_at(if id.is_none() { BATCH_SHARE } else { 1.0 }))
+            }
+            false => now + REVIEW_EVERY,
+        };
+        if now < opens_at && self.is_exempt(now, id, step) { Time(0) } else { opens_at }
+    }
+
+    /// Whether a step for these `peers`, which was `issued` then, need not wait in a queue.
+    pub(super) fn is_exempt(
+        &self,
+        now: Time,
+        id: GateId,
+        (mut peers, issued): (impl Iterator<Item = Callee>, Time),
+    ) -> bool {
+        let is_limited = self.gate(id).is_some_and(|gate| now < gate.limited_until());
+        let Some(callee) = id else {
+            let has_room = is_limited && self.windows.controller.shared.has_room_for_step();
+            let is_clear = |peer: &Peer| {
+                (!is_limited || peer.is_clear(now)) && (has_room || self.is_clear_of_congestion(peer))
+            };
+            return peers.all(|peer| self.peer(peer).is_some_and(is_clear));
+        };
+        let Some(peer) = self.peer(callee) else { return false };
+        // Only an overload is a reason to refuse the calls to other peers. Those to this one still wait for its window, as bundles.
+        let is_impaired = now > issued + GONE_AFTER && peer.window.window.is_impaired(now);
+        peer.window.reorders(now)
+            || !is_limited && (self.is_faulty(now, peer) || is_impaired && peers.any(|other| other != callee))
+    }
+
+    /// For how long a step with this `timeout` may wait in a queue that is not overloaded. By staying, it ends "not executed".
+    pub(super) fn patience_at(&self, now: Time, id: GateId, timeout: Duration) -> Duration {
+        let (Some(gate), Some(window)) = (self.gate(id), self.window(id)) else { return patience(timeout) };
+        let is_limited = now < gate.limited_until();
+        if is_limited && window.has_room_for_step() {
+            return patience(timeout);
+        }
+        // The shared window's overload holds for all peers behind it.
+        let is_behind = id.and_then(|it| self.peer(it)).is_some_and(|it| !self.is_clear_of_congestion(it));
+        let shared = self.windows.controller.shared.overload.patience(timeout).filter(|_| is_behind);
+        let most = timeout - timeout / TOO_LATE_PARTS - window.time_needed(now, timeout);
+        let most = if is_limited { most.min(patience(timeout)) } else { most };
+        window.overload.patience(timeout).or(shared).unwrap_or(most)
+    }
+}
