@@ -27,7 +27,7 @@ For a while every congested caller was: the condition went when the watermarks c
 [Large fleets are mended](../fixed/bug-a-large-fleet-lost-calls-to-a-replaced-server.md). That entry has two more attempts for congested callers.
 
 A second review found that the condition's test passed without the condition, since a fixed delay no longer congests a caller. It also found that one burst to eight idle peers meets the condition.
-`restarts.rs` has both cases, behind a real queue:
+`restarts.rs` has both cases, behind a real queue. Both pass, since only peers with no call out count as idle:
 
     cargo test -p lanebreak-proto --lib a_congested_caller
 

@@ -236,8 +236,7 @@ fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
 #[test]
 fn a_third_of_a_second_of_jitter_each_way_sheds_no_call_on_any_seed() {
     let (workload, history) = a_third_of_a_second_of_jitter().run(7_003);
-    let failed = failed(&workload, &history, |_| true);
-    expect_excess("bug-rare-loss-or-jitter-shuts-the-shared-window", "calls failed", failed, 0..=300);
+    assert_eq!(failed(&workload, &history, |_| true), 0);
 }
 
 /// Host 0 calls three others on idle links. Its jitter begins at 1 s, and one host is paused 0.1 s later.
@@ -779,7 +778,7 @@ fn polls_cost_restarted_hosts_no_calls() {
 #[test]
 fn busy_hosts_catch_up_after_a_pause() {
     let failed = busy_fleet("paused-fleet", Action::Pause, 1_000).most_failed();
-    expect_excess("bug-a-host-that-is-short-of-time-stays-behind", "calls failed", failed, 0..=1_500);
+    assert_eq!(failed, 0);
 }
 
 /// Host 0's one core is nearly full with calls to and from 255 others, of which a third are cut off for 1.5 s.
@@ -799,8 +798,7 @@ fn a_nearly_full_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
 
 #[test]
 fn a_still_fuller_host_fails_no_call_of_healthy_peers_when_a_partition_heals() {
-    let bug = "bug-a-nearly-full-host-sheds-calls-when-a-partition-heals";
-    expect_excess(bug, "calls failed", failed_in_a_healed_star(190), 0..=1_200);
+    assert_eq!(failed_in_a_healed_star(190), 0);
 }
 
 /// One rack's switch is down for 0.8 s, and the uplinks are busy.

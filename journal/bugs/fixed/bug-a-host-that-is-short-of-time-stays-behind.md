@@ -29,3 +29,7 @@ A parked call holds no slot in a window, so no caller slows down. The library's 
 The pause is an expected failure, and the restarts an ordinary test, in `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim -- busy_hosts_catch_up polls_cost
+
+## Fix
+
+Each answer states how long its request waited for its handler, so [the callers' gates](../../decisions/gates.md) slow down, and polls become as rare as that wait is long. The simulator's servers now state that wait, as the library's do. The pause fails no call on the test's seeds.

@@ -28,3 +28,7 @@ Admitting a step only when its window holds all of it would never admit one that
 An expected failure in `crates/proto/src/tests/sudden_overloads.rs`.
 
     cargo test -p lanebreak-proto --lib shed_whole_or_not
+
+## Fix
+
+[A step starts](../../decisions/gates.md) only when every window that it needs has room, and its calls to one peer then leave as one bundle. No step of the tests is shed in part, and they are ordinary tests.

@@ -35,3 +35,7 @@ Also ignoring the losses of a peer that was gone left 1 and 114 calls, but [fail
 An expected failure in `lab/sim/tests/sim/fitting.rs`, beside an ordinary test of the lighter load.
 
     cargo test -p lanebreak-sim --test sim when_a_partition_heals
+
+## Fix
+
+A host's wait for its own processor no longer counts against a congestion window. [A gate](../../decisions/gates.md) takes it, whose target grows with the wait. The test fails no call, and is an ordinary one.

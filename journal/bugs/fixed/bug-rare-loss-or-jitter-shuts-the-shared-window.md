@@ -31,3 +31,7 @@ An expected failure in `lab/sim/tests/sim/fitting.rs`.
     cargo test -p lanebreak-sim --test sim heavy_loss_or_long_jitter
 
 An independent review ran the loads of `fitting.rs` on fresh seeds. With 350 ms of jitter each way, seed 7003 fails 57 calls of 14,000. That is now an expected failure too, though its cause was not traced. [That load does not fit](../../runs/overloads-and-open-bugs-beside-tcp.md), so its refusals are a limit. Other rare loads may fit, so the bug stays.
+
+## Fix
+
+[A window's usual rate](../../decisions/gates.md) no longer falls in the gap that a new delay leaves between answers, and a cut that stops at its floor without shortening the queue is undone. The test's seed fails no call, and its test is an ordinary one.
