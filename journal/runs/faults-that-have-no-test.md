@@ -4,7 +4,7 @@ Each showed in a long run, and none has been traced to a cause. When one is repr
 
 | What was seen | Where | May belong to |
 |---|---|---|
-| After a pause, a nearly full server with many callers caught up more slowly than over TCP. Requests waited over 500 ms, and TCP's did not | [The audit's scene `busy`](the-fourth-searches-and-fixes.md#the-audit) | [A host that is short of time stays behind](../bugs/open/bug-a-host-that-is-short-of-time-stays-behind.md) |
+| After a pause, a nearly full server with many callers caught up more slowly than over TCP. Requests waited over 500 ms, and TCP's did not | [The audit's scene `busy`](the-fourth-searches-and-fixes.md#the-audit) | [A host that is short of time stays behind](../bugs/fixed/bug-a-host-that-is-short-of-time-stays-behind.md) |
 | Requests waited 0.6 s as a hop began to drop packets with a DSCP | [The audit's scene `marks`](the-fourth-searches-and-fixes.md#the-audit) | [Jitter puts off the test of a path](../bugs/open/bug-jitter-puts-off-the-test-of-a-path.md) |
 | One response stalled for 624 ms as a hop began to drop packets with ECN. Seen once | [An earlier audit](audit-of-wire-version-3.md) | |
 | Two calls of one step expired after 0.19 s of their 1.9. Seen once | [The same audit](audit-of-wire-version-3.md) | |

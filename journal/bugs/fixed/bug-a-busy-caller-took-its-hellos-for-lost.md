@@ -4,7 +4,7 @@ Found as: a trace of stress-2 on real processes
 
 ## How it showed
 
-[A nearly full host](../open/bug-a-nearly-full-host-sheds-calls-when-a-partition-heals.md) shed about a thousand calls even with no partition. No packet was dropped, but its shared window counted an overflow and fell to two slots.
+[A nearly full host](bug-a-nearly-full-host-sheds-calls-when-a-partition-heals.md) shed about a thousand calls even with no partition. No packet was dropped, but its shared window counted an overflow and fell to two slots.
 
 ## Cause
 

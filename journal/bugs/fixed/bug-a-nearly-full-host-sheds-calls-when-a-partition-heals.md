@@ -27,7 +27,7 @@ It may be [the bug of hosts that stay behind](bug-a-host-that-is-short-of-time-s
 Bounding a read by time only raises the load at which it shows. So does [sparing a server that is behind its first probes](../../decisions/a-host-that-is-short-of-time.md), which mends the simulated load at 179 us a packet, but not at 190.
 On real processes with sends of 0.52 ms, 839 and 1,350 calls still failed. Keeping a silent peer's old losses out of the shared window failed 1,151 simulated calls, for 753.
 
-A trace showed the shared window shut before the partition, by [hellos that only seemed lost](../fixed/bug-a-busy-caller-took-its-hellos-for-lost.md). Mending that leaves about a third of the failures.
+A trace showed the shared window shut before the partition, by [hellos that only seemed lost](bug-a-busy-caller-took-its-hellos-for-lost.md). Mending that leaves about a third of the failures.
 Also ignoring the losses of a peer that was gone left 1 and 114 calls, but [failed thousands in meshes](../../decisions/signs-that-mislead-a-caller.md). The host also sends about a tenth more packets than over TCP, for the handshakes of its quiet sessions (rule S5).
 
 ## Test

@@ -17,7 +17,7 @@ By reading, a step is admitted whole, but its calls leave only as their peer's w
 ## What was tried
 
 [Overloads are now proven sooner](../../decisions/a-host-that-is-short-of-time.md), so steps seldom leave at their last moment. That load has no such step, and record-6 has 7 of 9,000, for 1,936.
-Exactly paced steps to three peers had 1,222, since [waiting steps hid two peers' losses](../fixed/bug-waiting-steps-hid-a-peers-losses.md). They now have none, but those to two peers have 25 of 4,500, and those to six have 12.
+Exactly paced steps to three peers had 1,222, since [waiting steps hid two peers' losses](bug-waiting-steps-hid-a-peers-losses.md). They now have none, but those to two peers have 25 of 4,500, and those to six have 12.
 
 Giving the rest of a step twice its peer's window near the deadline made 28 of the nine. Exempting a step only for peers that have no queue left the 1,222 as they were.
 
