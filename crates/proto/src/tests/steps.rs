@@ -81,6 +81,22 @@ fn calls_that_were_lost_together_are_repaired_as_fast_as_the_repairs_are_answere
     assert!(calls.iter().all(|&call| network.has_ended(call)));
 }
 
+/// Rule R5. Each bundle needs a retry of its own, and the budget's trickle alone would take seconds.
+#[test]
+fn the_repair_of_one_bundle_pays_for_the_next() {
+    let mut network = warm(2);
+    network.hosts[1].frozen = true;
+    let mut calls = Vec::new();
+    for _ in 0..500 {
+        calls.extend(step(&mut network, [1]));
+        network.run(US);
+    }
+    network.run(200 * MS);
+    network.hosts[1].frozen = false;
+    network.run(100 * MS);
+    assert_eq!(calls.iter().filter(|&&call| !network.has_ended(call)).count(), 0);
+}
+
 /// Rule R5.
 #[test]
 fn a_loss_is_repaired_at_once_however_many_calls_wait_for_silent_peers() {
