@@ -23,7 +23,7 @@ A larger share of the partition had been tried. It let one member hold 42 MB whe
 
 ## Test
 
-`crates/proto/src/tests/bounds.rs`: `thousands_of_answers_that_are_ready_at_one_instant_all_arrive` and `the_partitions_of_an_endpoint_share_one_reserve_for_answers_and_give_it_back`.
+`crates/proto/src/tests/bounds.rs`: `thousands_of_answers_that_are_ready_at_one_instant_all_arrive` and `the_shards_share_one_limit_and_many_greedy_channels_leave_room_for_a_newcomer` (in `express/tests/bounds.rs`).
 
     cargo test -p lanebreak-proto --lib answers
 

@@ -30,4 +30,4 @@ A caller that only ever checks a session gets a new one every 20 minutes, which 
 An independent review saw both tests fail without the fix. It found [the same mistake at the caller](bug-a-reading-came-round.md).
 A first call after 29 minutes of checks ended *unknown*, if its request was still lost when the session was next checked, and so replaced. A second review staged that, in `a_first_call_after_half_an_hour_of_checks_is_not_lost_with_its_session`.
 A caller now forgets a session that has had no answer for 20 minutes, at a moment when no call is open. So the first test above no longer reaches the server's limit, which the second still does.
-The limit of 29 minutes has a test of its own, `a_server_validates_no_session_that_it_is_about_to_give_up`.
+The limit of 29 minutes went when clocks got 64 bits. Its load is `a_session_that_has_only_been_checked_for_half_an_hour_takes_a_call`.

@@ -18,7 +18,7 @@ Gaps are closed once their calls must have ended, so a member cannot keep a shar
 ## Test
 
 `crates/lanebreak/tests/siege/member.rs` weighs the heap: `sessions_that_were_full_do_not_keep_the_memory_of_calls_that_have_ended` and `the_gaps_in_many_duplicate_tables_stay_within_the_limit`.
-`crates/proto/src/tests/bounds.rs`: `the_gaps_in_duplicate_tables_count_against_the_limit_and_close_when_their_calls_are_over`.
+`crates/proto/src/express/tests/bounds.rs`: `gaps_count_against_the_limit_and_close_when_their_calls_are_over`.
 
     cargo test -p lanebreak --test siege member::
     cargo test -p lanebreak-proto --lib bounds

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lanebreak_test_support::expect_excess;
+
 use super::network::*;
 
 const LARGE: fn(&Packet) -> bool = |packet| packet.bytes.len() > 1_400;
@@ -38,4 +40,10 @@ fn jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets() {
         let longest = (0..3).map(|seed| longest_call(is_dropped, jitter_us, seed)).max().unwrap();
         assert!(longest < 500 * MS, "{longest:?}");
     }
+}
+
+#[test]
+fn thirty_milliseconds_of_jitter_do_not_hide_it_either() {
+    let longest = (0..4).map(|seed| longest_call(LARGE, 30_000, seed)).max().unwrap();
+    expect_excess("bug-jitter-puts-off-the-test-of-a-path", "for a call", longest, 500 * MS..=1_200 * MS);
 }

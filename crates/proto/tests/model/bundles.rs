@@ -76,7 +76,7 @@ pub enum Frame {
         piece: u8,
         block: Block<Ending>,
     },
-    /// The second server has welcomed the caller, and has answered its INHERIT.
+    /// The second server has welcomed the caller, and has stated its watermark.
     Watermark(Option<u8>),
     Closed {
         from: u8,

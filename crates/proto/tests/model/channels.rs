@@ -48,7 +48,7 @@ pub struct Request {
 pub enum Packet {
     Request(Request),
     Response(Request),
-    /// A successor's WATERMARK. All ones, for none, ends a call as a timeout does, and is left out.
+    /// The watermark in a successor's WELCOME. All ones, for none, ends a call as a timeout does, and is left out.
     Watermark {
         channel: usize,
         from: u8,
@@ -124,7 +124,7 @@ pub enum Step {
         channel: usize,
     },
     Deliver(Packet),
-    /// The calls that a WATERMARK covers go to the successor, and do not end *not executed*.
+    /// The calls that a watermark covers go to the successor, and do not end *not executed*.
     Move(Packet),
     Work {
         channel: usize,
@@ -203,7 +203,7 @@ impl Channels {
         stopped == 2 || stopped == 1 && self.has(Flaw::SessionsFileIsUnlockedFirst)
     }
 
-    /// The successor's answer to an INHERIT. A file that is still locked counts as missing.
+    /// The watermark in a successor's WELCOME. A file that is still locked counts as missing.
     fn inherit(&self, world: &World, channel: usize, finds_shards: bool, finds_sessions: bool) -> Option<u8> {
         let shard = &world.shards[channel];
         let finds_session =
