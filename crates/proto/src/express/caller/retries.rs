@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use super::Caller;
 use super::bundle::{BundleKey, PeerKey, Stage};
+use super::congestion::Slots;
 use crate::express::caller::budget::Budget;
 use crate::timers::TIMERS_PER_PASS;
 use crate::units::Time;
@@ -126,6 +127,7 @@ impl<T> Caller<T> {
 
     /// Retries the most urgent bundle that is still overdue in a channel, which has just left this `place`.
     fn take_turn(&mut self, now: Time, peer: PeerKey, place: (bool, Time)) {
+        let is_faulty = self.peers.all.get(peer).is_some_and(|peer| self.is_faulty(now, peer));
         let link = self.peers.all.get_mut(peer).and_then(|peer| peer.link.as_mut());
         // The place may be that of a channel which has gone.
         let Some(mut overdue) = link.and_then(|link| link.overdue.take_if(|it| it.place == Some(place)))
@@ -135,6 +137,9 @@ impl<T> Caller<T> {
         overdue.place = None;
         while let Some(Reverse((_, key))) = overdue.bundles.pop() {
             if self.retry(now, key, overdue.is_silent()) {
+                // What is sent to a dead peer would hold its slots for a whole backoff.
+                let calls = if is_faulty { 0 } else { self.bundles[key].open.len() as u32 };
+                self.hold_slots(key, |slots| Slots { shared: calls, ..slots });
                 self.retries.budget.spend(now);
                 overdue.since = if overdue.unanswered == 0 { now } else { overdue.since };
                 (overdue.unanswered, overdue.latest) = (overdue.unanswered.saturating_add(1), now);

@@ -85,9 +85,6 @@ impl<T> Caller<T> {
         }
         let (peer, is_ignored, tried_at, age) =
             (*peer, flight.is_silent(), flight.active_at, now - flight.left_at);
-        // What is sent to a dead peer would hold its slots for a whole backoff.
-        let calls = if self.is_faulty(now, &self.peers.all[peer]) { 0 } else { self.bundles[key].open.len() };
-        self.hold_slots(key, |slots| Slots { shared: calls as u32, ..slots });
         self.steer(now, peer, tried_at);
         self.with_flight(now, key, |flight, sender| flight.probe(sender));
         self.counters.probes_sent += 1;

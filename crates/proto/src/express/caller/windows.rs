@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::Caller;
 use super::bundle::{BundleKey, PeerKey, Stage};
 use super::congestion::{Controller, HELD_AFTER, Sample, Slots, Standing};
+use super::gate::seconds;
 use super::handshake;
 use super::peers::Peer;
 use super::rto::MAX_RTO;
@@ -197,7 +198,9 @@ impl<T> Caller<T> {
     /// is stale though it answers, and further steps must still wait their turn.
     pub(super) fn step_aside(&mut self, now: Time, key: BundleKey) {
         let link = self.peers.all[self.bundles[key].peer].link.as_ref();
-        if link.is_none_or(|link| now > link.heard_at + MAX_RTO) {
+        if link.is_none_or(|link| {
+            now > link.heard_at + MAX_RTO + 2 * seconds(self.windows.controller.shared.estimate.rtt)
+        }) {
             self.hold_slots(key, |_| Slots { own: 0, shared: 0, standing: Standing::Greeting });
         }
     }

@@ -61,11 +61,11 @@ impl<T> Caller<T> {
 
     /// When a `step` for some peers, which was issued at some time, may pass a gate and its window, unless an answer comes first.
     pub(super) fn opens_at(&self, now: Time, id: GateId, step: (impl Iterator<Item = Callee>, Time)) -> Time {
-        let opens_at = match self.window(id).is_none_or(Window::has_room_for_step) {
-            true => {
-                self.gate(id).map_or(Time(0), |it| it.opens_at(if id.is_none() { BATCH_SHARE } else { 1.0 }))
-            }
-            false => now + REVIEW_EVERY,
+        let share = if id.is_none() { BATCH_SHARE } else { 1.0 };
+        let opens_at = match self.gate(id).zip(self.window(id)) {
+            Some((gate, window)) if window.has_room_for_step() => gate.opens_at(share).max(window.opens_at()),
+            Some(_) => now + REVIEW_EVERY,
+            None => Time(0),
         };
         if now < opens_at && self.is_exempt(now, id, step) { Time(0) } else { opens_at }
     }

@@ -43,6 +43,9 @@ const LOSS_CUT: f32 = 3.0;
 /// AIMD has faded out after this long, or once the wait has grown by this much.
 const AIMD_TIME: f32 = 2.0;
 const AIMD_WAIT: f32 = 0.4;
+/// A full window takes so many batches of steps in the time of its queue, and one at least this often.
+const BATCHES_PER_QUEUE: f32 = 8.0;
+const MAX_BATCH_GAP: f32 = 0.05;
 /// A call that loses a packet takes about so many round trips.
 const TRIPS_NEEDED: u32 = 3;
 
@@ -125,6 +128,8 @@ pub struct Window {
     pub estimate: Estimate,
     pub overload: Overload,
     limit: f32,
+    /// Until then it takes no further step, and so many slots count as used.
+    batch: (Time, u32),
     loss: LossDetector,
     /// The latest overflow, and the latest loss that called for the tight target.
     overflow: Option<LossEvent>,
@@ -148,6 +153,7 @@ impl Default for Window {
             estimate: Estimate::default(),
             overload: Overload::default(),
             limit: INITIAL_LIMIT,
+            batch: (Time(0), 0),
             loss: LossDetector::default(),
             overflow: None,
             tight_until: Time(0),
@@ -198,6 +204,24 @@ impl Window {
         self.used < 2 * (self.limit as u32 + 1)
     }
 
+    /// Has the next steps wait for company, if the window is full behind a queue, as in Nagle's algorithm. They then share packets.
+    pub fn close_if_full(&mut self, now: Time) {
+        if !self.has_room_for_step() && now >= self.batch.0 && !self.overflows(now) {
+            let gap = (self.estimate.queue / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
+            self.batch = (now + Duration::from_secs_f32(gap), self.used + self.reserved);
+        }
+    }
+
+    /// When it next takes steps, if it has room.
+    pub fn opens_at(&self) -> Time {
+        self.batch.0
+    }
+
+    /// The slots that are used, or will be by the next batch.
+    fn in_use(&self, now: Time) -> f32 {
+        self.used.max(if now <= self.batch.0 { self.batch.1 } else { 0 }) as f32
+    }
+
     /// Whether a buffer has lately overflowed.
     #[inline]
     pub fn overflows(&self, now: Time) -> bool {
@@ -231,7 +255,7 @@ impl Window {
     /// Takes an answer that speaks for this window's bottleneck.
     pub(super) fn on_signal(&mut self, now: Time, sample: Sample, demand: Demand, role: Role) {
         self.note_calm(now, sample, demand, role);
-        let slots = self.limit.min(self.used as f32);
+        let slots = self.limit.min(self.in_use(now));
         match self.deep_buffer.on_answer(now, sample, &mut self.estimate, slots, demand.wait.is_some()) {
             Advice::Hold(limit) => {
                 (self.limit, self.trial) = (limit, None);
@@ -316,7 +340,7 @@ impl Window {
             return 1.0;
         }
         if queue.min(mean_queue) > target {
-            self.limit = self.limit.min(floor.max(self.used as f32));
+            self.limit = self.limit.min(floor.max(self.in_use(now)));
             if !self.is_congested(now) && self.limit >= TRIAL_SLOTS {
                 self.trial = Some(Trial { limit: self.limit, peak_queue: mean_queue, ended_at: Time::NEVER });
             }
