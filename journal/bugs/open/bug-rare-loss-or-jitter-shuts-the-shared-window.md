@@ -4,7 +4,7 @@ Found as: the scoreboard's rare `fitting` loads
 
 Kind: Calls that fail though their load fits
 
-Users see: A caller with more than six or so peers can have most of its calls shed, if its own link has over 60 ms of jitter each way from the start and then a brief outage.
+Users see: A caller with more than six or so peers can have most of its calls shed, if its own link loses 10% of its packets or more amid jitter.
 
 ## How it showed
 
@@ -24,14 +24,10 @@ A peer's window tolerates more loss while backing off is in vain. The same rule 
 
 [Loss is now forgiven as the wait grows](../../decisions/needless-refusals.md), which cures `fitting:53`. `fitting:42` passes only by chance: unrelated changes turn it on and off. Rare loads on other seeds still fail tens of thousands.
 
+[A window's usual rate](../../decisions/gates.md) no longer falls in the gap that a new delay leaves between answers, and a cut that stops at its floor without shortening the queue is undone. That cures `fitting:42`, and seed 7003 with 350 ms of jitter each way. Both are ordinary tests now.
+
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+What is left is loss of 10 to 20% amid jitter. `fitting:27` and `fitting:44` show it, and fail 2,625 calls at bcfcbf23. They are an expected failure in `lab/sim/tests/sim/fitting.rs`.
 
-    cargo test -p lanebreak-sim --test sim heavy_loss_or_long_jitter
-
-An independent review ran the loads of `fitting.rs` on fresh seeds. With 350 ms of jitter each way, seed 7003 fails 57 calls of 14,000. That is now an expected failure too, though its cause was not traced. [That load does not fit](../../runs/overloads-and-open-bugs-beside-tcp.md), so its refusals are a limit. Other rare loads may fit, so the bug stays.
-
-## Fix
-
-[A window's usual rate](../../decisions/gates.md) no longer falls in the gap that a new delay leaves between answers, and a cut that stops at its floor without shortening the queue is undone. The test's seed fails no call, and its test is an ordinary one.
+    cargo test -p lanebreak-sim --test sim heavy_loss_amid_jitter_in_front
