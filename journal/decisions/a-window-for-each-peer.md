@@ -53,7 +53,7 @@ The scoreboard's held-out seeds, at f3830776, against 694d3396. Wire version 3 l
 
 So errors and unknown outcomes fall in all, but **stalls rise by a tenth, and `meshes` and `outages` got worse**. Neither was traced. A step is now shed when it has too little time for a repair, which may cost a mesh calls that would just have made it.
 
-In rare conditions, bystanders of a port fell from 45,310 to 1,179. But `fitting` failed 26,876 calls for 20,606, which is [an open bug](../bugs/fixed/bug-rare-loss-or-jitter-shuts-the-shared-window.md), and port overloads left 59,984 unknown for 2,430.
+In rare conditions, bystanders of a port fell from 45,310 to 1,179. But `fitting` failed 26,876 calls for 20,606, which is [an open bug](../bugs/open/bug-rare-loss-or-jitter-shuts-the-shared-window.md), and port overloads left 59,984 unknown for 2,430.
 On tuning seeds the latter were shallow buffers behind 66 to 97 ms of path. The bound on loss times round trip was put back for that.
 
 That bound, and four smaller changes, came after this run and after those on real processes. Only the tests have been run on them.

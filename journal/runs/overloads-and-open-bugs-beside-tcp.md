@@ -24,7 +24,7 @@ Two runs of `relapse` over each transport, and TCP's three of `thrice`, warned t
 | Bug | Load | Lanebreak, simulated | Kernel TCP | Fits |
 |---|---|---|---|---|
 | [The shrunk relapse](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) | 26,508 calls | 17 fail | 10,058 fail | No |
-| [Rare jitter](../bugs/fixed/bug-rare-loss-or-jitter-shuts-the-shared-window.md) | 350 ms each way, 14,000 calls | 97 fail | 3,040 take over 1.2 s | No |
+| [Rare jitter](../bugs/open/bug-rare-loss-or-jitter-shuts-the-shared-window.md) | 350 ms each way, 14,000 calls | 97 fail | 3,040 take over 1.2 s | No |
 | [A burst](../bugs/open/bug-burst-of-short-messages-waits.md) | 14,000 calls, three seeds | Stalls of 820 ms | The slowest takes 720 ms | Yes |
 | [A lost call](../bugs/open/bug-lost-call-waits-for-its-retry.md) | `overload-deep-5`, 489,444 calls | 370,518 fail | 252,592 fail, and 207,656 are late | No |
 | ... | `shallow-400`, `deep-400` | Stalls of 0.6 s | 18,603 and 28,830 fail | Not shown: the machine fell far behind |

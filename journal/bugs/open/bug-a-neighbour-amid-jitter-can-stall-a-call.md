@@ -14,7 +14,7 @@ Without that change, draw 85 fails calls. A hello that is one to three bytes lon
 ## Cause
 
 There are two. The call that failed, on both draws that were read, is a response of 1 MB to the flooded host, which the bulk lane does not finish in 1.9 s. The stall holds up all of that host's short calls at once, so it is probably
-[its shared window](../fixed/bug-rare-loss-or-jitter-shuts-the-shared-window.md). Those draws had tuned hosts.
+[its shared window](bug-rare-loss-or-jitter-shuts-the-shared-window.md). Those draws had tuned hosts.
 
 ## What was tried
 
