@@ -108,7 +108,8 @@ impl Trust {
 impl Session {
     #[inline]
     pub fn recipient(&self) -> Recipient {
-        Recipient { incarnation: self.incarnation, began_by: self.clock.began_by() }
+        let had_address_by = self.opened_at - Duration::from_millis(self.tenure_ms.into());
+        Recipient { incarnation: self.incarnation, began_by: self.clock.began_by().min(had_address_by) }
     }
 
     /// Returns whether the channel was unused.

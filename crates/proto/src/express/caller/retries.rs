@@ -113,7 +113,8 @@ impl<T> Caller<T> {
     pub(super) fn send_retries(&mut self, now: Time) {
         for _ in 0..TIMERS_PER_PASS {
             let Retries { budget, lines } = &mut self.retries;
-            let is_silent = lines[1].first().is_some_and(|&(at, _)| now >= at.max(budget.ready_at(true)));
+            let is_silent = lines[1].first().is_some_and(|&(at, _)| now >= at.max(budget.ready_at(true)))
+                && (lines[0].is_empty() || budget.has_reserve());
             let line = &mut lines[usize::from(is_silent)];
             if line.is_empty()
                 || now < budget.ready_at(is_silent)
