@@ -71,7 +71,8 @@ impl<E: Entry> Entries<E> {
     /// The call's number must have no entry.
     pub fn insert(&mut self, call: E) {
         let tables = self.0.get_or_insert_with(|| {
-            let (ring, by_seq, by_deadline, has_roots) = Default::default();
+            // Most callers in a large fleet never have two.
+            let (ring, (by_seq, by_deadline, has_roots)) = (VecDeque::with_capacity(1), Default::default());
             Box::new(Tables { ring, by_seq, by_deadline, has_roots })
         });
         if tables.ring.len() == RING_ENTRIES

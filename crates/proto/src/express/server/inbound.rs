@@ -83,6 +83,11 @@ impl Inbound {
         Tally { bytes: self.tally.bytes + self.bundles.root_bytes() + self.seen.bytes(), ..self.tally }
     }
 
+    /// How many it keeps.
+    pub fn bundles(&self) -> usize {
+        self.bundles.len()
+    }
+
     pub fn accepted_end(&self) -> Seq {
         self.accepted_end
     }
