@@ -19,8 +19,12 @@ impl Ending {
     }
 
     /// The protocol is about to send the request. Returns `false` if the call has been ended "not executed".
-    pub fn may_leave(&self) -> bool {
-        self.slot.departure.send()
+    pub fn may_leave(&self, now: Time) -> bool {
+        let may_leave = self.slot.departure.send();
+        if may_leave {
+            self.slot.timeline.on_leaving(now);
+        }
+        may_leave
     }
 
     pub fn looked_up_at(&self, is_backup: bool) -> Time {

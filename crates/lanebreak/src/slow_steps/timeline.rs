@@ -62,6 +62,14 @@ impl Timeline {
         Time(self.issued_at.load(Relaxed))
     }
 
+    /// The lane tells of this again with the call's end. But if the watchdog ends the call, only this is known.
+    #[inline]
+    pub fn on_leaving(&self, now: Time) {
+        if !self.has_left() {
+            self.left_at.store(now.0, Relaxed);
+        }
+    }
+
     #[inline]
     pub fn on_end(&self, now: Time, timing: Timing) {
         self.left_at.store(timing.left_at.map_or(0, |at| at.0), Relaxed);

@@ -10,7 +10,7 @@ fn a_call_that_the_driver_holds_back_never_leaves_with_a_session_or_without_and_
         if has_session {
             [1, 2].into_iter().for_each(|server| network.echo(0, server, 10));
         }
-        network.hosts[0].express.ask_before_sending(|_| false);
+        network.hosts[0].express.ask_before_sending(|_, _| false);
         let call = NewCall { backup: backup.map(address), ..network.new_call(1, ECHO, payload(10)) };
         let (executed, (call, _)) = (network.executed.len(), network.start(0, call));
         assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Expired)));

@@ -3,6 +3,8 @@
 //! One ping proves nothing. At a queue that overflows its tries may all be lost, and the retry budget may allow it only
 //! one. So they follow each other without waiting. An endpoint's transfers share them, and whatever any of them hears
 //! from the peer, so that a crowd does not fill that queue with its pings.
+//!
+//! [`Endpoint::silence`] cannot stand in for this. The peer's own requests end that, though the peer may hear nothing of ours.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -142,11 +144,9 @@ impl State {
             let Poll::Ready(result) = Pin::new(&mut *call).poll(&mut Context::from_waker(waker)) else {
                 return true;
             };
-            // One that left late had waited for a handshake, which the peer has answered. If the watchdog has ended a ping
-            // that left, nobody knows when it did.
+            // One that left late had waited for a handshake, which the peer has answered.
+            let left_late = call.left_at().is_some_and(|at| at > *sent_at + LONGEST_GAP);
             let failure = result.err().map(|error| error.failure);
-            let has_left = matches!(failure, Some(Failure::Unknown(_)));
-            let left_late = call.left_at().map_or(has_left, |at| at > *sent_at + LONGEST_GAP);
             if !(left_late && failure.as_ref().is_some_and(is_silence)) {
                 ended.push((*sent_at, failure));
             }

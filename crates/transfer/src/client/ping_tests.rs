@@ -118,3 +118,31 @@ fn a_ping_that_has_spent_half_of_its_time_on_a_handshake_proves_no_silence() {
         sleep(PING_AFTER / 10);
     }
 }
+
+#[test]
+fn a_peer_that_hears_nothing_is_silent_though_its_own_requests_arrive() {
+    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let between = relay.local_addr().unwrap();
+    let bind = |_| Endpoint::builder().keys(Key::from([7; 32])).alias(between).bind("127.0.0.1:0").unwrap();
+    let ([client, peer], is_deaf) = ([(); 2].map(bind), Arc::new(AtomicBool::new(false)));
+    let (ends, is_cut) = ([client.address(), peer.address()], is_deaf.clone());
+    relay.set_read_timeout(Some(3 * PING_TIMEOUT)).unwrap();
+    std::thread::spawn(move || {
+        let mut packet = [0; 2_000];
+        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+            if from == ends[1] || from == ends[0] && !is_cut.load(SeqCst) {
+                _ = relay.send_to(&packet[..length], ends[usize::from(from == ends[0])]);
+            }
+        }
+    });
+    [&client, &peer].into_iter().for_each(|end| _ = end.ping(between, "").wait().unwrap());
+    let watch = Watch::new(&client, between);
+    is_deaf.store(true, SeqCst);
+    let mut pings = 0;
+    while watch.check(&client, Waker::noop()).is_ok() {
+        drop(peer.ping(between, "").detached());
+        sleep(PING_AFTER);
+        pings += 1;
+        assert!(pings <= 25, "it still waits for its peer");
+    }
+}

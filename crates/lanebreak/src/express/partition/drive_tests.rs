@@ -204,6 +204,18 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_call_that_is_awaited_la
 }
 
 #[test]
+fn a_call_that_the_watchdog_ends_knows_when_it_left() {
+    let (server, client, (tell, arrived)) = (endpoint(), endpoint(), mpsc::channel());
+    server.handle("hang", Handler::deferred(move |_, responder| _ = tell.send(responder)));
+    let (began, mut call) = (Instant::now(), client.call(server.address(), "hang", ""));
+    let (_unanswered, _held) = (arrived.recv_timeout(HUNG_AFTER).unwrap(), hold_locks(&client));
+    let arrived_by = Instant::now();
+    let error = block_for(pin!(&mut call), HUNG_AFTER).expect("the call hung").unwrap_err();
+    assert_eq!(error.outcome(), Outcome::Unknown);
+    assert!(call.left_at().is_some_and(|at| (began..arrived_by).contains(&at)), "{:?}", call.left_at());
+}
+
+#[test]
 fn calls_end_while_a_close_waits_for_a_thread_that_has_stopped_in_a_turn() {
     let (client, (_socket, dead)) = (endpoint(), silent_peer());
     let mut call = pin!(client.with_timeout(Duration::from_millis(200)).call(dead, "echo", ""));

@@ -14,14 +14,14 @@ use crate::units::{Method, Time};
 
 /// What the driver can be asked about a call's token. With `true`, the question is about its backup.
 pub(super) struct Hooks<T> {
-    may_leave: fn(&T) -> bool,
+    may_leave: fn(&T, Time) -> bool,
     looked_up_at: fn(&T, bool) -> Time,
     role_of: fn(&T, bool) -> Option<RoleId>,
 }
 
 impl<T> Default for Hooks<T> {
     fn default() -> Self {
-        Self { may_leave: |_| true, looked_up_at: |_, _| Time::NEVER, role_of: |_, _| None }
+        Self { may_leave: |_, _| true, looked_up_at: |_, _| Time::NEVER, role_of: |_, _| None }
     }
 }
 
@@ -38,9 +38,9 @@ impl<T> Hooks<T> {
 }
 
 impl<T> Express<T> {
-    /// Has `may_leave` asked about a call's token before its request first leaves. If it refuses, the call ends "not
+    /// Has `may_leave` asked about a call's token, with the time, before its request first leaves. If it refuses, the call ends "not
     /// executed". A driver can so learn without this state machine whether a call may have run.
-    pub fn ask_before_sending(&mut self, may_leave: fn(&T) -> bool) {
+    pub fn ask_before_sending(&mut self, may_leave: fn(&T, Time) -> bool) {
         self.hooks.may_leave = may_leave;
     }
 
@@ -182,7 +182,7 @@ impl<T> Express<T> {
         let Self { caller, hedges, hooks, ended, now, .. } = self;
         hedges.drop_unstarted(caller);
         let mut may_leave =
-            |owner: &_, _| matches!(owner, Owner::Application(token) if (hooks.may_leave)(token));
+            |owner: &_, _| matches!(owner, Owner::Application(token) if (hooks.may_leave)(token, *now));
         caller.settle(*now, Read::Skipped, &mut may_leave, ended);
         caller.close(*now);
     }
@@ -196,10 +196,10 @@ impl<T> Express<T> {
         let (mut read, mut has_ended_leg) = (read, true);
         while std::mem::take(&mut has_ended_leg) {
             let mut may_leave = |owner: &Owner<T>, server| match *owner {
-                Owner::Application(ref token) => (hooks.may_leave)(token),
+                Owner::Application(ref token) => (hooks.may_leave)(token, *now),
                 Owner::Leg(pair, leg) => {
                     hedges.lets_leave(*now, (pair, leg), server)
-                        && hedges.token(owner).is_some_and(|(token, _)| (hooks.may_leave)(token))
+                        && hedges.token(owner).is_some_and(|(token, _)| (hooks.may_leave)(token, *now))
                 }
             };
             caller.settle(*now, std::mem::replace(&mut read, Read::Skipped), &mut may_leave, ended);

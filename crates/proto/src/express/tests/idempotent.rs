@@ -44,14 +44,15 @@ fn a_movable_call_to_a_dead_peer_soon_ends_in_doubt_and_the_next_does_not_leave(
 }
 
 #[test]
-fn a_call_to_another_port_of_a_dead_host_ends_once_that_is_suspect() {
+fn a_call_that_has_left_for_a_dead_peer_ends_once_that_is_suspect() {
     let mut fleet = quiet();
-    (0..2).for_each(|port| fleet.kill(at(1, port)));
+    fleet.echo(0, at(1, 0));
+    fleet.kill(at(1, 0));
     fleet.call(0, at(1, 0));
-    fleet.run(1_500 * MS);
-    let call = fleet.begin(0, declared(&fleet, 1));
+    fleet.run(500 * MS);
+    let call = fleet.begin(0, declared(&fleet, 0));
     let (result, took) = fleet.finish(call);
-    assert!(result.is_err() && (500 * MS..600 * MS).contains(&took), "{result:?} after {took:?}");
+    assert!(result == SILENT && (1_500 * MS..1_600 * MS).contains(&took), "{result:?} after {took:?}");
     fleet.check();
 }
 
