@@ -7,8 +7,12 @@
 //! A path is drawn after a timeout, as in PRR (Wetherall et al., 2023), or after lasting congestion, as in PLB (Qureshi
 //! et al., 2022). A drawn path is only on trial until an answer has come by it. Drawing sends no packet of its own.
 
+use std::time::Duration;
+
 use crate::units::Time;
 
+/// For how long a quiet peer keeps another path than the first, by how often the first has failed it in a row.
+const STAYS: [Duration; 3] = [Duration::from_secs(10), Duration::from_secs(100), Duration::from_secs(1_000)];
 /// The other ports seem closed after so many failed trials in a row, or after `FULL_CREDIT` once one has carried an answer.
 const FIRST_CREDIT: u8 = 8;
 const FULL_CREDIT: u8 = 64;
@@ -118,11 +122,21 @@ pub(crate) struct Steering {
     timeouts: u32,
     /// When the latest timeout was counted.
     timed_out_at: Time,
+    /// How often in a row it has [gone back](Self::go_back) to the first path, and had no answer by that yet.
+    returns: u8,
 }
 
 impl Steering {
     pub fn new(settled: Path) -> Self {
-        Self { settled, drawn: settled, trial: None, current: settled, timeouts: 0, timed_out_at: Time(0) }
+        Self {
+            settled,
+            drawn: settled,
+            trial: None,
+            current: settled,
+            timeouts: 0,
+            timed_out_at: Time(0),
+            returns: 0,
+        }
     }
 
     pub fn settled(&self) -> Path {
@@ -132,7 +146,7 @@ impl Steering {
     /// Whether an answer would change nothing.
     #[inline]
     pub fn is_settled(&self) -> bool {
-        self.timeouts == 0 && self.trial.is_none()
+        self.timeouts == 0 && self.trial.is_none() && (self.returns == 0 || self.settled != Path::FIRST)
     }
 
     pub fn current(&self) -> Path {
@@ -176,7 +190,23 @@ impl Steering {
             paths.credit = paths.credit.saturating_sub(1);
         }
         (self.current, self.timeouts) = (self.settled, 0);
+        if self.settled == Path::FIRST {
+            self.returns = 0;
+        }
         has_moved
+    }
+
+    /// For a peer that has been quiet: goes back to the first path, if the other has been kept for long enough. Returns whether it did.
+    ///
+    /// Two endpoints share the first path's flow, and any other is one more in each host's connection tracking. Rare losses would
+    /// otherwise move most of a fleet's pairs in the end. If the first path is dead, the next stay is longer.
+    pub fn go_back(&mut self, now: Time, paths: &Paths) -> bool {
+        let stay = STAYS[usize::from(self.returns).min(STAYS.len() - 1)];
+        let goes = self.settled != Path::FIRST && !paths.is_fixed && now >= self.timed_out_at + stay;
+        if goes {
+            *self = Self { returns: self.returns.saturating_add(1), ..Self::new(Path::FIRST) };
+        }
+        goes
     }
 
     /// The timeouts were not the path's fault, so a late answer to their trial is no reason to move.

@@ -26,6 +26,7 @@ impl<T> Caller<T> {
         let silence = self.peers.directory.monitor.on_call(now, peer.address);
         if !self.peers.is_warm(key, as_of) {
             self.peers.refresh(now, key, &mut self.outbox);
+            self.steer_back(now, key);
         }
         let mut unsent = std::mem::take(&mut self.peers.all[key].unsent);
         if self.peers.all[key].is_retired {

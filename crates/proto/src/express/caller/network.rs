@@ -103,6 +103,15 @@ impl<T> Caller<T> {
         }
     }
 
+    /// Has a quiet peer's next call try the first path again, if that is due (rule P2).
+    pub(super) fn steer_back(&mut self, now: Time, key: PeerKey) {
+        let peer = &mut self.peers.all[key];
+        if !peer.has_flights() && peer.handshake.is_none() && peer.steering.go_back(now, &self.network.paths)
+        {
+            peer.link.iter_mut().for_each(|link| link.channel.path = peer.steering.current());
+        }
+    }
+
     /// Takes an answer that was still needed and has come by `path`, with what it shows of the tries before it, and
     /// whether the channel `has_lost` a packet since the first of them.
     #[inline]

@@ -13,6 +13,8 @@ mod endings;
 #[cfg(test)]
 mod fleet;
 #[cfg(test)]
+mod flows;
+#[cfg(test)]
 mod gates;
 #[cfg(test)]
 mod hostile;
