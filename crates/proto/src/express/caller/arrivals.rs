@@ -132,7 +132,7 @@ impl<T> Caller<T> {
                     self.review_terms(now, peer, (Duration::ZERO, awaited));
                 }
                 self.learn(now, key, (heard, path), earning);
-                self.sample_gates(now, key, heard, mask.len());
+                self.sample_gates(now, key, heard, mask);
                 self.sample_windows(now, key, mask.len(), true);
                 match head {
                     Some(head) => self.take_head(now, key, mask, head),
@@ -160,7 +160,7 @@ impl<T> Caller<T> {
                 };
                 self.learn(now, key, (heard, path), earning);
                 self.review_terms(now, peer, (age, awaited));
-                self.sample_gates(now, key, heard, 0);
+                self.sample_gates(now, key, heard, Mask::NONE);
                 let is_progress = finds_loss != Some(true) && !was_parked;
                 self.sample_windows(now, key, if is_progress { mask.len() } else { 1 }, is_progress);
                 self.set_timer(now, key);

@@ -8,7 +8,7 @@ use crate::counters::Counters;
 use crate::crypto::RoleId;
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::Failure;
-use crate::units::Time;
+use crate::units::{Method, Time};
 
 /// A call to start, with what the layers above have chosen for it.
 #[derive(Debug)]
@@ -44,6 +44,7 @@ pub struct Open<T> {
     pub token: T,
     /// `None` until it joins one.
     pub bundle: Option<BundleKey>,
+    pub method: Method,
     is_inner: bool,
 }
 
@@ -60,8 +61,8 @@ impl<T> Default for Calls<T> {
 
 impl<T> Calls<T> {
     #[inline]
-    pub fn begin(&mut self, token: T, is_inner: bool) -> CallHandle {
-        self.open.insert(Open { token, bundle: None, is_inner })
+    pub fn begin(&mut self, token: T, call: &NewCall) -> CallHandle {
+        self.open.insert(Open { token, bundle: None, method: call.method, is_inner: call.inner })
     }
 
     /// Ends a call, unless it has ended. One that is in a bundle must be ended through that.

@@ -11,7 +11,7 @@ use super::gate::{Gate, HOST_TARGET, Sample, seconds};
 use super::peers::Peer;
 use crate::MAX_TIMEOUT;
 use crate::units::Time;
-use crate::wire::bundle::Echo;
+use crate::wire::bundle::{Echo, Mask};
 
 /// A peer with over one part in so many of the open calls is busy.
 const BUSY_PARTS: u32 = 6;
@@ -85,16 +85,16 @@ impl Peer {
 }
 
 impl<T> Caller<T> {
-    /// Shows a bundle's gates an echo that came with so many `answers`. One with none counts only if it brings bad news.
+    /// Shows a bundle's gates an echo that came with the answers to some calls. One with none counts only if it brings bad news.
     #[inline]
     pub(super) fn sample_gates(
         &mut self,
         now: Time,
         key: BundleKey,
         Heard { echo, waited, left_at }: Heard,
-        answers: usize,
+        answered: Mask,
     ) {
-        let bundle = &mut self.bundles[key];
+        let (bundle, answers) = (&mut self.bundles[key], answered.len());
         let (share, peer) = (&mut bundle.share, &mut self.peers.all[bundle.peer]);
         let [waited, took, in_socket, queued, served, held, round_trip] = [
             waited,
@@ -116,6 +116,14 @@ impl<T> Caller<T> {
         if answers > 0 {
             share.answered += calls;
             share.in_handlers += (served - queued).max(0.0);
+        }
+        let subjects = if answers > 0 { answered & bundle.open } else { bundle.open };
+        let methods = subjects.indexes().map(|index| self.calls.open[bundle.places[index]].method);
+        self.admission.reads_late = waited >= CLEAR_WAIT;
+        if peer.slow_methods.on_answer((now, peer.gate.limited_until()), in_server, methods)
+            && waited < CLEAR_WAIT
+        {
+            return;
         }
         if let Some(link) = &mut peer.link {
             link.stated_wait = echo.waited + echo.queued;

@@ -13,6 +13,9 @@ use crate::{
     Request, SHED, Time, Verdict,
 };
 
+/// Is answered as soon as it is read. Calls of any other method wait for the host's one core.
+pub const QUICK: Method = Method(0);
+
 pub struct Host {
     pub express: Express<usize>,
     /// The processor time that each of its handlers takes.
@@ -62,6 +65,10 @@ fn address(host: usize) -> SocketAddr {
     ([10, 0, 0, host as u8 + 1], 7_000).into()
 }
 
+fn record_of(request: &Request) -> usize {
+    usize::from_be_bytes(request.body[..].try_into().unwrap())
+}
+
 impl Record {
     pub fn is_shed(&self) -> bool {
         matches!(&self.ended, Some((_, Err(failure))) if *failure == SHED)
@@ -105,7 +112,8 @@ impl Hosts {
         let (now, step, mut handles) = (self.now, self.records.len(), Vec::new());
         self.records.extend(servers.iter().map(|_| Record { from, step, issued: now, runs: 0, ended: None }));
         let call = |(&to, index)| {
-            (change(NewCall::new(address(to), Method(index as u64), Bytes::new().into(), now)), index)
+            let body = Bytes::copy_from_slice(&usize::to_be_bytes(index));
+            (change(NewCall::new(address(to), Method(1), body.into(), now)), index)
         };
         self.all[from]
             .express
@@ -156,6 +164,10 @@ impl Hosts {
         }
         while let Some(event) = express.poll_event() {
             match event {
+                Event::Request(request) if request.method == QUICK => {
+                    self.records[record_of(&request)].runs += 1;
+                    express.answer(now, request.id, Answer::Response(Bytes::new().into()));
+                }
                 Event::Request(request) => requests.push_back((now, request)),
                 Event::Ended(call, result, _) => self.records[call].ended = Some((now, result)),
                 _ => {}
@@ -167,7 +179,7 @@ impl Hosts {
             let start = read_at.max(*free_at);
             let answer = if start < request.start_by {
                 *free_at = start + *burns;
-                self.records[request.method.0 as usize].runs += 1;
+                self.records[record_of(&request)].runs += 1;
                 Answer::Response(Bytes::from(vec![0; *response_bytes]).into())
             } else {
                 Answer::Verdict(Verdict::Expired)

@@ -32,6 +32,7 @@ mod restarts;
 #[cfg(test)]
 mod sessions;
 #[cfg(test)]
+mod slow_methods;
 mod weather;
 mod world;
 

@@ -46,21 +46,27 @@ impl<T> Caller<T> {
         calls: impl Iterator<Item = &'a Call> + Clone,
         (rank, issued): (Time, Time),
     ) -> Option<GateId> {
-        let peers = calls.map(|call| self.callee_of(call));
         let shut = |id: GateId| {
             let first = self.admission.queues.get(&id).and_then(|queue| queue.steps.first());
-            let step = (peers.clone(), issued);
+            let step = (calls.clone(), issued);
             match first.filter(|&&(other, _)| other < rank) {
                 Some(&(other, _)) => (!self.is_exempt(now, id, step)).then_some((other, id)),
                 None => (now < self.opens_at(now, id, step)).then_some((Time::NEVER, id)),
             }
         };
-        let gates = std::iter::once(None).chain(peers.clone().map(Some)).filter_map(shut);
+        let gates = std::iter::once(None)
+            .chain(calls.clone().map(|call| Some(self.callee_of(call))))
+            .filter_map(shut);
         gates.min_by_key(|&(first, _)| first).map(|(_, id)| id)
     }
 
-    /// When a `step` for some peers, which was issued at some time, may pass a gate and its window, unless an answer comes first.
-    pub(super) fn opens_at(&self, now: Time, id: GateId, step: (impl Iterator<Item = Callee>, Time)) -> Time {
+    /// When a `step` of some calls, which was issued at some time, may pass a gate and its window, unless an answer comes first.
+    pub(super) fn opens_at<'a>(
+        &self,
+        now: Time,
+        id: GateId,
+        step: (impl Iterator<Item = &'a Call> + Clone, Time),
+    ) -> Time {
         let share = if id.is_none() { BATCH_SHARE } else { 1.0 };
         let opens_at = match self.gate(id).zip(self.window(id)) {
             Some((gate, window)) if window.has_room_for_step() => gate.opens_at(share).max(window.opens_at()),
@@ -70,26 +76,41 @@ impl<T> Caller<T> {
         if now < opens_at && self.is_exempt(now, id, step) { Time(0) } else { opens_at }
     }
 
-    /// Whether a step for these `peers`, which was `issued` then, need not wait in a queue.
-    pub(super) fn is_exempt(
+    /// Whether gates let a call pass, since only other methods are slow at its peer.
+    pub(super) fn is_spared(&self, call: &Call) -> bool {
+        let spares = |peer: &Peer| peer.slow_methods.spares(call.request.method);
+        !self.admission.reads_late && self.peer(self.callee_of(call)).is_some_and(spares)
+    }
+
+    /// Whether a step of these `calls`, which was `issued` then, need not wait in a queue.
+    pub(super) fn is_exempt<'a>(
         &self,
         now: Time,
         id: GateId,
-        (mut peers, issued): (impl Iterator<Item = Callee>, Time),
+        (mut calls, issued): (impl Iterator<Item = &'a Call> + Clone, Time),
     ) -> bool {
         let is_limited = self.gate(id).is_some_and(|gate| now < gate.limited_until());
         let Some(callee) = id else {
             let has_room = is_limited && self.windows.controller.shared.has_room_for_step();
-            let is_clear = |peer: &Peer| {
-                (!is_limited || peer.is_clear(now)) && (has_room || self.is_clear_of_congestion(peer))
+            let is_clear = |call, peer: &Peer| {
+                (!is_limited || peer.is_clear(now) || self.is_spared(call))
+                    && (has_room || self.is_clear_of_congestion(peer))
             };
-            return peers.all(|peer| self.peer(peer).is_some_and(is_clear));
+            return calls
+                .all(|call| self.peer(self.callee_of(call)).is_some_and(|peer| is_clear(call, peer)));
         };
         let Some(peer) = self.peer(callee) else { return false };
+        let is_spared = |call| self.callee_of(call) != callee || self.is_spared(call);
+        let window = &peer.window.window;
+        if window.has_room_for_step() && now >= window.opens_at() && calls.clone().all(is_spared) {
+            return true;
+        }
         // Only an overload is a reason to refuse the calls to other peers. Those to this one still wait for its window, as bundles.
         let is_impaired = now > issued + GONE_AFTER && peer.window.window.is_impaired(now);
         peer.window.reorders(now)
-            || !is_limited && (self.is_faulty(now, peer) || is_impaired && peers.any(|other| other != callee))
+            || !is_limited
+                && (self.is_faulty(now, peer)
+                    || is_impaired && calls.any(|call| self.callee_of(call) != callee))
     }
 
     /// For how long a step with this `timeout` may wait in a queue that is not overloaded. By staying, it ends "not executed".
