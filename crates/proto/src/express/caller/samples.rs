@@ -9,6 +9,7 @@ use super::Caller;
 use super::bundle::{BundleKey, PeerKey};
 use super::gate::{Gate, HOST_TARGET, Sample, seconds};
 use super::peers::Peer;
+use super::slow_methods::Waits;
 use crate::MAX_TIMEOUT;
 use crate::units::Time;
 use crate::wire::bundle::{Echo, Mask};
@@ -17,7 +18,7 @@ use crate::wire::bundle::{Echo, Mask};
 const BUSY_PARTS: u32 = 6;
 /// A peer is *clear* of the shared gate's bottleneck after so many samples in a row with no longer wait than this.
 const CLEAR_SAMPLES: u8 = 4;
-const CLEAR_WAIT: f32 = HOST_TARGET / 3.0;
+pub const CLEAR_WAIT: f32 = HOST_TARGET / 3.0;
 /// A peer has been stopped if it has been silent for a time in which it usually answers so many calls. It counts as throttled for a while.
 const STOP_CALLS: f32 = 16.0;
 const STOPS_FOR: Duration = Duration::from_secs(1);
@@ -106,7 +107,8 @@ impl<T> Caller<T> {
             now - echo.stamp.before(now),
         ]
         .map(|time| time.as_secs_f32());
-        let in_server = in_socket + (queued - share.in_handlers).max(0.0);
+        let waits = Waits { in_socket, for_handlers: (queued - share.in_handlers).max(0.0) };
+        let in_server = in_socket + waits.for_handlers;
         if share.calls == 0 || answers == 0 && in_server < HOST_TARGET {
             return;
         }
@@ -120,7 +122,7 @@ impl<T> Caller<T> {
         let subjects = if answers > 0 { answered & bundle.open } else { bundle.open };
         let methods = subjects.indexes().map(|index| self.calls.open[bundle.places[index]].method);
         self.admission.reads_late = waited >= CLEAR_WAIT;
-        if peer.slow_methods.on_answer((now, peer.gate.limited_until()), in_server, methods)
+        if peer.slow_methods.on_answer((now, peer.gate.limited_until()), waits, methods)
             && waited < CLEAR_WAIT
         {
             return;
